@@ -13,13 +13,13 @@ had reconnected.
 
 ## Fix
 
-In an official's pause the players end a match only if every seat has finished or left. While their last inputs go into turns the
-pause stays saved, so it begins again if a seat takes its request back by reconnecting.
+In an official's pause the players end a match only if every seat has finished or left. While their last inputs go into turns, no
+seat can take that back by reconnecting. The pause stays saved, and begins again if a failover loses a request.
 
 ## Test
 
 `a_lone_cheat_never_ends_up_better_off_than_by_playing_on_honestly`, at `InOfficialsPause`;
-`a_seat_that_takes_back_its_finish_has_not_ended_an_officials_pause`;
+`no_seat_plays_through_an_officials_pause_by_taking_back_its_finish`;
 `a_match_ends_if_its_players_finish_in_an_officials_pause_and_walk_away`.
 
 ## Cost

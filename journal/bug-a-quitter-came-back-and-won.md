@@ -17,8 +17,8 @@ reply.
 Such a match ends at once, unless an official removed that seat or has paused the match. The widened test also found that a seat
 which came back in the very turn of the rival's `Leave` or `Finish` undid it. It is now too late then.
 
-A cheat that is back in play before the rival's `Leave` arrives is in play, and the rival has then left first. The room cannot
-know what the rival had seen. A game that sends `Finish`, and stays until `Ended`, runs no such risk.
+A review then found that the cheat could rejoin in the turn after its drop, ahead of any real client's answer. So a seat cannot join
+for a second after it is dropped or misses the start. A rival that answers later than that can see the `Joined` first.
 
 ## Test
 
@@ -27,4 +27,5 @@ know what the rival had seen. A game that sends `Finish`, and stays until `Ended
 
 ## Cost
 
-A dropped player cannot come back once the last seat in play has left. The room's checkpoint changed.
+A dropped player cannot come back once the last seat in play has left. A seat that returns just after its drop waits up to a
+second. The room's checkpoint changed.

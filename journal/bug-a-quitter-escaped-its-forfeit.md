@@ -13,11 +13,8 @@ Both referees took a seat for a quitter only if it went before the turn with `En
 
 ## Fix
 
-A seat that is dropped in that turn is a quitter if another is still in play.
-
-The cheat had two more ways to the same ruling: to send `Finish` before it pulled its cable, or to come back and send `Finish` or
-`Leave` after Ann's. The turns do not show when a seat finished. So the room notes which seats were missing when the last seat to
-play on finished, and gives them as `walked_out` in the new `remarks`. Two seats that finish in each other's presence still draw.
+A seat that is dropped in that turn is a quitter if another is still in play. A loser that sends `Finish` too [still gets a
+draw](bug-an-early-finish-gives-a-draw.md).
 
 ## Test
 
@@ -26,5 +23,4 @@ the TypeScript referee.
 
 ## Cost
 
-The status has `room.remarks`, and a replay of version 2 has them after its result, where older readers ignore them. The room's
-checkpoint and notes changed.
+None.

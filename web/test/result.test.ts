@@ -34,17 +34,16 @@ function forfeitsAtOnce(items: object[], remarks?: Remarks): number[] {
   return adjudicate(game, replay, () => null).forfeits;
 }
 
-test("a seat forfeits if its drop ends the match, or if it walked out", () => {
+test("a seat forfeits if its drop ends the match", () => {
   const [ending, dropped] = [{ kind: "ending" }, (seat: number) => ({ kind: "dropped", seat })];
   assert.deepEqual(forfeitsAtOnce([dropped(1), ending]), [1]);
   assert.deepEqual(forfeitsAtOnce([dropped(0), dropped(1), ending]), []);
   assert.deepEqual(forfeitsAtOnce([{ kind: "left", seat: 1 }, ending]), []);
-  assert.deepEqual(forfeitsAtOnce([ending], readRemarks(new Reader(Uint8Array.of(0, 0b10)))), [1]);
 });
 
 test("a substitute answers only for the hashes of its own turns", () => {
   const lie = { kind: "diverged", turn: 1, hashes: [{ seat: 1, hash: 9n }] };
-  const reissuedAt = (turns: number) => readRemarks(new Reader(Uint8Array.of(1, 1, turns, 0)));
+  const reissuedAt = (turns: number) => readRemarks(new Reader(Uint8Array.of(1, 1, turns)));
   assert.deepEqual(forfeitsAtOnce([lie], reissuedAt(1)), [1]);
   assert.deepEqual(forfeitsAtOnce([lie], reissuedAt(2)), []);
 });

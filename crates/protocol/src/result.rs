@@ -3,7 +3,7 @@
 //! The server never runs the game, so it cannot know who won. It records what the seats say, and
 //! whether they say the same. `docs/season.md` explains how a league settles a dispute.
 
-use crate::{PassGeneration, Seat, SeatSet, TurnNumber};
+use crate::{PassGeneration, Seat, TurnNumber};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// What a match's status, the results feed and a replay say about how the match went.
@@ -55,9 +55,6 @@ pub struct Remarks {
     /// Each seat that was reissued, and how many turns the match had when it last was. The seat's
     /// hashes of those turns may be an earlier player's.
     pub reissued_at: Vec<(Seat, TurnNumber)>,
-    /// The seats that were missing when the last seat to play on sent `Finish`, and that have
-    /// themselves finished or left. If the game is undecided, they have quit it.
-    pub walked_out: SeatSet,
 }
 
 /// Whether the seats of an ended match say the same. If several apply, the first one counts.

@@ -3,7 +3,7 @@
 import { equalBytes, type Reader } from "./postcard.js";
 import type { Replay } from "./replay.js";
 import type { Game } from "./runner.js";
-import { hasEvent, readSeats, type SeatHash, type Turn } from "./turn.js";
+import { hasEvent, type SeatHash, type Turn } from "./turn.js";
 
 /** An entry's index is its tag in a replay. */
 const AGREEMENTS = ["disagreed", "no_show", "agreed", "unconfirmed"] as const;
@@ -47,11 +47,6 @@ export interface Remarks {
    * of those turns may be an earlier player's.
    */
   reissuedAt: { seat: number; turns: number }[];
-  /**
-   * The seats that were missing when the last seat to play on sent `Finish`, and that have themselves
-   * finished or left. If the game is undecided, they have quit it.
-   */
-  walkedOut: number[];
 }
 
 /** What really happened in a match, and which seats said so. A silent seat is in neither list. */
@@ -92,8 +87,7 @@ export function readResult(from: Reader): MatchResult {
 /** Reads what follows the result, if anything does. */
 export function readRemarks(from: Reader): Remarks | undefined {
   if (from.remaining === 0) return undefined;
-  const reissuedAt = from.list(() => ({ seat: from.u8(), turns: from.u32() }));
-  return { reissuedAt, walkedOut: readSeats(from) };
+  return { reissuedAt: from.list(() => ({ seat: from.u8(), turns: from.u32() })) };
 }
 
 /**
@@ -137,7 +131,7 @@ export function adjudicate<World>(
   }
   const seats = [...spoke].sort();
   const [honest, dishonest] = [seats.filter((it) => !lied.has(it)), [...lied].sort()];
-  const quit = outcome === null ? [...quitters(turns), ...(remarks?.walkedOut ?? [])] : [];
+  const quit = outcome === null ? quitters(turns) : [];
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
     lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
   );

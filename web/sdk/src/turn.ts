@@ -132,7 +132,7 @@ function readEvent(from: Reader): MatchEvent {
   }
 }
 
-export function readSeats(from: Reader): number[] {
+function readSeats(from: Reader): number[] {
   const bits = from.u8();
   return [0, 1, 2, 3, 4, 5, 6, 7].filter((seat) => bits & (1 << seat));
 }

@@ -46,8 +46,6 @@ pub(crate) enum LeagueNote {
     Ended { unix_s: u64 },
     /// A seat said what the outcome was.
     Outcome(Seat, Outcome),
-    /// A seat sent `Finish` while those seats were missing, and no other seat played on.
-    FinishedWithout(Seat, SeatSet),
     /// An imposed pause begins, changes or ends.
     Pause(Option<ImposedPause>),
     /// An official resumed the match without these seats, and it will not pause for them again.

@@ -1,6 +1,5 @@
 //! The saved facts behind a match's result, and the rule for whether its seats agree.
 
-use crate::SEATS;
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::{
@@ -19,8 +18,6 @@ pub(crate) struct Results {
     pub outcomes: BTreeMap<Seat, GivenOutcome>,
     /// How many turns the match had when each seat was last reissued.
     pub reissued_at: BTreeMap<Seat, TurnNumber>,
-    /// For each seat, the missing seats that its `Finish` gave up waiting for.
-    pub finished_without: [SeatSet; SEATS],
 }
 
 /// What a seat said that the outcome was, and when it said so.
@@ -32,20 +29,6 @@ pub(crate) struct GivenOutcome {
 }
 
 impl Results {
-    /// Notes that `seat` gave up waiting for `missing`. It is back, if they had given up on it.
-    pub fn finish_without(&mut self, seat: Seat, missing: SeatSet) {
-        missing.iter().for_each(|other| self.finished_without[other.index()].remove(seat));
-        self.finished_without[seat.index()] = missing;
-    }
-
-    /// Forgets what a seat's earlier player said or did, in a match that has `turns` turns.
-    pub fn reissue(&mut self, seat: Seat, turns: TurnNumber) {
-        self.outcomes.remove(&seat);
-        self.reissued_at.insert(seat, turns);
-        self.finish_without(seat, SeatSet::EMPTY);
-        self.finished_without.iter_mut().for_each(|missing| missing.remove(seat));
-    }
-
     /// The seats whose player also holds a lower seat, other than one in `left`.
     pub fn second_seats(&self, left: SeatSet) -> SeatSet {
         let is_second = |seat: &Seat| {
@@ -80,13 +63,7 @@ impl MatchState {
 
     /// What a referee needs to know, and cannot see in the turns or the result.
     pub fn remarks(&self) -> Remarks {
-        let stayed = self.attendance.finished & self.playing;
-        let missed =
-            stayed.iter().flat_map(|seat| self.results.finished_without[seat.index()].iter());
-        Remarks {
-            reissued_at: self.results.reissued_at.clone().into_iter().collect(),
-            walked_out: missed.collect::<SeatSet>() & (self.attendance.finished | self.left),
-        }
+        Remarks { reissued_at: self.results.reissued_at.clone().into_iter().collect() }
     }
 
     /// The seats that have never been in play, in a match that has started.

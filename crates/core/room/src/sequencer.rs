@@ -112,7 +112,7 @@ impl Sequencer {
             return 0;
         }
         self.detach(now, seat);
-        self.lifecycle.attach(seat);
+        self.lifecycle.attach(seat, &self.spec, &self.record.state);
         self.uploads.attach(seat);
         let first_seq = self.inputs.first_seq(seat, &self.record.state);
         self.inputs.restart(seat, &self.record.state);
@@ -191,9 +191,7 @@ impl Sequencer {
             Action::Ready => self.lifecycle.attendance_mut().ready.insert(seat),
             Action::WantPause(true) => self.lifecycle.attendance_mut().want_pause.insert(seat),
             Action::WantPause(false) => self.lifecycle.attendance_mut().want_pause.remove(seat),
-            Action::Finish => {
-                self.lifecycle.finish(seat, self.inputs.last_waiting(seat), &mut self.record);
-            }
+            Action::Finish => self.lifecycle.finish(seat, self.inputs.last_waiting(seat)),
             Action::Leave => self.lifecycle.leave(seat),
         }
     }

@@ -146,7 +146,6 @@ impl MatchState {
             LeagueNote::Outcome(seat, outcome) => {
                 results.outcomes.insert(seat, GivenOutcome { outcome, turns: self.turns });
             }
-            LeagueNote::FinishedWithout(seat, missing) => results.finish_without(seat, missing),
             LeagueNote::PauseOrdered { limit_s } => {
                 officials.pause_orders = officials.pause_orders.wrapping_add(1);
                 officials.last_limit_s = limit_s;
@@ -165,7 +164,8 @@ impl MatchState {
                 officials.reissue_tokens[seat.index()] = token;
                 snapshot_votes.bar(seat);
                 results.players.extend(player.map(|id| (seat, id)));
-                results.reissue(seat, self.turns);
+                results.outcomes.remove(&seat);
+                results.reissued_at.insert(seat, self.turns);
             }
         }
     }

@@ -69,11 +69,7 @@ pub fn adjudicate<G: Game>(
             }
         }
     }
-    let quitters = if decided.is_none() {
-        quitters(replay) | replay.remarks().walked_out
-    } else {
-        SeatSet::EMPTY
-    };
+    let quitters = if decided.is_none() { quitters(replay) } else { SeatSet::EMPTY };
     let mut absent = SeatSet::EMPTY;
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {

@@ -114,7 +114,7 @@ fn a_substitute_answers_only_for_the_hashes_of_its_own_turns() {
     let events = played(8, &[Event::SnapshotDue, Event::Diverged(lie)], &[8, 8]);
     for (turns, dishonest) in [(1, 0b01), (2, 0)] {
         let mut replay = replay(events.clone(), [Some(5), Some(5)]);
-        replay.set_remarks(Remarks { reissued_at: vec![(Seat(0), turns)], ..Remarks::default() });
+        replay.set_remarks(Remarks { reissued_at: vec![(Seat(0), turns)] });
         assert_eq!(rule(&replay).unwrap().forfeits, SeatSet(dishonest));
     }
 }

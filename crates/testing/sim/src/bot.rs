@@ -149,8 +149,9 @@ impl Bot {
             Move::Finish => self.finish(world),
             Move::Leave => self.session.leave(now),
             Move::Guess => {
-                let (next, mut bytes) = (world.oracle.models[self.checker.room].turns(), vec![]);
-                for turn in next + 1..next + 9 {
+                let held_at = world.oracle.models[self.checker.room].orders.held_at;
+                let (next, mut bytes) = (held_at.expect("it guesses in a pause"), vec![]);
+                for turn in next..next + 8 {
                     let guess = Action::Report { turn, hash: world.events.rng.u64(..).into() };
                     frame::put(&mut bytes, &ClientMessage::Act(guess));
                 }

@@ -30,7 +30,7 @@ impl Sim<'_> {
         // A seat that never came is not in play either, but it cannot quit.
         let (has_played, is_playing) =
             (orders.played.contains(seat), orders.playing.contains(seat));
-        let is_paused = orders.is_held();
+        let is_paused = orders.held_at.is_some();
         if !has_played && !is_paused {
             return false;
         }

@@ -32,6 +32,11 @@ impl Goodbyes {
         }
     }
 
+    /// Lets the seat's goodbye through at the next tick, whatever inputs it sends.
+    pub fn stop_waiting(&mut self, seat: Seat) {
+        self.last_input[seat.index()] = None;
+    }
+
     pub fn forget(&mut self, seat: Seat) {
         for seats in [&mut self.leaving, &mut self.finishing, &mut self.unheard] {
             seats.remove(seat);

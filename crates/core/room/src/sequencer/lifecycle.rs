@@ -39,6 +39,10 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// it.
 const IDLE_STEP: Duration = Duration::from_secs(1);
 
+/// How long after a turn has said that a seat is not in play the seat cannot join, besides one period.
+/// The others' answer to that turn then finds it still absent, however it times its return.
+const REJOIN_DELAY: Duration = Duration::from_secs(1);
+
 /// A tick that is later than this shows that the leader has stalled.
 const STALL_MIN: Duration = Duration::from_secs(1);
 
@@ -55,6 +59,7 @@ pub(super) struct Lifecycle {
     attached: SeatSet,
     goodbyes: Goodbyes,
     away_since: [Time; SEATS],
+    may_join_at: [Time; SEATS],
     /// The end of the time in which a seat's absence may be due to a failover or a stall.
     settled_at: Time,
     /// The earliest time from which abandonment is counted.
@@ -82,6 +87,7 @@ impl Lifecycle {
             attached: SeatSet::EMPTY,
             goodbyes: Goodbyes::default(),
             away_since: [now; SEATS],
+            may_join_at: [now; SEATS],
             settled_at: grace(RECONNECT_GRACE),
             abandoned_from: grace(RECOVERY_GRACE),
             since: now,
@@ -103,9 +109,13 @@ impl Lifecycle {
         &mut self.attendance
     }
 
-    pub fn attach(&mut self, seat: Seat) {
+    pub fn attach(&mut self, seat: Seat, spec: &MatchSpec, state: &MatchState) {
         self.attached.insert(seat);
-        self.goodbyes.forget(seat);
+        // A goodbye that has let turns close in an official's pause cannot be taken back.
+        match state.officials.has_paused() && self.is_everyone_out(spec, state) {
+            true => self.goodbyes.stop_waiting(seat),
+            false => self.goodbyes.forget(seat),
+        }
         self.attendance_mut().seen.insert(seat);
         self.attendance_mut().connected.insert(seat);
     }
@@ -121,18 +131,10 @@ impl Lifecycle {
     }
 
     /// Takes the `Finish` of a seat whose inputs up to `last_input` still wait for a turn.
-    pub fn finish(&mut self, seat: Seat, last_input: Option<InputSeq>, record: &mut RecordBuilder) {
-        if (self.attendance.finished | self.goodbyes.finishing).contains(seat) {
-            return;
-        }
-        self.goodbyes.finishing.insert(seat);
-        self.hear_out(seat, last_input);
-        // A seat that is left with nobody to play has not agreed to a draw.
-        let state = &record.state;
-        let present = state.playing - state.lagging;
-        let missing = state.lagging | state.dropped;
-        if present.contains(seat) && self.out(state).covers(present) && !missing.is_empty() {
-            record.league_note(LeagueNote::FinishedWithout(seat, missing));
+    pub fn finish(&mut self, seat: Seat, last_input: Option<InputSeq>) {
+        if !self.attendance.finished.contains(seat) {
+            self.goodbyes.finishing.insert(seat);
+            self.hear_out(seat, last_input);
         }
     }
 
@@ -187,7 +189,7 @@ impl Lifecycle {
         self.next_review = if self.goodbyes.is_empty() { now + REVIEW_EVERY } else { now };
         self.attendance.connected = self.attendance.connected - self.away_for(now, RECONNECT_GRACE);
         self.time_the_finish(now, spec, &record.state);
-        let may_join = !self.is_closing(&record.state);
+        let (phase, may_join) = (record.state.phase, !self.is_closing(&record.state));
         let has_turn = match record.state.phase {
             Phase::Waiting => self.start(now, spec, record),
             Phase::Paused => self.resume(now, spec, record),
@@ -196,6 +198,9 @@ impl Lifecycle {
         match record.state.phase {
             Phase::Playing => {
                 self.update_seats(now, spec, sending, may_join, record);
+                if phase == Phase::Waiting {
+                    self.delay_joining(now, spec, SeatSet::all(spec.seats) - record.state.playing);
+                }
                 self.play(now, spec, record);
             }
             Phase::Ending => self.conclude(now, spec, record),
@@ -256,14 +261,13 @@ impl Lifecycle {
         self.out(state).covers(seats)
     }
 
-    /// Whether the seats in play end the match in this turn. They chose that without the others, so
+    /// Whether the seats in play are ending the match. They chose that without the others, so
     /// a seat that comes back at the same moment is too late.
     fn is_closing(&self, state: &MatchState) -> bool {
-        let left = self.attendance.leaving - state.officials.removed;
         state.phase == Phase::Playing
             && !state.officials.has_paused()
             && !state.playing.is_empty()
-            && (self.done(state) | left).covers(state.playing)
+            && (self.out(state) - state.officials.removed).covers(state.playing)
     }
 
     /// The seats that the match should pause for: those that are away or far behind, are not done,
@@ -352,7 +356,7 @@ impl Lifecycle {
             self.abandoned_from = self.abandoned_from.max(now);
         }
         let awaited = if ends { SeatSet::EMPTY } else { self.awaited(spec, &record.state) };
-        // An official's pause stands until its time is over, in case a seat takes its goodbye back.
+        // An official's pause stands until its time is over, in case a failover loses a goodbye.
         if is_over || !record.state.officials.has_paused() {
             wait_for(awaited, record);
         }
@@ -406,11 +410,20 @@ impl Lifecycle {
         // A seat's inputs must come after its `Joined`, and before its `Dropped` or `Left`.
         let coming = ((self.attached & self.attendance.ready) - leaving) | sending;
         let gone = self.away_for(now, seconds(spec.drop_after_s)) - sending - leaving;
-        if may_join {
-            (coming - playing - left).iter().for_each(|seat| record.event(Event::Joined { seat }));
+        for seat in (coming - playing - left).iter() {
+            match may_join && now >= self.may_join_at[seat.index()] {
+                true => record.event(Event::Joined { seat }),
+                false => self.next_review = now,
+            }
         }
+        self.delay_joining(now, spec, gone & playing);
         (gone & playing).iter().for_each(|seat| record.event(Event::Dropped { seat }));
         leaving.iter().for_each(|seat| record.event(Event::Left { seat }));
+    }
+
+    fn delay_joining(&mut self, now: Time, spec: &MatchSpec, seats: SeatSet) {
+        let at = now + REJOIN_DELAY + spec.period();
+        seats.iter().for_each(|seat| self.may_join_at[seat.index()] = at);
     }
 
     fn lagging(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
@@ -450,7 +463,8 @@ impl Lifecycle {
         // A pause may begin with the very turn that completes the count.
         let has_timed_out = |wait| {
             let finish_turn = self.finish_turns[wait as usize];
-            state.officials.pause.is_none() && finish_turn.is_some_and(|turn| state.turns >= turn)
+            let may_end = state.officials.pause.is_none() || self.is_everyone_out(spec, state);
+            may_end && finish_turn.is_some_and(|turn| state.turns >= turn)
         };
         let is_due = |rule: &&EndRule| rule.wait == EndWait::None || has_timed_out(rule.wait);
         self.standing(now, spec, state).rules().find(is_due).map(|rule| rule.reason)

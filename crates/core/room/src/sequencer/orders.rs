@@ -70,8 +70,10 @@ impl Sequencer {
             Order::Reissue { player: Some(id), .. } => check_player_id(id)?,
             _ => {}
         }
-        let is_last =
-            |after, limit_s| after < officials.pause_orders && limit_s == officials.last_limit_s;
+        let is_last = |after: u32, limit_s| {
+            after.checked_add(1) == Some(officials.pause_orders)
+                && limit_s == officials.last_limit_s
+        };
         let (is_repeat, is_meant_for_now) = match *order {
             Order::Pause { limit_s, after } => {
                 (is_last(after, Some(limit_s)), after == officials.pause_orders)

@@ -39,9 +39,9 @@ fn the_start_timeout_runs_on_through_a_failover_and_a_latecomer_joins() {
     assert_eq!(table.room.turns(), 0);
     table.run(1);
     table.join(1);
-    table.run(1);
+    table.run(11);
     let started = Event::Started { present: seats(&[0]) };
-    assert_eq!(table.events(), [(0, started), (1, Event::Joined { seat: Seat(1) })]);
+    assert_eq!(table.events(), [(0, started), (11, Event::Joined { seat: Seat(1) })]);
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn an_absent_seat_lags_is_dropped_and_rejoins() {
     assert_eq!(table.room.status().seats[1].presence, Presence::Dropped);
     table.join(1);
     table.report(1, 100, TRUE);
-    table.run(1);
+    table.run(10);
     let (seat, lagging) = (Seat(1), |list| Event::Lagging { seats: seats(list) });
     let expected = [lagging(&[1]), Event::Dropped { seat }, lagging(&[]), Event::Joined { seat }];
     assert_eq!(story(&table), expected);

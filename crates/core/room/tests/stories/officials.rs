@@ -87,16 +87,28 @@ fn an_officials_pause_ends_at_its_limit_and_until_then_no_timer_ends_the_match()
 }
 
 #[test]
-fn a_seat_that_takes_back_its_finish_has_not_ended_an_officials_pause() {
-    let mut table = duel(0);
-    table.pause().unwrap();
-    table.run(1);
-    (1..=60).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
-    [0, 1].into_iter().for_each(|seat| table.act(seat, Action::Finish));
-    table.run(1);
-    table.join(1);
-    table.run(10);
-    assert_eq!(paused_by(&table), Some(PauseCause::Official));
+fn no_seat_plays_through_an_officials_pause_by_taking_back_its_finish() {
+    for fails_over in [false, true] {
+        let mut table = duel(0);
+        table.pause().unwrap();
+        table.run(1);
+        (1..=60).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        [0, 1].into_iter().for_each(|seat| table.act(seat, Action::Finish));
+        table.run(1);
+        if fails_over {
+            table.fail_over();
+        }
+        for seq in 100..200 {
+            table.join(1);
+            table.act(1, input(seq));
+            if !fails_over {
+                table.act(1, Action::Finish);
+            }
+            table.run(1);
+        }
+        assert!(table.inputs().iter().filter(|input| input.2 >= 100).count() <= 1);
+        assert_eq!(table.room.phase(), if fails_over { Phase::Paused } else { Phase::Ended });
+    }
 }
 
 #[test]
@@ -240,6 +252,7 @@ fn a_late_copy_of_an_order_to_pause_or_resume_undoes_no_later_order() {
     table.run(50);
     table.fail_over();
     assert_eq!(table.order(idle), Err(OrderError::Overtaken));
+    assert_eq!(table.order(Order::Pause { limit_s: 10, after: 0 }), Err(OrderError::Overtaken));
     table.order(pause).unwrap();
     assert!((50..=61).contains(&ticks_until(&mut table, false)), "a repeat begins no new pause");
 }

@@ -19,7 +19,7 @@ pub struct Orders {
     /// When the revocation of each seat's passes of each generation was answered.
     revoked_at: BTreeMap<(Seat, PassGeneration), Time>,
     /// How many turns the match has, for as long as a pause must hold.
-    held_at: Option<TurnNumber>,
+    pub held_at: Option<TurnNumber>,
     /// How many orders to pause or resume the last answer showed.
     pub pause_orders: u32,
     pub is_decided: bool,
@@ -57,10 +57,6 @@ impl Orders {
                 self.sent.insert(seat, PassGeneration(self.generation(seat).0 + 1));
             }
         }
-    }
-
-    pub fn is_held(&self) -> bool {
-        self.held_at.is_some()
     }
 
     /// A pause need hold no longer once every seat has left.
