@@ -113,3 +113,26 @@ fn a_public_certificate_and_its_renewal_lock_out_no_game_that_has_shipped() {
         assert!(handshake(&keys, &browser, "other.example").is_err());
     }
 }
+
+#[test]
+fn steps_out_of_order_are_refused_so_that_retire_always_drops_the_old_key() {
+    use RotationStep::{Add, Retire, Use};
+    let dir = tempfile::tempdir().unwrap();
+    Keys::generate(dir.path(), &[]).unwrap();
+    let kinds =
+        [(Kind::Api(keys::Scope::Operator), "api.keys"), (Kind::Authority, "authority.key")];
+    for (kind, file) in kinds {
+        let read = || fs::read_to_string(dir.path().join(file)).unwrap();
+        let leaked = read();
+        for (due, others) in [(Add, [Use, Retire]), (Use, [Add, Retire]), (Retire, [Add, Use])] {
+            for step in others {
+                let before = read();
+                assert!(keys::rotate(dir.path(), kind, step).is_err(), "{step:?} before {due:?}");
+                assert_eq!(read(), before);
+            }
+            keys::rotate(dir.path(), kind, due).unwrap();
+            keys::add_names(dir.path(), &["play.example".into()]).unwrap();
+        }
+        assert!(!read().contains(leaked.trim()));
+    }
+}

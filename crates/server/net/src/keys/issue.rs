@@ -9,6 +9,7 @@ use rustls::pki_types::ServerName;
 use std::io::Write;
 
 const NAMES_TAG: &str = "IRONFIELD NODE NAMES";
+const SECOND_IS_OLD_TAG: &str = "IRONFIELD SECOND KEY IS OLD";
 const KEY_TAG: &str = "PRIVATE KEY";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,25 +60,36 @@ impl std::str::FromStr for RotationStep {
     }
 }
 
-impl RotationStep {
-    /// Applies this step to `keys`, of which the first is in use. `Use` swaps two keys, so
-    /// repeating it undoes it.
-    fn apply<K>(
-        self,
-        keys: &mut Vec<K>,
+/// The accepted keys of one kind, of which the first is in use. There are two during a rotation.
+pub(super) struct Ring<K> {
+    pub keys: Vec<K>,
+    /// Whether the second key is the old one, as it is between `use` and `retire`.
+    pub is_second_old: bool,
+}
+
+impl<K> Ring<K> {
+    fn of(key: K) -> Ring<K> {
+        Ring { keys: vec![key], is_second_old: false }
+    }
+
+    /// Takes `step` if it is the one that is due. Any other could keep the key that has leaked.
+    fn take(
+        &mut self,
+        step: RotationStep,
         make: impl FnOnce() -> Result<K, String>,
     ) -> Result<(), String> {
-        match (self, keys.len()) {
-            (RotationStep::Add, 1) => keys.push(make()?),
-            (RotationStep::Add, _) => {
-                return Err("a rotation is under way: use or retire first".into());
-            }
-            (RotationStep::Use, 2) => keys.swap(0, 1),
-            (RotationStep::Use, _) => {
-                return Err("there is not one new key to use: add first".into());
-            }
-            (RotationStep::Retire, _) => keys.truncate(1),
+        let (due, state) = match (self.keys.len(), self.is_second_old) {
+            (1, _) => (RotationStep::Add, "no rotation is under way, so the next step is `add`"),
+            (_, false) => (RotationStep::Use, "a key has been added, so the next step is `use`"),
+            (_, true) => (RotationStep::Retire, "the new key is in use, so only `retire` is left"),
+        };
+        match step {
+            _ if step != due => return Err(format!("nothing changed: {state}")),
+            RotationStep::Add => self.keys.push(make()?),
+            RotationStep::Use => self.keys.swap(0, 1),
+            RotationStep::Retire => self.keys.truncate(1),
         }
+        self.is_second_old = step == RotationStep::Use;
         Ok(())
     }
 }
@@ -89,12 +101,12 @@ pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
     }
     check_names(names).map_err(at(dir))?;
     std::fs::create_dir_all(dir).map_err(at(dir))?;
-    write_authority(dir, &[new_authority().map_err(at(dir))?], names)?;
+    write_authority(dir, &Ring::of(new_authority().map_err(at(dir))?), names)?;
     let mut cluster = ClusterId::default();
     getrandom::fill(&mut cluster.0).map_err(at(dir))?;
     write(&dir.join(CLUSTER_FILE), &format!("{cluster}\n"), PUBLIC)?;
     for file in secret_files {
-        write_secrets(&dir.join(file), &[new_secret().map_err(at(dir))?])?;
+        write_secrets(&dir.join(file), &Ring::of(new_secret().map_err(at(dir))?))?;
     }
     write(&dir.join(TRUST_FILE), &trust_pem(dir)?, PUBLIC)
 }
@@ -103,8 +115,8 @@ pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
 pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysError> {
     let rotate_secrets = |file| {
         let path = dir.join(file);
-        let mut secrets = read_secrets(&path)?;
-        step.apply(&mut secrets, new_secret).map_err(at(&path))?;
+        let mut secrets = read_ring(&path)?;
+        secrets.take(step, new_secret).map_err(at(&path))?;
         write_secrets(&path, &secrets)
     };
     match kind {
@@ -112,14 +124,14 @@ pub fn rotate(dir: &Path, kind: Kind, step: RotationStep) -> Result<(), KeysErro
         // This is how a folder from before there were scopes gains one.
         Kind::Api(scope) if step == RotationStep::Add && !dir.join(scope.file()).exists() => {
             read_secrets(&dir.join(Scope::Operator.file()))?;
-            write_secrets(&dir.join(scope.file()), &[new_secret().map_err(at(dir))?])?;
+            write_secrets(&dir.join(scope.file()), &Ring::of(new_secret().map_err(at(dir))?))?;
         }
         Kind::Api(scope) => rotate_secrets(scope.file())?,
         Kind::Datagram => rotate_secrets(DATAGRAM_FILE)?,
         Kind::Authority => {
             let path = dir.join(AUTHORITY_KEY_FILE);
             let (mut keys, names) = parse_authority(&read(&path)?).map_err(at(&path))?;
-            step.apply(&mut keys, new_authority).map_err(at(&path))?;
+            keys.take(step, new_authority).map_err(at(&path))?;
             write_authority(dir, &keys, &names)?;
         }
     }
@@ -178,16 +190,21 @@ fn new_authority() -> Result<KeyPair, String> {
     KeyPair::generate_for(SIGNATURES).map_err(|error| error.to_string())
 }
 
-fn parse_authority(text: &str) -> Result<(Vec<KeyPair>, Vec<String>), Box<dyn std::error::Error>> {
-    let (mut keys, mut names) = (Vec::new(), Vec::new());
+fn parse_authority(text: &str) -> Result<(Ring<KeyPair>, Vec<String>), Box<dyn std::error::Error>> {
+    let (mut keys, mut names, mut is_second_old) = (Vec::new(), Vec::new(), false);
     for block in pem::parse_many(text)? {
         match block.tag() {
             KEY_TAG => keys.push(KeyPair::try_from(block.contents())?),
+            SECOND_IS_OLD_TAG => is_second_old = true,
             NAMES_TAG => names.extend(str::from_utf8(block.contents())?.lines().map(String::from)),
             _ => {}
         }
     }
-    if keys.is_empty() { Err("it holds no key".into()) } else { Ok((keys, names)) }
+    if keys.is_empty() {
+        Err("it holds no key".into())
+    } else {
+        Ok((Ring { keys, is_second_old }, names))
+    }
 }
 
 /// The contents of an authority's certificate. They follow from its key alone, so the certificate
@@ -217,7 +234,8 @@ fn node_pem(authority: &KeyPair, names: &[String]) -> Result<String, rcgen::Erro
     Ok(certificate.pem() + &key.serialize_pem())
 }
 
-fn write_authority(dir: &Path, keys: &[KeyPair], names: &[String]) -> Result<(), KeysError> {
+fn write_authority(dir: &Path, ring: &Ring<KeyPair>, names: &[String]) -> Result<(), KeysError> {
+    let keys = &ring.keys;
     let certify = |key| authority_params(key).self_signed(key).map(|certificate| certificate.pem());
     let certificates = keys.iter().map(certify).collect::<Result<String, _>>().map_err(at(dir))?;
     let node = node_pem(&keys[0], names).map_err(at(dir))?;
@@ -225,13 +243,19 @@ fn write_authority(dir: &Path, keys: &[KeyPair], names: &[String]) -> Result<(),
     if !names.is_empty() {
         private += &block(NAMES_TAG, names.join("\n").as_bytes());
     }
-    write(&dir.join(AUTHORITY_KEY_FILE), &private, PRIVATE)?;
+    if ring.is_second_old {
+        private += &block(SECOND_IS_OLD_TAG, b"yes");
+    }
     write(&dir.join(AUTHORITY_FILE), &certificates, PUBLIC)?;
-    write(&dir.join(NODE_FILE), &node, PRIVATE)
+    write(&dir.join(NODE_FILE), &node, PRIVATE)?;
+    // This file says which step is due, so a step that was cut short can be taken again.
+    write(&dir.join(AUTHORITY_KEY_FILE), &private, PRIVATE)
 }
 
-fn write_secrets(path: &Path, secrets: &[Secret]) -> Result<(), KeysError> {
-    write(path, &secrets.iter().map(|key| hex::encode(key) + "\n").collect::<String>(), PRIVATE)
+fn write_secrets(path: &Path, ring: &Ring<Secret>) -> Result<(), KeysError> {
+    let lines = Vec::from_iter(ring.keys.iter().map(hex::encode)).join("\n");
+    let label = if ring.is_second_old { OLD_LABEL } else { "" };
+    write(path, &format!("{lines}{label}\n"), PRIVATE)
 }
 
 const PRIVATE: u32 = 0o600;

@@ -8,7 +8,7 @@
 //! | `authority.pem` | The certificates of the cluster's own authority. |
 //! | `authority.key` | Their keys, and the names to certify. Only [`rotate`] and [`add_names`] need it: keep it off the servers. |
 //! | `node.pem` | The certificate and key with which servers prove themselves. |
-//! | `ticket.keys`, `api.keys`, `datagram.keys` | One secret a line. The first is used and all are accepted. |
+//! | `ticket.keys`, `api.keys`, `datagram.keys` | One secret a line. The first is used and all are accepted. One that awaits `retire` is labelled `old`. |
 //! | `matchmaker.keys`, `read-only.keys` | Optional: like `api.keys`, which is the operator's, for the narrower [`Scope`]s. |
 //! | `public.pem`, `public.key` | Optional: the operator's own certificate, for browsers. |
 //! | `public-authority.pem` | Optional: further authorities to copy into `trust.pem`, such as that of a proxy. |
@@ -29,6 +29,7 @@ use api_keys::ApiKeys;
 use ironfield_protocol::ClusterId;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_transport_tls::trust::NODE_NAME;
+use issue::Ring;
 use rustls::{ClientConfig, ServerConfig};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -69,14 +70,23 @@ fn read(path: &Path) -> Result<String, KeysError> {
 
 type Secret = [u8; 32];
 
-/// Reads a file of secrets, and fails if it has none.
+/// Ends a file of secrets whose last key is about to be retired.
+const OLD_LABEL: &str = " old";
+
 fn read_secrets(path: &Path) -> Result<Vec<Secret>, KeysError> {
+    read_ring(path).map(|ring| ring.keys)
+}
+
+/// Reads a file of secrets, and fails if it has none.
+fn read_ring(path: &Path) -> Result<Ring<Secret>, KeysError> {
+    let text = read(path)?;
+    let unlabelled = text.trim_end().strip_suffix(OLD_LABEL);
     let parse = |line| {
         let mut secret = [0; 32];
         hex::decode_to_slice(line, &mut secret).map(|()| secret)
     };
-    match read(path)?.split_whitespace().map(parse).collect::<Result<Vec<_>, _>>() {
-        Ok(secrets) if !secrets.is_empty() => Ok(secrets),
+    match unlabelled.unwrap_or(&text).split_whitespace().map(parse).collect::<Result<Vec<_>, _>>() {
+        Ok(keys) if !keys.is_empty() => Ok(Ring { keys, is_second_old: unlabelled.is_some() }),
         _ => Err(at(path)("expected lines of 64 hexadecimal digits")),
     }
 }
