@@ -63,7 +63,8 @@ fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
 
     assert!(keys::rotate(dir.path(), Kind::Api(keys::Scope::Operator), RotationStep::Use).is_err());
     rotate(RotationStep::Add);
-    assert_eq!(in_use(), old);
+    let shipped = Trust::load(&dir.path().join(TRUST_FILE)).unwrap().datagram_key();
+    assert_eq!(in_use(), (old.0.clone(), old.1.clone(), shipped));
     let verifier_one_stage_behind = keys.tickets();
     rotate(RotationStep::Use);
     let new = in_use();
@@ -73,6 +74,7 @@ fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
     rotate(RotationStep::Retire);
     assert_eq!((old_accepted(), keys.datagram_secrets().len()), ((false, false), 1));
     assert_eq!(Trust::load(&dir.path().join(TRUST_FILE)).unwrap().datagram_key(), new.2);
+    assert_eq!(shipped, new.2, "games that shipped between `add` and `use` are locked out");
 }
 
 #[test]

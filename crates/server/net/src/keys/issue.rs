@@ -72,6 +72,10 @@ impl<K> Ring<K> {
         Ring { keys: vec![key], is_second_old: false }
     }
 
+    fn newest(&self) -> &K {
+        &self.keys[if self.is_second_old { 0 } else { self.keys.len() - 1 }]
+    }
+
     /// Takes `step` if it is the one that is due. Any other could keep the key that has leaked.
     fn take(
         &mut self,
@@ -164,7 +168,8 @@ fn check_names(names: &[String]) -> Result<(), String> {
 }
 
 pub(super) fn trust_pem(dir: &Path) -> Result<String, KeysError> {
-    let secret = read_secrets(&dir.join(DATAGRAM_FILE))?[0];
+    // Games are given this file after `add`, so it names the key that will outlast the rotation.
+    let secret = *read_ring(&dir.join(DATAGRAM_FILE))?.newest();
     let public = curve25519_dalek::MontgomeryPoint::mul_base_clamped(secret).to_bytes();
     let operators = read(&dir.join(PUBLIC_AUTHORITY_FILE)).map_or(String::new(), |pem| pem + "\n");
     Ok(read(&dir.join(AUTHORITY_FILE))?
