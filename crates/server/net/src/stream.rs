@@ -3,6 +3,7 @@
 //! It remembers whether the poller last found it readable and writable. That saves the system calls
 //! that would only return `WouldBlock`.
 
+use crate::keys::NodeCertificate;
 use crate::wire_bytes::TcpCounter;
 use crate::{Faults, Traffic};
 use ironfield_transport_tls::Tls;
@@ -92,6 +93,14 @@ impl Stream {
     /// Starts to load the TLS session, ahead of a read or a write.
     pub fn prefetch(&self) {
         self.tls.as_deref().into_iter().for_each(ironfield_prefetch::value);
+    }
+
+    pub(crate) fn peer_certificate(&self) -> Option<NodeCertificate> {
+        self.tls.as_ref()?.peer_certificates().map(NodeCertificate::of)
+    }
+
+    pub(crate) fn export_secret(&self, label: &[u8]) -> Option<[u8; 32]> {
+        self.tls.as_ref()?.export_secret(label)
     }
 
     pub fn tcp(&self) -> &TcpStream {

@@ -219,6 +219,48 @@ fn servers_one_stage_apart_in_a_rotation_still_connect_and_the_retired_authority
     assert!(!run(&mut nodes, 0.4, |nodes| nodes[1].described_peers() > 0));
 }
 
+/// Replaces the keys in `to` with those in `from`.
+fn copy_keys(from: &tempfile::TempDir, to: &tempfile::TempDir) {
+    for file in std::fs::read_dir(from.path()).unwrap().flatten() {
+        std::fs::copy(file.path(), to.path().join(file.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn retiring_an_authority_closes_a_thiefs_connections_and_no_honest_one() {
+    let (source, _) = new_keys();
+    let copies = [(); 3].map(|()| {
+        let dir = tempfile::tempdir().unwrap();
+        copy_keys(&source, &dir);
+        (Keys::open(dir.path()).unwrap(), dir)
+    });
+    let mut nodes = [1, 2, 3].map(|id| host(id, Some(&copies[id as usize - 1].0)));
+    nodes[0].seed(&nodes[1]);
+    nodes[2].seed(&nodes[1]);
+    let honest = |nodes: &[Node]| [nodes[0].connection(2), nodes[1].connection(1)];
+    let thiefs = |nodes: &[Node]| {
+        [(2, 1), (2, 2), (0, 3), (1, 3)].map(|(from, to)| nodes[from].connection(to).is_some())
+    };
+    assert!(run(&mut nodes, 30.0, |nodes| linked(nodes) && thiefs(nodes) == [true; 4]));
+    let before = honest(&nodes);
+
+    for step in [RotationStep::Add, RotationStep::Use, RotationStep::Retire] {
+        assert_eq!(thiefs(&nodes), [true; 4]);
+        keys::rotate(source.path(), Kind::Authority, step).unwrap();
+        for (at, (keys, dir)) in copies[..2].iter().enumerate() {
+            copy_keys(&source, dir);
+            keys.reload().unwrap();
+            // A message that follows the change shows that the other end has dealt with it.
+            nodes[at].step();
+            nodes[at].send(2 - at as u32, b"after");
+            let count = nodes[1 - at].received.len();
+            assert!(run(&mut nodes, 30.0, |nodes| nodes[1 - at].received.len() > count));
+        }
+    }
+    assert!(run(&mut nodes, 30.0, |nodes| thiefs(nodes) == [false; 4]), "the thief is still in");
+    assert_eq!(honest(&nodes), before);
+}
+
 #[test]
 fn callers_that_have_not_said_who_they_are_are_read_one_in_each_pass() {
     let mut node = host(1, None);

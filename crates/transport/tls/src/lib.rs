@@ -11,7 +11,7 @@ pub mod trust;
 
 pub use provider::PROVIDER;
 
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::Arc;
@@ -44,6 +44,16 @@ impl Tls {
     /// Whether the other end has sent anything at all.
     pub fn is_answered(&self) -> bool {
         self.is_answered
+    }
+
+    /// The chain that the other end showed in the handshake.
+    pub fn peer_certificates(&self) -> Option<&[CertificateDer<'static>]> {
+        self.connection.peer_certificates()
+    }
+
+    /// A secret that only the two ends of this session have (RFC 5705), once the handshake is over.
+    pub fn export_secret(&self, label: &[u8]) -> Option<[u8; 32]> {
+        self.connection.export_keying_material([0; 32], label, None).ok()
     }
 
     /// Whether records are waiting for room in the socket.

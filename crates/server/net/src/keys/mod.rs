@@ -1,6 +1,5 @@
 //! A cluster's secrets: one directory, made by one command and copied to every server. There is no
 //! default for any of them. A running process rereads the directory every second.
-//! Connections that are already open keep their keys, so after a theft restart the servers as well.
 //!
 //! | File | Holds |
 //! |---|---|
@@ -17,12 +16,15 @@
 mod api_keys;
 mod certificate_choice;
 mod issue;
+mod node_certificate;
 mod resumption;
 mod tls;
 
 pub use api_keys::{KeyName, Scope};
 pub use ironfield_transport_tls::trust::Trust;
 pub use issue::{Kind, RotationStep, add_names, rotate};
+pub use node_certificate::NodeCertificate;
+pub(crate) use node_certificate::Proof;
 
 use crate::lock;
 use api_keys::ApiKeys;
@@ -30,6 +32,7 @@ use ironfield_protocol::ClusterId;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_transport_tls::trust::NODE_NAME;
 use issue::Ring;
+use node_certificate::NodeCredentials;
 use rustls::{ClientConfig, ServerConfig};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -249,6 +252,10 @@ impl Keys {
 
     pub fn trust(&self) -> Trust {
         lock(&self.0.loaded).trust.clone()
+    }
+
+    pub(crate) fn node_credentials(&self) -> Arc<NodeCredentials> {
+        lock(&self.0.loaded).tls.node.clone()
     }
 
     pub(crate) fn peer_server(&self) -> Arc<ServerConfig> {

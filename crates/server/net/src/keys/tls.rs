@@ -1,6 +1,7 @@
 //! Turns the keys directory into rustls configurations.
 
 use super::certificate_choice::{CertificateChoice, PublicCertificate};
+use super::node_certificate::NodeCredentials;
 use super::resumption::Resumption;
 use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at, read};
 use crate::clock;
@@ -23,6 +24,7 @@ pub(super) struct Configs {
     pub resumable: Arc<ServerConfig>,
     pub peer_server: Arc<ServerConfig>,
     pub peer_client: Arc<ClientConfig>,
+    pub node: Arc<NodeCredentials>,
     choice: CertificateChoice,
 }
 
@@ -61,6 +63,7 @@ impl Configs {
         Ok(Configs {
             public: Arc::new(server(DEFAULT_VERSIONS, anyone(), choice.clone())),
             resumable: Arc::new(resumable),
+            node: Arc::new(NodeCredentials::new(choice.node.clone(), nodes_only.clone())),
             peer_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, node_only)),
             peer_client: Arc::new(peer_client),
             choice,

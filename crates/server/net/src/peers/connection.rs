@@ -2,8 +2,10 @@
 //!
 //! No message is empty, so an empty frame is used to mean that the next frame is a [`Control`].
 
+use super::rotation::Shown;
 use super::{ConnectionId, Purpose};
 use crate::Stream;
+use crate::keys::Proof;
 use ironfield_prefetch::GROUP;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
@@ -38,6 +40,8 @@ pub(super) enum Control {
     Nodes(Vec<Entry>),
     KeepAlive,
     Hello(Box<Hello>),
+    /// The sender's certificate, after a change of its keys.
+    Certificate(Proof),
 }
 
 /// The first frame from each end. It is always in the first format.
@@ -81,6 +85,7 @@ pub(super) struct Connection {
     /// Whether the other end is in another cell. The two then tell each other nothing about their
     /// cells' nodes.
     pub is_foreign: bool,
+    pub shown: Shown,
     pub opened: Time,
     pub handshake_timeout: Duration,
     pub heard: Time,
@@ -105,6 +110,7 @@ impl Connection {
             process: None,
             format: Format::FIRST,
             is_foreign: false,
+            shown: Shown::default(),
             opened: now,
             handshake_timeout: super::HANDSHAKE_TIMEOUT,
             heard: now,

@@ -38,6 +38,9 @@ pub(super) fn deliver(
                 handle(PeerEvent::Frame { connection: connection.id, node, purpose, body });
             }
             (Some(Incoming::Control(Control::KeepAlive)), Some(_)) => {}
+            (Some(Incoming::Control(Control::Certificate(proof))), Some(_)) => {
+                connection.on_proof(proof)?;
+            }
             (Some(Incoming::Control(Control::Nodes(nodes))), Some(_)) => {
                 membership.update(|view| view.merge_all(nodes))
             }

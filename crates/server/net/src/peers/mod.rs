@@ -6,6 +6,7 @@ mod dialer;
 mod handshake;
 mod priority;
 mod retransmission;
+mod rotation;
 
 pub use connection::PEER_FRAME_MAX;
 
@@ -186,6 +187,12 @@ impl PeerConnections {
                     dialer.map(Dialer::succeeded);
                 }
             }
+            // This comes after reading, since a newer certificate may have been waiting there.
+            if let (Some(keys), Some(_)) = (&self.config.keys, connection.remote)
+                && let Err(error) = connection.follow_keys(keys)
+            {
+                connection.failure.get_or_insert(error);
+            }
             if connection.failure.is_some() {
                 failed.push(slot);
             }
@@ -333,6 +340,8 @@ impl PeerConnections {
             return Err(io::Error::other("too many peer connections"));
         }
         retransmission::shorten_timeout(&tcp);
+        // This is read first, so that keys which change meanwhile count as a change.
+        let shown = rotation::Shown::since(self.config.keys.as_ref().map_or(0, Keys::version));
         let stream = match (&self.config.keys, dialed) {
             (None, _) => Stream::plain(tcp),
             (Some(keys), None) => Stream::tls_server(tcp, keys.peer_server())?,
@@ -346,6 +355,7 @@ impl PeerConnections {
         self.connections_made += 1;
         let id = ConnectionId(self.connections_made * PeerConnections::TOKENS as u64 + slot as u64);
         self.connections.insert(Connection::new(id, stream, dialed, now));
+        self.connections[slot].shown = shown;
         Ok(id)
     }
 
