@@ -87,10 +87,14 @@ impl Node {
             anyhow::bail!("timed out");
         }
         let client = self.peer_client.get(&self.keys, to.connect_timeout())?;
-        let request = (client.post(format!("{}{path}", to.url)))
-            .bearer_auth(self.keys.peer_key())
-            .header(FROM, encode(self.membership.view().me()))
-            .header(TO, encode(&to.meant));
+        let request = client.post(format!("{}{path}", to.url));
+        let request = match (self.tls, to.url.starts_with("https://")) {
+            (true, true) => request,
+            (true, false) => anyhow::bail!("a node without --plaintext calls only https://"),
+            (false, _) => request.bearer_auth(self.keys.peer_key()),
+        };
+        let request =
+            request.header(FROM, encode(self.membership.view().me())).header(TO, encode(&to.meant));
         let response = request.body(body).timeout(timeout).send().await?;
         if response.status() == StatusCode::MISDIRECTED_REQUEST {
             let rejection: Rejection = decode(response.headers(), REJECTION)?;

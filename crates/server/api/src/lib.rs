@@ -80,6 +80,8 @@ pub struct Node {
     build: &'static str,
     membership: Membership,
     started: Instant,
+    /// Whether its API, and so that of every node that it calls, uses TLS.
+    tls: bool,
     keys: Keys,
     faults: Faults,
     registry: Registry,
@@ -134,6 +136,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         build,
         membership,
         started: Instant::now(),
+        tls,
         keys,
         faults,
         registry,

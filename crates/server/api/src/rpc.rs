@@ -84,11 +84,12 @@ impl PeerClient {
         {
             return Ok(client.clone());
         }
-        let mut tls = (*keys.trust().tls()).clone();
-        tls.alpn_protocols = vec![b"h2".into()];
+        let mut tls = (*keys.api_client_tls()).clone();
+        tls.alpn_protocols = vec![b"h2".into(), crate::http::NODE_PROTOCOL.into()];
         let client = reqwest::Client::builder()
             .tls_backend_preconfigured(tls)
             .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
             .http2_prior_knowledge()
             .connect_timeout(connect_timeout)
             .http2_keep_alive_interval(PING_AFTER)

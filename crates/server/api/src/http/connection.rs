@@ -60,6 +60,10 @@ impl Caller {
         self.is_peer.store(true, Relaxed);
     }
 
+    pub fn is_peer(&self) -> bool {
+        self.is_peer.load(Relaxed)
+    }
+
     fn traffic(&self) -> Traffic {
         if self.is_peer.load(Relaxed) { Traffic::Peer } else { Traffic::Client }
     }
@@ -124,11 +128,16 @@ async fn connect(
     if !tls {
         return serve_http(socket, router, caller).await;
     }
-    let mut config = node.keys.api_tls(socket.tcp.local_addr()?.ip());
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    let handshake = tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(socket);
-    serve_http(tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??, router, caller)
-        .await
+    let local = socket.tcp.local_addr()?.ip();
+    let handshake = super::tls::accept(&node.keys, socket, local);
+    let (stream, certificate) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
+    let Some(certificate) = certificate else { return serve_http(stream, router, caller).await };
+    caller.note_peer();
+    tokio::select! {
+        biased;
+        error = super::tls::until_retired(&node.keys, &certificate) => Err(error),
+        served = serve_http(stream, router, caller) => served,
+    }
 }
 
 async fn serve_http(

@@ -69,14 +69,18 @@ pub async fn require_api_key(
 }
 
 /// Lets through only the requests of other nodes that are meant for this one.
-pub async fn require_peer_key(
+pub async fn require_peer(
     State(node): Shared,
     Extension(caller): Extension<Arc<Caller>>,
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    authenticate(&request, |key| node.keys.accepts_peer_key(key).then_some(()))?;
-    caller.note_peer();
+    if !node.tls {
+        authenticate(&request, |key| node.keys.accepts_peer_key(key).then_some(()))?;
+        caller.note_peer();
+    } else if !caller.is_peer() {
+        return Err(Error::new(ProblemCode::Unauthorized, "this needs a node's certificate"));
+    }
     caller.until_connected(&node.faults).await;
     crate::envelope::receive(&node, request, next).await
 }

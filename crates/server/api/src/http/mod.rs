@@ -10,11 +10,13 @@ mod key_shares;
 mod public;
 mod readiness;
 mod scopes;
+mod tls;
 
 pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;
 pub use guard::Limits;
 pub use scopes::forbidden;
+pub use tls::NODE_PROTOCOL;
 
 use crate::archive::peers;
 use crate::rpc::{self, Rpc};
@@ -50,7 +52,7 @@ fn router(node: Arc<Node>) -> Router {
         .route_layer(from_fn_with_state(node.clone(), guard::require_api_key));
     let internal = internal()
         .layer(DefaultBodyLimit::max(RPC_BYTES_MAX))
-        .route_layer(from_fn_with_state(node.clone(), guard::require_peer_key));
+        .route_layer(from_fn_with_state(node.clone(), guard::require_peer));
     Router::new()
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))

@@ -21,5 +21,6 @@ mod scopes;
 mod season;
 mod settings;
 mod shares;
+mod stolen_keys;
 mod upgrades;
 mod write_once;

@@ -10,7 +10,7 @@
 //! | `ticket.keys`, `api.keys`, `datagram.keys` | One secret a line. The first is used and all are accepted. One that awaits `retire` is labelled `old`. |
 //! | `matchmaker.keys`, `read-only.keys` | Optional: like `api.keys`, which is the operator's, for the narrower [`Scope`]s. |
 //! | `public.pem`, `public.key` | Optional: the operator's own certificate, for browsers. |
-//! | `public-authority.pem` | Optional: further authorities to copy into `trust.pem`, such as that of a proxy. |
+//! | `public-authority.pem` | Optional: further authorities to copy into `trust.pem`, such as that of a proxy. Servers do not trust them. |
 //! | `trust.pem` | No secret: what a client needs in order to recognise the cluster. |
 
 mod api_keys;
@@ -213,8 +213,8 @@ impl Keys {
         lock(&self.0.loaded).api.identify(offered)
     }
 
-    /// The key that servers present to each other's HTTP API. It is derived from the ticket key,
-    /// which only servers have, and so it is rotated with that key.
+    /// The key that servers without TLS present to each other's HTTP API. It is derived from the
+    /// ticket key, which only servers have, and so it is rotated with that key.
     pub fn peer_key(&self) -> String {
         hex::encode(lock(&self.0.loaded).peer[0])
     }
@@ -254,11 +254,22 @@ impl Keys {
         lock(&self.0.loaded).trust.clone()
     }
 
+    /// The TLS settings for calling another node's API. They trust only the cluster's authority.
+    pub fn api_client_tls(&self) -> Arc<ClientConfig> {
+        lock(&self.0.loaded).tls.api_client.clone()
+    }
+
+    /// Whether a certificate that a node once showed is still of an accepted authority.
+    pub fn accepts_node(&self, certificate: &NodeCertificate) -> bool {
+        self.node_credentials().accept(certificate)
+    }
+
     pub(crate) fn node_credentials(&self) -> Arc<NodeCredentials> {
         lock(&self.0.loaded).tls.node.clone()
     }
 
-    pub(crate) fn peer_server(&self) -> Arc<ServerConfig> {
+    /// The TLS settings for a caller that must show a certificate of the cluster.
+    pub fn peer_server(&self) -> Arc<ServerConfig> {
         lock(&self.0.loaded).tls.peer_server.clone()
     }
 

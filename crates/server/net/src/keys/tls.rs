@@ -24,6 +24,8 @@ pub(super) struct Configs {
     pub resumable: Arc<ServerConfig>,
     pub peer_server: Arc<ServerConfig>,
     pub peer_client: Arc<ClientConfig>,
+    /// Like `peer_client`, but it accepts a node's certificate at any address.
+    pub api_client: Arc<ClientConfig>,
     pub node: Arc<NodeCredentials>,
     choice: CertificateChoice,
 }
@@ -53,6 +55,10 @@ impl Configs {
         let peer_client = client_builder().with_root_certificates(roots);
         let mut peer_client = peer_client.with_client_auth_cert(chain, key).map_err(at(&node))?;
         peer_client.resumption = rustls::client::Resumption::disabled();
+        let own_authority = trust(&read(&authority)?).map_err(at(&authority))?;
+        let mut api_client = ClientConfig::clone(&own_authority.tls());
+        api_client.client_auth_cert_resolver = peer_client.client_auth_cert_resolver.clone();
+        api_client.resumption = rustls::client::Resumption::disabled();
 
         let anyone = WebPkiClientVerifier::no_client_auth;
         // A resumed TLS 1.2 session makes no key exchange, so a stolen key would open old traffic.
@@ -66,6 +72,7 @@ impl Configs {
             node: Arc::new(NodeCredentials::new(choice.node.clone(), nodes_only.clone())),
             peer_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, node_only)),
             peer_client: Arc::new(peer_client),
+            api_client: Arc::new(api_client),
             choice,
         })
     }

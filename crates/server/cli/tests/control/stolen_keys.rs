@@ -1,0 +1,66 @@
+//! What a node gives away when it calls another, and what is left to a thief after a rotation.
+
+use crate::lab::{Lab, text, until};
+use crate::openapi::Api;
+use std::io::Read;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+#[test]
+fn a_node_calls_only_those_who_show_the_clusters_certificate() {
+    let lab = Lab::new(true);
+    let public = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    std::fs::write(lab.path("keys/public-authority.pem"), public.cert.pem()).unwrap();
+    let lab = lab.with_cell("");
+    let trap = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = trap.local_addr().unwrap().port();
+
+    ironfield_server_api::install_crypto();
+    let mut tls = rustls::ServerConfig::builder()
+        .with_no_client_auth()
+        .with_single_cert(vec![public.cert.der().clone()], public.signing_key.into())
+        .unwrap();
+    tls.alpn_protocols = vec![b"h2".into()];
+    let caught = std::thread::scope(|scope| {
+        let caught = scope.spawn(|| {
+            let tls = rustls::ServerConnection::new(Arc::new(tls)).unwrap();
+            rustls::StreamOwned::new(tls, trap.accept().unwrap().0).read(&mut [0; 99])
+        });
+        assert!(!lab.run(1, &format!("admin add https://localhost:{port}")).status.success());
+        caught.join().unwrap()
+    });
+    assert!(caught.is_err(), "a stranger with a public certificate was sent a request");
+
+    let refusal = text(&lab.run(1, &format!("admin add http://127.0.0.1:{port}")));
+    trap.set_nonblocking(true).unwrap();
+    assert!(trap.accept().is_err() && refusal.contains("--plaintext"), "{refusal}");
+}
+
+/// Whatever a node sends to a member, a thief who is still a member can keep.
+#[test]
+fn no_secret_in_a_header_opens_the_calls_between_nodes() {
+    let lab = Lab::new(true).with_cell("");
+    let api = Api::new(&lab.url(1), &lab.keys.peer_key(), &lab.keys.trust());
+    assert_eq!(api.unchecked("POST /internal/rpc/members", None, vec![]).unwrap().status, 401);
+}
+
+#[test]
+fn a_node_that_is_left_with_a_retired_certificate_is_put_out() {
+    let mut lab = Lab::new(true).with_cell("");
+    ironfield_loadtest::cluster::disk::copy(&lab.path("keys"), &lab.path("stolen")).unwrap();
+    lab.plan(4, "gateway", &format!("{} --keys stolen", lab.as_peer(1)));
+    lab.start(4);
+    lab.await_members(4, 4);
+    let thief = lab.api(4);
+
+    for step in ["add", "use", "retire"] {
+        lab.run_ok(1, &format!("keys rotate keys authority {step}"));
+    }
+    for route in ["GET /readyz", "GET /v1/cluster"] {
+        let status = || thief.unchecked(route, None, vec![]).map(|answer| answer.status);
+        until("no host serves the thief", || status().filter(|&status| status == 503));
+    }
+    lab.keys.reload().unwrap();
+    lab.run_ok(1, "admin remove 4");
+    lab.await_members(1, 3);
+}
