@@ -8,13 +8,24 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// What the cluster records about one founded cell.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellRecord {
     pub identity: Identity,
     /// The base URLs of the APIs of some of its hosts. Any of them can name all the others.
     pub contacts: Vec<String>,
     /// An operator has retired it. Nothing undoes that.
     pub retired: bool,
+    /// It rises with each change, so that an old record cannot take the place of a newer one.
+    #[serde(default)]
+    pub version: u64,
+}
+
+impl CellRecord {
+    /// The order of the records of one cell. It is total, so all nodes come to agree.
+    pub(crate) fn outranks(&self, other: &CellRecord) -> bool {
+        (self.retired, self.version, &self.contacts)
+            > (other.retired, other.version, &other.contacts)
+    }
 }
 
 impl View {
@@ -53,7 +64,9 @@ impl View {
         let identity = self.me().identity().any_node();
         let contacts = Vec::from_iter(self.hosts(identity.cell).into_iter().filter_map(|h| h.api));
         let is_fit = identity.founding.is_some() && contacts.len() >= HOSTS_MIN;
-        is_fit.then_some(CellRecord { identity, contacts, retired: false })
+        let known = self.record(identity.cell).cloned().unwrap_or_default();
+        let version = known.version.saturating_add(1);
+        is_fit.then_some(CellRecord { identity, contacts, version, ..known })
     }
 
     /// This is false while there may be other cells and nothing has told this node of any.
@@ -75,11 +88,11 @@ impl View {
             && records.into_iter().fold(false, |changed, it| changed | self.merge_record(it))
     }
 
-    /// Takes in a record, unless it would give a number to a second cell or undo a retirement.
+    /// Takes in a record, unless a later one is known or it would give a number to a second cell.
     pub(crate) fn merge_record(&mut self, record: CellRecord) -> bool {
         let cell = record.identity.cell;
         let is_stranger = record.identity.check(self.identity_of(cell, None)).is_err();
-        if is_stranger || self.is_retired(cell) || self.record(cell) == Some(&record) {
+        if is_stranger || self.record(cell).is_some_and(|known| !record.outranks(known)) {
             return false;
         }
         if record.retired && cell == self.me().info.cell {

@@ -17,7 +17,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// long is dead.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(25 * 60);
 
-/// The longest line that a watch may send. Our values are a few hundred bytes each.
+/// The longest answer, or line of a watch. Our values are under a kilobyte each.
 const LINE_BYTES_MAX: usize = 16 << 20;
 
 /// A client of one etcd cluster, which moves to the next endpoint after a failure.
@@ -28,8 +28,14 @@ pub struct Etcd {
     current: Arc<AtomicUsize>,
 }
 
-/// A key without the prefix that was asked for, and its value unless it was deleted.
-pub(crate) type Change = (String, Option<Vec<u8>>);
+/// The latest write to one key.
+pub(crate) struct Change {
+    /// The key without the prefix that was asked for.
+    pub name: String,
+    /// This is `None` if the key was deleted.
+    pub value: Option<Vec<u8>>,
+    pub revision: u64,
+}
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -55,14 +61,20 @@ struct Event {
 #[derive(Deserialize)]
 struct Pair {
     key: String,
-    value: Option<String>,
+    /// The gateway leaves out an empty value.
+    #[serde(default)]
+    value: String,
+    /// It is left out for a key that was deleted.
+    version: Option<String>,
+    mod_revision: String,
 }
 
 impl Pair {
     fn into_change(self, prefix: &str) -> Result<Change> {
-        let key = String::from_utf8(BASE64.decode(self.key)?)?;
+        let key = String::from_utf8_lossy(&BASE64.decode(self.key)?).into_owned();
         let name = key.strip_prefix(prefix).context("etcd sent a key that was not asked for")?;
-        Ok((name.into(), self.value.map(|value| BASE64.decode(value)).transpose()?))
+        let value = self.version.map(|_| BASE64.decode(self.value)).transpose()?;
+        Ok(Change { name: name.into(), value, revision: self.mod_revision.parse()? })
     }
 }
 
@@ -91,31 +103,38 @@ impl Etcd {
         self.post("kv/put", body).await.map(drop)
     }
 
-    /// Writes `value` if the key holds `expected`, and returns whether it did.
+    async fn call(&self, path: &str, body: Value) -> Result<ResponseBody> {
+        let (mut response, mut json) = (self.post(path, body).await?, Vec::new());
+        let deadline = tokio::time::Instant::now() + REQUEST_TIMEOUT;
+        while let Some(chunk) = tokio::time::timeout_at(deadline, response.chunk()).await?? {
+            json.extend_from_slice(&chunk);
+            ensure!(json.len() < LINE_BYTES_MAX, "etcd sent an endless answer");
+        }
+        Ok(serde_json::from_slice(&json)?)
+    }
+
+    /// Writes `value` if the key was last written at `revision`, which is 0 if there is no such key.
+    /// Returns the change if it did.
     pub(crate) async fn compare_and_put(
         &self,
-        key: &str,
-        expected: Option<&[u8]>,
-        value: &[u8],
-    ) -> Result<bool> {
-        let key = BASE64.encode(key);
-        let compare = match expected {
-            Some(old) => json!({ "key": key, "target": "VALUE", "value": BASE64.encode(old) }),
-            None => json!({ "key": key, "target": "VERSION", "version": "0" }),
-        };
-        let put = json!({ "request_put": { "key": key, "value": BASE64.encode(value) } });
-        let response =
-            self.post("kv/txn", json!({ "compare": [compare], "success": [put] })).await?;
-        let body: ResponseBody = tokio::time::timeout(REQUEST_TIMEOUT, response.json()).await??;
-        Ok(body.succeeded)
+        prefix: &str,
+        name: &str,
+        revision: u64,
+        value: Vec<u8>,
+    ) -> Result<Option<Change>> {
+        let key = BASE64.encode(format!("{prefix}{name}"));
+        let compare = json!({ "key": key, "target": "MOD", "mod_revision": revision.to_string() });
+        let put = json!({ "request_put": { "key": key, "value": BASE64.encode(&value) } });
+        let body = self.call("kv/txn", json!({ "compare": [compare], "success": [put] })).await?;
+        let revision = body.header.revision.parse()?;
+        Ok(body.succeeded.then(|| Change { name: name.into(), value: Some(value), revision }))
     }
 
     /// Returns everything under `prefix`, and a watch that starts at the next revision.
     pub(crate) async fn watch(&self, prefix: &str) -> Result<(Vec<Change>, Watch)> {
         let mut range = range_of(prefix);
-        let response = self.post("kv/range", range.clone()).await?;
-        let body: ResponseBody = tokio::time::timeout(REQUEST_TIMEOUT, response.json()).await??;
-        range["start_revision"] = (body.header.revision.parse::<u64>()? + 1).into();
+        let body = self.call("kv/range", range.clone()).await?;
+        range["start_revision"] = (body.header.revision.parse::<u64>()?.saturating_add(1)).into();
         range["progress_notify"] = true.into();
         let response = self.post("watch", json!({ "create_request": range })).await?;
         let present = body.kvs.into_iter().map(|pair| pair.into_change(prefix));

@@ -248,6 +248,8 @@ impl View {
             return false;
         }
         self.me.founding = Some(founding);
+        let own = self.me.info.cell;
+        self.records.retain(|&cell, it| cell != own || it.identity.founding == Some(founding));
         self.peers.retain(|_, peer| {
             if peer.entry.founding.is_none_or(|theirs| theirs == founding) {
                 return true;

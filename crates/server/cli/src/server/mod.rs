@@ -117,7 +117,8 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         // This starts late, so that a host that refuses its data directory writes nothing to it.
         tokio::spawn(membership.clone().keep_saved(data.clone()));
     }
-    let registry = Registry::follow(membership.clone(), etcd);
+    let keys_too = keys.clone();
+    let registry = Registry::follow(membership.clone(), etcd, move || keys_too.registry_secrets());
     let halt = halted(membership.clone());
     let format_in_use = membership.versions().in_use();
     let (tls, edge_too) = (!args.plaintext, edge.clone());

@@ -7,7 +7,7 @@ use serde_json::json;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-fn start_etcd(lab: &Lab, data: &str, [clients, peers]: [SocketAddr; 2]) -> ChildGuard {
+pub fn start_etcd(lab: &Lab, data: &str, [clients, peers]: [SocketAddr; 2]) -> ChildGuard {
     let line = format!(
         "--data-dir {data} --listen-client-urls http://{clients} --advertise-client-urls \
          http://{clients} --listen-peer-urls http://{peers}"
@@ -17,7 +17,7 @@ fn start_etcd(lab: &Lab, data: &str, [clients, peers]: [SocketAddr; 2]) -> Child
     lab.spawn(etcd, "etcd")
 }
 
-fn await_cells(lab: &Lab, node: u32, count: usize) {
+pub fn await_cells(lab: &Lab, node: u32, count: usize) {
     let api = lab.api(node);
     until("the cells are known", || {
         api.try_get::<Cluster>("/v1/cluster").filter(|c| c.cells.len() == count)
@@ -25,7 +25,7 @@ fn await_cells(lab: &Lab, node: u32, count: usize) {
 }
 
 /// Node `n` is in cell `n / 10`. All hosts share one archive.
-fn join(lab: &mut Lab, id: u32, role: &str, etcd: SocketAddr) {
+pub fn join(lab: &mut Lab, id: u32, role: &str, etcd: SocketAddr) {
     let shared = if role == "host" { "--archive archive --linger-s 0.2" } else { "" };
     lab.plan(id, role, &format!("--etcd http://{etcd} --cell {} {shared}", id / 10));
     lab.start(id);

@@ -7,6 +7,7 @@ mod archive;
 mod archive_faults;
 mod cells;
 mod fixture;
+mod forged_records;
 mod forgeries;
 mod health;
 mod identity;

@@ -15,8 +15,10 @@ fn a_node_calls_only_those_who_show_the_clusters_certificate() {
     let trap = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = trap.local_addr().unwrap().port();
 
-    ironfield_server_api::install_crypto();
-    let mut tls = rustls::ServerConfig::builder()
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut tls = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
         .with_no_client_auth()
         .with_single_cert(vec![public.cert.der().clone()], public.signing_key.into())
         .unwrap();

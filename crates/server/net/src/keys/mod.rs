@@ -52,6 +52,7 @@ const PUBLIC_KEY_FILE: &str = "public.key";
 const PUBLIC_AUTHORITY_FILE: &str = "public-authority.pem";
 
 const PEER_KEY_CONTEXT: &str = "Ironfield 2027-01 key for HTTP between servers";
+const REGISTRY_KEY_CONTEXT: &str = "Ironfield 2027-01 key for records in etcd";
 
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
@@ -108,6 +109,7 @@ struct Loaded {
     tickets: TicketKeys,
     api: ApiKeys,
     peer: Vec<Secret>,
+    registry: Vec<Secret>,
     datagram: Vec<Secret>,
     tls: tls::Configs,
     trust: Trust,
@@ -119,11 +121,14 @@ impl Loaded {
         // read again.
         let fingerprint = fingerprint(dir);
         let tickets = read_secrets(&dir.join(TICKET_FILE))?;
+        let derived =
+            |context| tickets.iter().map(|key| blake3::derive_key(context, key)).collect();
         Ok(Loaded {
             fingerprint,
             tickets: TicketKeys::new(tickets[0], tickets[1..].to_vec()),
             api: ApiKeys::read(dir)?,
-            peer: tickets.iter().map(|key| blake3::derive_key(PEER_KEY_CONTEXT, key)).collect(),
+            peer: derived(PEER_KEY_CONTEXT),
+            registry: derived(REGISTRY_KEY_CONTEXT),
             datagram: read_secrets(&dir.join(DATAGRAM_FILE))?,
             tls: tls::Configs::read(dir, &tickets)?,
             trust: tls::trust(&issue::trust_pem(dir)?).map_err(at(&dir.join(TRUST_FILE)))?,
@@ -222,6 +227,11 @@ impl Keys {
     pub fn accepts_peer_key(&self, offered: &str) -> bool {
         blake3::Hash::from_hex(offered)
             .is_ok_and(|offered| lock(&self.0.loaded).peer.iter().any(|key| offered == *key))
+    }
+
+    /// What the records in etcd are signed with. These too follow from the ticket keys.
+    pub fn registry_secrets(&self) -> ironfield_server_membership::Secrets {
+        ironfield_server_membership::Secrets(lock(&self.0.loaded).registry.clone())
     }
 
     /// The private X25519 keys that a datagram client may address.

@@ -1,0 +1,197 @@
+//! What etcd holds, as far as this node has read, and what this node should write to it.
+
+use super::{cell_key, node_key};
+use crate::etcd::Change;
+use crate::signed::{Genuine, Secrets};
+use crate::view::HOSTS_MIN;
+use crate::{CellRecord, Entry, Membership, View};
+use anyhow::{Context, Result};
+use ironfield_protocol::format::Stamped;
+use ironfield_protocol::{CellId, Identity, NodeId};
+use std::collections::BTreeMap;
+use std::str::FromStr;
+
+/// This cell's entries and every cell's record, as read with `secrets`.
+pub(super) struct Published {
+    pub secrets: Secrets,
+    entries: BTreeMap<NodeId, Genuine<Entry>>,
+    cells: BTreeMap<CellId, Stored>,
+    /// How many values have been read that no accepted secret had signed.
+    pub ignored: u64,
+}
+
+struct Stored {
+    revision: u64,
+    genuine: Option<Genuine<CellRecord>>,
+    /// Whose record it says that it is, truly or not.
+    claim: Option<Identity>,
+}
+
+/// The number that a key ends with, if it is written as we write it.
+fn number<T: FromStr + ToString>(name: &str) -> Option<T> {
+    name.parse().ok().filter(|number: &T| number.to_string() == name)
+}
+
+impl Published {
+    pub fn new(secrets: Secrets) -> Published {
+        Published { secrets, entries: BTreeMap::new(), cells: BTreeMap::new(), ignored: 0 }
+    }
+
+    pub fn take_nodes(&mut self, membership: &Membership, changes: Vec<Change>) -> Result<()> {
+        // A node that has yet to learn its cell's founding goes by the published one.
+        let own = membership.me().cell;
+        let cell = self.record(own).map(|it| it.record.identity);
+        for Change { name, value, .. } in changes {
+            let Some(id) = number(&name) else { continue };
+            self.entries.remove(&id);
+            let Some(json) = value else { continue };
+            let opened = self.secrets.open::<Entry>(&node_key(own, id), &json);
+            match opened.with_context(|| format!("cannot read the record of node {id}"))? {
+                Some(entry) if cell.is_none_or(|it| entry.record.identity().check(it).is_ok()) => {
+                    membership.update(|view| view.merge(entry.record.clone()));
+                    self.entries.insert(id, entry);
+                }
+                Some(_) => {}
+                None => self.ignored += 1,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn take_cells(&mut self, membership: &Membership, changes: Vec<Change>) -> Result<()> {
+        for Change { name, value, revision } in changes {
+            let Some(cell) = number(&name) else { continue };
+            self.cells.remove(&cell);
+            let Some(json) = value else { continue };
+            let genuine = self.secrets.open::<CellRecord>(&cell_key(cell), &json);
+            let genuine =
+                genuine.with_context(|| format!("cannot read the record of cell {cell}"))?;
+            match &genuine {
+                Some(it) => membership.update(|view| view.merge_record(it.record.clone())),
+                None => self.ignored += 1,
+            }
+            let claim = serde_json::from_slice::<Stamped<CellRecord>>(&json).ok();
+            let claim = claim.map(|it| it.value.identity);
+            self.cells.insert(cell, Stored { revision, genuine, claim });
+        }
+        Ok(())
+    }
+
+    pub fn note_written(&mut self, record: Entry) {
+        self.entries.insert(record.info.id, Genuine { record, will_last: true });
+    }
+
+    fn record(&self, cell: CellId) -> Option<&Genuine<CellRecord>> {
+        self.cells.get(&cell)?.genuine.as_ref()
+    }
+
+    /// The revision at which the key of `cell` was last written, or 0 if there is no such key.
+    pub fn revision(&self, cell: CellId) -> u64 {
+        self.cells.get(&cell).map_or(0, |stored| stored.revision)
+    }
+
+    /// Says so if etcd gives this cell's number to another cell.
+    ///
+    /// Another cluster's record cannot be told from a forged one. It is left alone, unless the
+    /// number is known to have been this cluster's first.
+    pub fn conflict(&self, view: &View) -> Option<String> {
+        let me = view.me().identity();
+        let Stored { genuine, claim, .. } = self.cells.get(&me.cell)?;
+        let came_first = |it: &Identity| it.cluster != me.cluster && view.record(me.cell).is_none();
+        let mismatch = claim.filter(|it| genuine.is_some() || came_first(it))?.check(me).err()?;
+        Some(format!("the cell number {} is in use: etcd lists it for {mismatch}", me.cell))
+    }
+
+    /// Whether a [`conflict`](Self::conflict) is proof enough to keep this node from starting. It
+    /// is not for a cell that has been published itself, since the other's record may be an old one.
+    pub fn forbids_start(&self, view: &View) -> bool {
+        let own = view.me().info.cell;
+        self.record(own).is_some() && view.record(own).is_none()
+    }
+
+    /// The entries that this node should write: its own, and those of removed nodes.
+    pub fn missing_entries(&self, view: &View) -> Vec<Entry> {
+        let ours = view.entries().filter(|entry| entry.removed || *entry == view.me());
+        let is_due = |&entry: &&Entry| {
+            self.entries.get(&entry.info.id).is_none_or(|there| {
+                entry.outranks(&there.record) || !there.will_last && *entry == there.record
+            })
+        };
+        ours.filter(is_due).cloned().collect()
+    }
+
+    /// A record that this node should write: this cell's own, or one that etcd lacks, has in an
+    /// older version, or has under a key that is about to be retired. Every node of the cluster is
+    /// sent each new record, so contacts are replaced only when fewer than three are still members.
+    pub fn missing_record(&self, view: &View) -> Option<CellRecord> {
+        let own = view.own_record().filter(|own| {
+            let standing = |it: &CellRecord| {
+                it.contacts.iter().filter(|url| own.contacts.contains(url)).count()
+            };
+            view.record(own.identity.cell).is_none_or(|known| standing(known) < HOSTS_MIN)
+        });
+        let is_due = |&known: &&CellRecord| match self.record(known.identity.cell) {
+            None => true,
+            Some(Genuine { record, .. }) if record.identity != known.identity => {
+                known.retired && !record.retired
+            }
+            Some(there) => known.outranks(&there.record) || !there.will_last,
+        };
+        // The choice is random so that the hosts of many cells share the work.
+        let due = Vec::from_iter(view.records.values().filter(is_due));
+        own.or_else(|| fastrand::choice(due).cloned())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::{ClusterId, FoundingId, NodeInfo};
+
+    fn record(cell: u16, founding: u8, version: u64) -> CellRecord {
+        let (cell, founding) = (CellId(cell), Some(FoundingId([founding; 6])));
+        let identity = Identity { cell, founding, ..Identity::default() };
+        CellRecord { identity, version, ..CellRecord::default() }
+    }
+
+    /// What a node with the secret 1 makes of an etcd in which `secret` has signed `record`.
+    fn read(membership: &Membership, record: &CellRecord, secret: u8) -> Published {
+        let cell = record.identity.cell;
+        let value = Secrets(vec![[secret; 32]]).sign(&cell_key(cell), record).ok();
+        let mut published = Published::new(Secrets(vec![[1; 32]]));
+        let change = Change { name: cell.to_string(), value, revision: 1 };
+        published.take_cells(membership, vec![change]).unwrap();
+        published
+    }
+
+    #[test]
+    fn a_known_cell_outlasts_a_deleted_a_forged_a_replayed_and_a_strangers_record() {
+        let (membership, known) = (Membership::new(NodeInfo::default()), record(7, 1, 5));
+        let mut published = read(&membership, &known, 1);
+        assert_eq!(published.missing_record(&membership.view()), None);
+        let deleted = Change { name: "7".into(), value: None, revision: 2 };
+        published.take_cells(&membership, vec![deleted]).unwrap();
+        let forged = read(&membership, &CellRecord { retired: true, ..record(7, 1, 6) }, 2);
+        for published in [published, forged, read(&membership, &record(7, 1, 4), 1)] {
+            assert_eq!(published.missing_record(&membership.view()).as_ref(), Some(&known));
+        }
+        read(&membership, &record(7, 2, 6), 1);
+        assert_eq!(membership.view().record(CellId(7)), Some(&known));
+    }
+
+    #[test]
+    fn only_a_genuine_record_keeps_a_node_from_starting_and_only_if_its_cell_was_never_published() {
+        let membership = Membership::new(NodeInfo::default());
+        membership.set_founding(FoundingId([1; 6]));
+        let verdict = |record: &CellRecord, secret| {
+            let (published, view) = (read(&membership, record, secret), membership.view());
+            published.conflict(&view).map(|_| published.forbids_start(&view))
+        };
+        let (twin, mut foreign) = (record(0, 2, 1), record(0, 1, 1));
+        foreign.identity.cluster = ClusterId([9; 8]);
+        let verdicts = || [verdict(&twin, 1), verdict(&twin, 2), verdict(&foreign, 2)];
+        assert_eq!(verdicts(), [Some(true), None, Some(false)]);
+        assert_eq!(verdict(&record(0, 1, 1), 1), None);
+        assert_eq!(verdicts(), [Some(false), None, None]);
+    }
+}
