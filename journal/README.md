@@ -150,3 +150,16 @@ The crates had other names too.
 | `datagram`, `tls` and `trust` | `transport/udp`, `transport/tls` |
 | `client`, `client-c` | `sdk/rust`, `sdk/c` |
 | `league`, `game` | `testing/loadtest`, `testing/demo-game` |
+
+## Bugs
+
+Each bug has one file, which says how it showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+The ids are those of the independent reviews. The [known issues](../README.md) list the bugs that are still open.
+
+| What went wrong | State | Id |
+|---|---|---|
+| [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
+| [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
+| [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
+| [Rotating the datagram key by the runbook locked games out of UDP](bug-rotation-locked-games-out-of-udp.md) | fixed | L13 |
+| [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |

@@ -15,7 +15,7 @@ fn a_node_calls_only_those_who_show_the_clusters_certificate() {
     let trap = TcpListener::bind("127.0.0.1:0").unwrap();
     let port = trap.local_addr().unwrap().port();
 
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = ironfield_transport_tls::PROVIDER.clone();
     let mut tls = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .unwrap()
