@@ -163,6 +163,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
 | [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |
 | [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |
+| [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
 | [A paused match did not end when every seat left](bug-a-paused-match-outlasted-its-players.md) | fixed | M11 |
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
@@ -171,6 +172,9 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
 | [Four connections with no key held `/readyz` up for 20 s](bug-flood-of-probes-held-readyz-up.md) | fixed | X10 |
 | [One player's `Finish` broke an official's pause](bug-a-finish-broke-an-officials-pause.md) | fixed | M3 |
+| [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
+| [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
+| [Rotating the datagram key by the runbook locked games out of UDP](bug-rotation-locked-games-out-of-udp.md) | fixed | L13 |
 | [Six tests on real processes had races of their own](bug-six-tests-had-races.md) | fixed | T7 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
@@ -178,3 +182,4 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |
 | [`Finish` overtook its own seat's inputs](bug-finish-overtook-inputs.md) | fixed | K13 |
 | [`pause?limit_s=2` got a 200, and paused the match for an hour](bug-a-query-was-ignored.md) | fixed | K13 |
+| [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |

@@ -63,7 +63,8 @@ fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
 
     assert!(keys::rotate(dir.path(), Kind::Api(keys::Scope::Operator), RotationStep::Use).is_err());
     rotate(RotationStep::Add);
-    assert_eq!(in_use(), old);
+    let shipped = Trust::load(&dir.path().join(TRUST_FILE)).unwrap().datagram_key();
+    assert_eq!(in_use(), (old.0.clone(), old.1.clone(), shipped));
     let verifier_one_stage_behind = keys.tickets();
     rotate(RotationStep::Use);
     let new = in_use();
@@ -73,6 +74,7 @@ fn secrets_are_accepted_before_they_are_used_and_until_they_are_retired() {
     rotate(RotationStep::Retire);
     assert_eq!((old_accepted(), keys.datagram_secrets().len()), ((false, false), 1));
     assert_eq!(Trust::load(&dir.path().join(TRUST_FILE)).unwrap().datagram_key(), new.2);
+    assert_eq!(shipped, new.2, "games that shipped between `add` and `use` are locked out");
 }
 
 #[test]
@@ -111,5 +113,28 @@ fn a_public_certificate_and_its_renewal_lock_out_no_game_that_has_shipped() {
         let browser = Trust::from_pem(own.cert.pem()).unwrap();
         assert_eq!(handshake(&keys, &browser, "play.example"), Ok(HandshakeKind::Full));
         assert!(handshake(&keys, &browser, "other.example").is_err());
+    }
+}
+
+#[test]
+fn steps_out_of_order_are_refused_so_that_retire_always_drops_the_old_key() {
+    use RotationStep::{Add, Retire, Use};
+    let dir = tempfile::tempdir().unwrap();
+    Keys::generate(dir.path(), &[]).unwrap();
+    let kinds =
+        [(Kind::Api(keys::Scope::Operator), "api.keys"), (Kind::Authority, "authority.key")];
+    for (kind, file) in kinds {
+        let read = || fs::read_to_string(dir.path().join(file)).unwrap();
+        let leaked = read();
+        for (due, others) in [(Add, [Use, Retire]), (Use, [Add, Retire]), (Retire, [Add, Use])] {
+            for step in others {
+                let before = read();
+                assert!(keys::rotate(dir.path(), kind, step).is_err(), "{step:?} before {due:?}");
+                assert_eq!(read(), before);
+            }
+            keys::rotate(dir.path(), kind, due).unwrap();
+            keys::add_names(dir.path(), &["play.example".into()]).unwrap();
+        }
+        assert!(!read().contains(leaked.trim()));
     }
 }
