@@ -1,6 +1,5 @@
 //! A cluster's secrets: one directory, made by one command and copied to every server. There is no
 //! default for any of them. A running process rereads the directory every second.
-//! Connections that are already open keep their keys, so after a theft restart the servers as well.
 //!
 //! | File | Holds |
 //! |---|---|
@@ -8,27 +7,32 @@
 //! | `authority.pem` | The certificates of the cluster's own authority. |
 //! | `authority.key` | Their keys, and the names to certify. Only [`rotate`] and [`add_names`] need it: keep it off the servers. |
 //! | `node.pem` | The certificate and key with which servers prove themselves. |
-//! | `ticket.keys`, `api.keys`, `datagram.keys` | One secret a line. The first is used and all are accepted. |
+//! | `ticket.keys`, `api.keys`, `datagram.keys` | One secret a line. The first is used and all are accepted. One that awaits `retire` is labelled `old`. |
 //! | `matchmaker.keys`, `read-only.keys` | Optional: like `api.keys`, which is the operator's, for the narrower [`Scope`]s. |
 //! | `public.pem`, `public.key` | Optional: the operator's own certificate, for browsers. |
-//! | `public-authority.pem` | Optional: further authorities to copy into `trust.pem`, such as that of a proxy. |
+//! | `public-authority.pem` | Optional: further authorities to copy into `trust.pem`, such as that of a proxy. Servers do not trust them. |
 //! | `trust.pem` | No secret: what a client needs in order to recognise the cluster. |
 
 mod api_keys;
 mod certificate_choice;
 mod issue;
+mod node_certificate;
 mod resumption;
 mod tls;
 
 pub use api_keys::{KeyName, Scope};
 pub use ironfield_transport_tls::trust::Trust;
 pub use issue::{Kind, RotationStep, add_names, rotate};
+pub use node_certificate::NodeCertificate;
+pub(crate) use node_certificate::Proof;
 
 use crate::lock;
 use api_keys::ApiKeys;
 use ironfield_protocol::ClusterId;
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_transport_tls::trust::NODE_NAME;
+use issue::Ring;
+use node_certificate::NodeCredentials;
 use rustls::{ClientConfig, ServerConfig};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -48,6 +52,7 @@ const PUBLIC_KEY_FILE: &str = "public.key";
 const PUBLIC_AUTHORITY_FILE: &str = "public-authority.pem";
 
 const PEER_KEY_CONTEXT: &str = "Ironfield 2027-01 key for HTTP between servers";
+const REGISTRY_KEY_CONTEXT: &str = "Ironfield 2027-01 key for records in etcd";
 
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
@@ -69,14 +74,23 @@ fn read(path: &Path) -> Result<String, KeysError> {
 
 type Secret = [u8; 32];
 
-/// Reads a file of secrets, and fails if it has none.
+/// Ends a file of secrets whose last key is about to be retired.
+const OLD_LABEL: &str = " old";
+
 fn read_secrets(path: &Path) -> Result<Vec<Secret>, KeysError> {
+    read_ring(path).map(|ring| ring.keys)
+}
+
+/// Reads a file of secrets, and fails if it has none.
+fn read_ring(path: &Path) -> Result<Ring<Secret>, KeysError> {
+    let text = read(path)?;
+    let unlabelled = text.trim_end().strip_suffix(OLD_LABEL);
     let parse = |line| {
         let mut secret = [0; 32];
         hex::decode_to_slice(line, &mut secret).map(|()| secret)
     };
-    match read(path)?.split_whitespace().map(parse).collect::<Result<Vec<_>, _>>() {
-        Ok(secrets) if !secrets.is_empty() => Ok(secrets),
+    match unlabelled.unwrap_or(&text).split_whitespace().map(parse).collect::<Result<Vec<_>, _>>() {
+        Ok(keys) if !keys.is_empty() => Ok(Ring { keys, is_second_old: unlabelled.is_some() }),
         _ => Err(at(path)("expected lines of 64 hexadecimal digits")),
     }
 }
@@ -95,6 +109,7 @@ struct Loaded {
     tickets: TicketKeys,
     api: ApiKeys,
     peer: Vec<Secret>,
+    registry: Vec<Secret>,
     datagram: Vec<Secret>,
     tls: tls::Configs,
     trust: Trust,
@@ -106,11 +121,14 @@ impl Loaded {
         // read again.
         let fingerprint = fingerprint(dir);
         let tickets = read_secrets(&dir.join(TICKET_FILE))?;
+        let derived =
+            |context| tickets.iter().map(|key| blake3::derive_key(context, key)).collect();
         Ok(Loaded {
             fingerprint,
             tickets: TicketKeys::new(tickets[0], tickets[1..].to_vec()),
             api: ApiKeys::read(dir)?,
-            peer: tickets.iter().map(|key| blake3::derive_key(PEER_KEY_CONTEXT, key)).collect(),
+            peer: derived(PEER_KEY_CONTEXT),
+            registry: derived(REGISTRY_KEY_CONTEXT),
             datagram: read_secrets(&dir.join(DATAGRAM_FILE))?,
             tls: tls::Configs::read(dir, &tickets)?,
             trust: tls::trust(&issue::trust_pem(dir)?).map_err(at(&dir.join(TRUST_FILE)))?,
@@ -200,8 +218,8 @@ impl Keys {
         lock(&self.0.loaded).api.identify(offered)
     }
 
-    /// The key that servers present to each other's HTTP API. It is derived from the ticket key,
-    /// which only servers have, and so it is rotated with that key.
+    /// The key that servers without TLS present to each other's HTTP API. It is derived from the
+    /// ticket key, which only servers have, and so it is rotated with that key.
     pub fn peer_key(&self) -> String {
         hex::encode(lock(&self.0.loaded).peer[0])
     }
@@ -209,6 +227,11 @@ impl Keys {
     pub fn accepts_peer_key(&self, offered: &str) -> bool {
         blake3::Hash::from_hex(offered)
             .is_ok_and(|offered| lock(&self.0.loaded).peer.iter().any(|key| offered == *key))
+    }
+
+    /// What the records in etcd are signed with. These too follow from the ticket keys.
+    pub fn registry_secrets(&self) -> ironfield_server_membership::Secrets {
+        ironfield_server_membership::Secrets(lock(&self.0.loaded).registry.clone())
     }
 
     /// The private X25519 keys that a datagram client may address.
@@ -241,7 +264,22 @@ impl Keys {
         lock(&self.0.loaded).trust.clone()
     }
 
-    pub(crate) fn peer_server(&self) -> Arc<ServerConfig> {
+    /// The TLS settings for calling another node's API. They trust only the cluster's authority.
+    pub fn api_client_tls(&self) -> Arc<ClientConfig> {
+        lock(&self.0.loaded).tls.api_client.clone()
+    }
+
+    /// Whether a certificate that a node once showed is still of an accepted authority.
+    pub fn accepts_node(&self, certificate: &NodeCertificate) -> bool {
+        self.node_credentials().accept(certificate)
+    }
+
+    pub(crate) fn node_credentials(&self) -> Arc<NodeCredentials> {
+        lock(&self.0.loaded).tls.node.clone()
+    }
+
+    /// The TLS settings for a caller that must show a certificate of the cluster.
+    pub fn peer_server(&self) -> Arc<ServerConfig> {
         lock(&self.0.loaded).tls.peer_server.clone()
     }
 
