@@ -158,6 +158,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 
 | What went wrong | State | Id |
 |---|---|---|
+| [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
 | [A late copy of an operator's command could drain a node that had restarted](bug-a-late-drain-hit-the-next-process.md) | fixed | A2 |
