@@ -71,6 +71,8 @@ pub(super) struct Lifecycle {
     next_review: Time,
     last_tick: Time,
     end_requested: bool,
+    /// Whether a seat is kept from joining because those in play are ending the match.
+    is_anyone_shut_out: bool,
     /// For each kind of wait, the turn at which the match will end without the seats that play on.
     finish_turns: [Option<TurnNumber>; EndWait::ALL.len()],
 }
@@ -95,6 +97,7 @@ impl Lifecycle {
             next_review: now,
             last_tick: now,
             end_requested: false,
+            is_anyone_shut_out: false,
             finish_turns: Default::default(),
         }
     }
@@ -111,8 +114,10 @@ impl Lifecycle {
 
     pub fn attach(&mut self, seat: Seat, spec: &MatchSpec, state: &MatchState) {
         self.attached.insert(seat);
-        // A goodbye that has let turns close in an official's pause cannot be taken back.
-        match state.officials.has_paused() && self.is_everyone_out(spec, state) {
+        // A goodbye that has let turns close in an official's pause, or has kept a seat out, cannot be
+        // taken back.
+        let has_lifted_pause = state.officials.has_paused() && self.is_everyone_out(spec, state);
+        match has_lifted_pause || self.is_anyone_shut_out {
             true => self.goodbyes.stop_waiting(seat),
             false => self.goodbyes.forget(seat),
         }
@@ -410,7 +415,9 @@ impl Lifecycle {
         // A seat's inputs must come after its `Joined`, and before its `Dropped` or `Left`.
         let coming = ((self.attached & self.attendance.ready) - leaving) | sending;
         let gone = self.away_for(now, seconds(spec.drop_after_s)) - sending - leaving;
-        for seat in (coming - playing - left).iter() {
+        let joining = coming - playing - left;
+        self.is_anyone_shut_out = !may_join && !joining.is_empty();
+        for seat in joining.iter() {
             match may_join && now >= self.may_join_at[seat.index()] {
                 true => record.event(Event::Joined { seat }),
                 false => self.next_review = now,

@@ -130,6 +130,21 @@ fn neither_a_finish_nor_an_outcome_overtakes_the_inputs_before_it() {
 }
 
 #[test]
+fn no_seat_shuts_its_rival_out_and_plays_on_by_taking_back_its_finish() {
+    let mut table = prompt(spec(2));
+    table.vanish(0);
+    table.run(400);
+    table.join(0);
+    for seq in 1..10 {
+        table.join(1);
+        table.act(1, Action::Input { seq, payload: b"" });
+        table.act(1, Action::Finish);
+        table.run(1);
+    }
+    assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+}
+
+#[test]
 fn a_paused_match_ends_once_every_seat_has_left_and_their_inputs_are_in() {
     let by_an_official: fn(&mut Table) = |table| table.pause().unwrap();
     let by_agreement: fn(&mut Table) =
