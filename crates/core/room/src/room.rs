@@ -36,6 +36,9 @@ pub enum PreloadError {
     /// The turn holds an input that no room would have taken.
     #[error("turn {0} has an input that is too large, out of order or from no seat")]
     BadInput(TurnNumber),
+    /// The turn holds an event about a seat that the match does not have.
+    #[error("turn {0} has an event about a seat that the match does not have")]
+    NoSuchSeat(TurnNumber),
     /// The turn ends the match, so nobody could play on from it.
     #[error("turn {0} ends the match; to play on, cut the log before it")]
     Ends(TurnNumber),
@@ -56,6 +59,21 @@ pub struct Room {
 fn checked_spec<'de, D: serde::Deserializer<'de>>(from: D) -> Result<MatchSpec, D::Error> {
     let spec = MatchSpec::deserialize(from)?;
     spec.check().map(|()| spec).map_err(serde::de::Error::custom)
+}
+
+/// Whether every seat that `event` names is one of the first `seats`.
+fn names_only(event: &Event, seats: u8) -> bool {
+    let all = SeatSet::all(seats);
+    match event {
+        Event::Joined { seat } | Event::Left { seat } | Event::Dropped { seat } => seat.0 < seats,
+        Event::Started { present: set }
+        | Event::Lagging { seats: set }
+        | Event::PauseAsked { seats: set } => all.covers(*set),
+        Event::Diverged(flag) => {
+            all.covers(flag.minority) && flag.hashes.iter().all(|(seat, _)| seat.0 < seats)
+        }
+        _ => true,
+    }
 }
 
 impl Room {
@@ -112,6 +130,9 @@ impl Room {
                 }
                 Item::Event(Event::Diverged(flag)) if flag.hashes.len() > 2 * crate::SEATS => {
                     return Err(PreloadError::Malformed(expected));
+                }
+                Item::Event(event) if !names_only(&event, self.spec.seats) => {
+                    return Err(PreloadError::NoSuchSeat(expected));
                 }
                 Item::Event(_) => {}
             }

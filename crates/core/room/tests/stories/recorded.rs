@@ -2,8 +2,8 @@ use crate::table::{TRUE, Table, claim, spec};
 use ironfield_core_room::{PreloadError, Room, UploadPolicy};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::turn::{Input, TurnWriter};
-use ironfield_protocol::{Link, MatchSpec, Seat};
+use ironfield_protocol::turn::{Divergence, Event, Input, TurnWriter};
+use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet};
 
 /// The turns of a match that had one input and was ended after turn 1,300.
 fn log() -> Vec<Vec<u8>> {
@@ -63,4 +63,26 @@ fn a_bad_log_is_refused_by_turn_and_changes_nothing() {
     let mut other = Room::new(MatchSpec { seed: 1, ..spec(3) }, true);
     assert_eq!(other.preload(&log[0]), Err(PreloadError::BrokenChain(0)));
     assert_eq!(Room::new(spec(3), false).preload(&log[0]), Err(PreloadError::NotLoading));
+}
+
+#[test]
+fn a_log_is_refused_if_an_event_names_a_seat_that_the_match_lacks() {
+    let (seat, seats) = (Seat(3), SeatSet(0b1000));
+    let flag = |minority, hashes| Event::Diverged(Divergence { turn: 0, minority, hashes });
+    for event in [
+        Event::Left { seat: Seat(200) },
+        Event::Joined { seat },
+        Event::Dropped { seat },
+        Event::Started { present: seats },
+        Event::Lagging { seats },
+        Event::PauseAsked { seats },
+        flag(seats, vec![]),
+        flag(SeatSet::EMPTY, vec![(seat, TRUE.into())]),
+    ] {
+        let mut turn = Vec::new();
+        let mut writer = TurnWriter::new(&mut turn, 0);
+        writer.event(event);
+        writer.finish(Link::genesis(&spec(3)));
+        assert_eq!(Room::new(spec(3), true).preload(&turn), Err(PreloadError::NoSuchSeat(0)));
+    }
 }
