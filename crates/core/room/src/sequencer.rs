@@ -187,7 +187,7 @@ impl Sequencer {
             Action::Upload { turn, packed_len, offset, bytes } => {
                 self.uploads.receive(now, seat, turn, uploads::Chunk { packed_len, offset, bytes });
             }
-            Action::CannotUpload { turn } => self.uploads.decline(seat, turn),
+            Action::CannotUpload { turn } => self.uploads.decline(now, seat, turn),
             Action::Ready => self.lifecycle.attendance_mut().ready.insert(seat),
             Action::WantPause(true) => self.lifecycle.attendance_mut().want_pause.insert(seat),
             Action::WantPause(false) => self.lifecycle.attendance_mut().want_pause.remove(seat),

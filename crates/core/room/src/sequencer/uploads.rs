@@ -23,10 +23,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(900);
 /// clients, so a cell makes far fewer than this.
 const REQUESTS_MAX: usize = 256;
 
-/// The most snapshots that are sought at once: one for players, one for delayed spectators, and two
-/// older ones for clients that fall back.
-const SEARCHES_MAX: usize = 4;
-
 /// How long an upload may be silent, or behind the slowest allowed rate, before it is given up.
 const STALL: Duration = Duration::from_millis(1500);
 /// The slowest allowed rate of an upload.
@@ -35,6 +31,9 @@ const BYTES_PER_S_MIN: u32 = 32 * 1024;
 /// How long the uploads under way run before another seat is asked as well. A shorter time would
 /// often make several players upload one snapshot.
 const HEDGE_AFTER: Duration = Duration::from_secs(2);
+
+/// A seat that takes longer than this to say that it cannot upload has stalled.
+const DECLINE_WITHIN: Duration = Duration::from_millis(400);
 
 /// How long the check of an upload may take. It runs on another thread, behind whatever else is
 /// queued there.
@@ -70,7 +69,7 @@ pub(super) struct Uploads {
     under_way: Vec<Upload>,
     requests: VecDeque<Request>,
     /// The `before` of recent requests. The search for a snapshot goes on after its request has
-    /// timed out, so that the next request finds it.
+    /// timed out, so that the next request finds it. There is at most one for each vote, newest first.
     searches: Vec<TurnNumber>,
 }
 
@@ -139,9 +138,8 @@ impl Uploads {
         let newest = room.state.snapshot_votes.iter().rev().find(|b| b.turn < before && b.closed);
         if let Some(before) = newest.map(|vote| vote.turn + 1)
             && !self.searches.contains(&before)
-            && self.searches.len() < SEARCHES_MAX
         {
-            self.searches.push(before);
+            self.searches.insert(self.searches.partition_point(|&it| it > before), before);
         }
     }
 
@@ -173,8 +171,11 @@ impl Uploads {
         }
     }
 
-    pub fn decline(&mut self, seat: Seat, turn: TurnNumber) {
-        if self.take(|upload| upload.is(seat, turn) && upload.is_receiving()).is_some() {
+    pub fn decline(&mut self, now: Time, seat: Seat, turn: TurnNumber) {
+        if let Some(upload) = self.take(|upload| upload.is(seat, turn) && upload.is_receiving()) {
+            if now - upload.asked_at > DECLINE_WITHIN {
+                self.stallers.insert(seat);
+            }
             self.failed.entry(turn).or_default().insert(seat);
         }
     }
@@ -240,11 +241,6 @@ impl Uploads {
     }
 
     fn ask(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
-        let is_slow =
-            |upload: &Upload| upload.is_receiving() && now - upload.asked_at >= HEDGE_AFTER;
-        if !self.under_way.iter().all(is_slow) {
-            return None;
-        }
         if self.policy == UploadPolicy::Periodic
             && let Some(vote) = winners(room, TurnNumber::MAX).next()
             && let Some(effect) = self.ask_for(now, room, vote)
@@ -265,6 +261,12 @@ impl Uploads {
     }
 
     fn ask_for(&mut self, now: Time, room: &Room, vote: &SnapshotVote) -> Option<RoomEffect> {
+        let is_slow =
+            |upload: &Upload| upload.is_receiving() && now - upload.asked_at >= HEDGE_AFTER;
+        // A seat that sits on one snapshot must hold up no other.
+        if !self.under_way.iter().filter(|it| it.header.claim.turn == vote.turn).all(is_slow) {
+            return None;
+        }
         let (claim, _) = vote
             .winner()
             .filter(|(claim, _)| claim.len <= self.len_max && !self.is_checked(vote))?;

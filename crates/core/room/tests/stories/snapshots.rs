@@ -358,3 +358,40 @@ fn seats_that_upload_slowly_are_overtaken_and_then_asked_last() {
         }
     }
 }
+
+#[test]
+fn a_seat_that_asks_for_old_snapshots_and_sits_on_them_holds_up_no_newer_one() {
+    let mut table = Table::playing(MatchSpec { spectator_delay_turns: 6000, ..spec(3) });
+    for turn in (600..=3600).step_by(600) {
+        table.run_through(turn);
+        vouch(&mut table, &[0, 1, 2], TRUE, STATE);
+    }
+    table.run(1);
+    // The honest seats no longer have the old ones, and seat 0 does not answer.
+    for turn in (600..=3000).step_by(600) {
+        table.find_snapshot(turn + 1);
+        for _ in 0..2 {
+            (1..3).for_each(|seat| table.act(seat, Action::CannotUpload { turn }));
+        }
+    }
+    table.find_snapshot(NEWEST);
+    assert!(matches!(table.asked.last(), Some((1 | 2, 3600))), "{:?}", table.asked);
+    upload(&mut table, STATE);
+    assert_eq!(table.found.last(), Some(&Some(3600)));
+}
+
+#[test]
+fn a_seat_that_is_slow_to_say_that_it_cannot_upload_is_asked_last() {
+    let mut table = uploading(2);
+    let (staller, turn) = table.asked[0];
+    table.run(14);
+    table.act(staller, Action::CannotUpload { turn });
+    upload(&mut table, STATE);
+    for turn in (1200..=6000).step_by(600) {
+        table.run_through(turn);
+        vouch(&mut table, &[0, 1], TRUE, STATE);
+        table.run(1);
+        table.find_snapshot(NEWEST);
+        assert_ne!(upload(&mut table, STATE), staller);
+    }
+}
