@@ -85,6 +85,10 @@ impl Group {
         self.leader.as_deref()
     }
 
+    pub fn leader_mut(&mut self) -> Option<&mut Leader> {
+        self.leader.as_deref_mut()
+    }
+
     /// The last entry that was applied.
     pub fn applied(&self) -> Position {
         self.applied

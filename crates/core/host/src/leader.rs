@@ -7,7 +7,7 @@ mod handover;
 mod maintenance;
 mod officials;
 pub mod pages;
-mod room_effects;
+pub mod room_effects;
 pub mod state;
 mod subscribers;
 mod waiters;
@@ -136,6 +136,12 @@ impl Leader {
     /// out.
     pub fn load(&self) -> usize {
         self.live_rooms + self.reserved.len()
+    }
+
+    /// The sequencers of the rooms that hold some of a snapshot's upload.
+    pub fn uploading_rooms(&mut self) -> impl Iterator<Item = &mut Sequencer> {
+        let sequencers = self.rooms.iter_mut().flatten().filter_map(|led| led.sequencer.as_mut());
+        sequencers.filter(|sequencer| sequencer.upload_len() > 0)
     }
 
     pub fn turns_per_s(&self) -> u32 {

@@ -51,8 +51,8 @@ pub enum UploadPolicy {
 /// Work that the sequencer asks its host to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RoomEffect {
-    /// Ask this seat to upload a snapshot, which is `len` bytes long when unpacked.
-    AskUpload { seat: Seat, turn: TurnNumber, len: u32 },
+    /// Ask this seat to upload a snapshot.
+    AskUpload { seat: Seat, turn: TurnNumber },
     /// Run [`check_snapshot`](crate::check_snapshot), keep the bytes if they pass, and answer with
     /// [`Sequencer::snapshot_checked`].
     Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
@@ -344,9 +344,24 @@ impl Sequencer {
         self.poll_within(now, room, u32::MAX)
     }
 
-    /// The total size of the snapshots that are being uploaded or checked.
+    /// How many bytes have arrived of the snapshots that are being uploaded or checked.
     pub fn upload_len(&self) -> u32 {
         if self.uploads_idle { 0 } else { self.uploads.len_under_way() }
+    }
+
+    /// Gives up uploads until those of `rooms` hold no more than `len_max` bytes, and returns how many
+    /// they then hold. Those that have held most for longest go first.
+    pub fn shed_uploads(rooms: &mut [&mut Sequencer], now: Time, len_max: u32) -> u32 {
+        let (mut len, mut burdens) = (0u32, Vec::new());
+        for (at, room) in rooms.iter().enumerate() {
+            len = len.saturating_add(room.upload_len());
+            burdens.extend(room.uploads.burdens(now).map(|(seat, burden)| (burden, at, seat)));
+        }
+        burdens.sort_unstable();
+        while let Some((_, at, seat)) = burdens.pop().filter(|_| len > len_max) {
+            len = len.saturating_sub(rooms[at].uploads.give_up(seat));
+        }
+        len
     }
 
     /// As [`Sequencer::poll`], but asks for no snapshot larger than `upload_len_max`.

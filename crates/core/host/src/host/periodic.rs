@@ -5,7 +5,10 @@ use crate::cell::status::Status;
 use crate::host::replicas::Replica;
 use crate::host::state::{Host, PeriodicTasks};
 use crate::interface::Stats;
+use crate::leader::room_effects::UPLOADING_BYTES_MAX;
+use crate::leader::state::Leader;
 use crate::wire::PeerMessage;
+use ironfield_core_room::Sequencer;
 use ironfield_protocol::Time;
 use std::time::Duration;
 
@@ -38,6 +41,7 @@ impl Host {
         self.periodic.next_status = now + STATUS_EVERY;
         self.cx.check_network();
         self.report_status();
+        self.shed_uploads();
         self.cx.failure_detector.follow(&self.cx.cell, now);
         self.found_key_group_if_unanimous();
         if now >= self.periodic.next_tidy {
@@ -49,6 +53,15 @@ impl Host {
             self.recover_stranded_replicas();
             self.share_tombstones();
             self.tidy_disk();
+        }
+    }
+
+    fn shed_uploads(&mut self) {
+        if self.cx.uploading > UPLOADING_BYTES_MAX {
+            let mut rooms: Vec<_> =
+                self.replicas.leaders().flat_map(Leader::uploading_rooms).collect();
+            self.cx.uploading =
+                Sequencer::shed_uploads(&mut rooms, self.cx.now, UPLOADING_BYTES_MAX);
         }
     }
 

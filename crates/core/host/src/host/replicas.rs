@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::group::Group;
-use crate::leader::state::Leading;
+use crate::leader::state::{Leader, Leading};
 use crate::raft::log::Log;
 use crate::recovery::damage::Damage;
 use crate::recovery::{Progress, Recovery};
@@ -130,6 +130,14 @@ impl Replicas {
 
     pub fn active(&self) -> impl Iterator<Item = &Group> {
         self.iter().filter_map(|(_, replica)| replica.active())
+    }
+
+    /// This host's leaders, for work that needs no tick.
+    pub fn leaders(&mut self) -> impl Iterator<Item = &mut Leader> {
+        self.all.values_mut().filter_map(|scheduled| match &mut scheduled.replica {
+            Replica::Active(group) => group.leader_mut(),
+            Replica::Recovering(_) => None,
+        })
     }
 
     /// The groups led from here, with their terms.

@@ -12,16 +12,16 @@ use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
 use std::sync::Arc;
 
-/// The most bytes of snapshots that may be on their way to one host at once. That is sixteen
-/// snapshots of the largest usual size.
-const UPLOADING_BYTES_MAX: u32 = 256 << 20;
+/// The most bytes of snapshots that may have arrived at one host and not yet been checked. That is
+/// sixteen snapshots of the largest usual size. What a seat only says that it will send takes none.
+pub const UPLOADING_BYTES_MAX: u32 = 256 << 20;
 
 /// A snapshot this small is requested even when the host is at its limit, so that slow uploads of
 /// large ones cannot hold it up.
 const SMALL_SNAPSHOT_BYTES: u32 = 256 << 10;
 
 fn upload_len_max(uploading: u32) -> u32 {
-    UPLOADING_BYTES_MAX.saturating_sub(uploading).max(SMALL_SNAPSHOT_BYTES)
+    if uploading > UPLOADING_BYTES_MAX { SMALL_SNAPSHOT_BYTES } else { u32::MAX }
 }
 
 impl Leading<'_> {
@@ -33,14 +33,12 @@ impl Leading<'_> {
                 sequencer.poll_within(self.cx.now, &hosted.room, upload_len_max(self.cx.uploading))
         {
             match room_effect {
-                RoomEffect::AskUpload { seat, turn, len } => {
+                RoomEffect::AskUpload { seat, turn } => {
                     if let Some(feed) = subscribers.holder(seat) {
                         self.cx
                             .out
                             .edge(feed.edge, &ToEdge::UploadWanted { feed: feed.id, seat, turn });
                     }
-                    self.leader.uploading = self.leader.uploading.saturating_add(len);
-                    self.cx.uploading = self.cx.uploading.saturating_add(len);
                 }
                 RoomEffect::Check { seat, header, packed } => {
                     let (turn, packed) = (header.claim.turn, bytes::Bytes::from(packed));

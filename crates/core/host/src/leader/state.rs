@@ -40,8 +40,7 @@ pub struct Leader {
     /// The number of rooms that have not ended, as of the last review.
     pub(super) live_rooms: usize,
     pub(super) turns_per_s: u32,
-    /// The bytes of the snapshots that were being uploaded at the last review, and of those asked
-    /// for since.
+    /// The bytes that had arrived, at the last review, of the snapshots that were being uploaded.
     pub uploading: u32,
 }
 

@@ -211,7 +211,22 @@ impl Uploads {
     }
 
     pub fn len_under_way(&self) -> u32 {
-        self.under_way.iter().map(|upload| upload.header.claim.len).sum()
+        self.under_way.iter().map(Upload::len).sum()
+    }
+
+    /// For each upload that is still arriving, its seat, and its bytes times its age in milliseconds.
+    pub fn burdens(&self, now: Time) -> impl Iterator<Item = (Seat, u64)> {
+        let arriving = self.under_way.iter().filter(|upload| upload.is_receiving());
+        arriving
+            .map(move |it| (it.seat, u64::from(it.len()) * (now - it.asked_at).as_millis() as u64))
+    }
+
+    /// Gives up a seat's upload as if it had stalled, and returns how many bytes that frees.
+    pub fn give_up(&mut self, seat: Seat) -> u32 {
+        let Some(upload) = self.take(|upload| upload.seat == seat) else { return 0 };
+        self.stallers.insert(seat);
+        self.failed.entry(upload.header.claim.turn).or_default().insert(seat);
+        upload.len()
     }
 
     /// Whether polls will find nothing to do until the next call to `find`.
@@ -224,9 +239,8 @@ impl Uploads {
     /// `unsaved` is the votes as they will be once every record so far is saved. A claim must win
     /// there too, so that a leader which can save nothing still heeds the disputes that it hears.
     pub fn poll(&mut self, now: Time, room: &Room, unsaved: &SnapshotVotes) -> Option<RoomEffect> {
-        while let Some(upload) = self.take(|upload| now >= upload.deadline) {
-            self.stallers.insert(upload.seat);
-            self.failed.entry(upload.header.claim.turn).or_default().insert(upload.seat);
+        while let Some(overdue) = self.under_way.iter().find(|upload| now >= upload.deadline) {
+            self.give_up(overdue.seat);
         }
         let check = self.under_way.iter_mut().find_map(Upload::check);
         check
@@ -286,7 +300,7 @@ impl Uploads {
             asked_at: now,
             deadline: now + STALL,
         });
-        Some(RoomEffect::AskUpload { seat, turn: vote.turn, len: claim.len })
+        Some(RoomEffect::AskUpload { seat, turn: vote.turn })
     }
 
     fn answer(&mut self, now: Time, room: &Room, unsaved: &SnapshotVotes) -> Option<RoomEffect> {
@@ -341,6 +355,14 @@ fn winners(room: &Room, before: TurnNumber) -> impl Iterator<Item = &SnapshotVot
 impl Upload {
     fn is(&self, seat: Seat, turn: TurnNumber) -> bool {
         self.seat == seat && self.header.claim.turn == turn
+    }
+
+    /// How many of its bytes have arrived.
+    fn len(&self) -> u32 {
+        match &self.stage {
+            UploadStage::Receiving(packed) => packed.len() as u32,
+            _ => self.header.packed_len,
+        }
     }
 
     fn is_receiving(&self) -> bool {

@@ -1,5 +1,5 @@
 use crate::table::{TRUE, Table, claim, spec};
-use ironfield_core_room::{Order, Room, UploadPolicy, check_snapshot};
+use ironfield_core_room::{Order, Room, Sequencer, UploadPolicy, check_snapshot};
 use ironfield_protocol::client::{Action, SnapshotHeader};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::registration::Policy;
@@ -309,19 +309,20 @@ fn a_snapshot_that_the_host_has_no_memory_for_is_asked_for_once_it_has() {
 
     table.upload_len_max += 1;
     table.run(1);
-    assert_eq!(table.sequencer.upload_len(), STATE.len() as u32);
+    assert_eq!((table.asked.len(), table.sequencer.upload_len()), (1, 0));
     upload(&mut table, STATE);
     table.find_snapshot(NEWEST);
     assert_eq!((table.sequencer.upload_len(), &table.found[..]), (0, &[None, Some(600)][..]));
 }
 
 /// Every seat that is asked uploads just above the least rate allowed, until `honest` is asked.
-fn crawl_until_asked(table: &mut Table, honest: u8) {
+/// Returns how many bytes they have sent.
+fn crawl_until_asked(table: &mut Table, honest: u8) -> usize {
     const PIECE: &[u8] = &[0; 4096];
     let mut offsets = [0; 8];
     for _ in 0..45 {
         if table.asked.last().is_some_and(|&(seat, _)| seat == honest) {
-            return;
+            return offsets.iter().sum::<u32>() as usize;
         }
         for (seat, turn) in table.asked.clone() {
             let offset = offsets[usize::from(seat)];
@@ -341,9 +342,9 @@ fn seats_that_upload_slowly_are_overtaken_and_then_asked_last() {
         vouch(&mut table, &[0, 1, 2], TRUE, state);
         table.run(1);
         table.find_snapshot(NEWEST);
-        crawl_until_asked(&mut table, honest);
+        let crawled = crawl_until_asked(&mut table, honest);
         let overtaken = table.asked.len() - 1;
-        assert_eq!(table.sequencer.upload_len() as usize, (overtaken + 1) * state.len());
+        assert_eq!(table.sequencer.upload_len() as usize, crawled);
         upload(&mut table, state);
         table.find_snapshot(NEWEST);
         assert_eq!((table.found.last(), table.sequencer.upload_len()), (Some(&Some(600)), 0));
@@ -394,4 +395,28 @@ fn a_seat_that_is_slow_to_say_that_it_cannot_upload_is_asked_last() {
         table.find_snapshot(NEWEST);
         assert_ne!(upload(&mut table, STATE), staller);
     }
+}
+
+#[test]
+fn an_upload_takes_room_only_as_it_arrives_and_a_full_host_gives_up_the_slowest() {
+    let [mut slow, mut quick] = [(); 2].map(|()| uploading(2));
+    let send = |table: &mut Table, len| {
+        let ((seat, turn), bytes) = (table.asked[0], &vec![0; len]);
+        table.act(seat, Action::Upload { turn, packed_len: 30_000, offset: 0, bytes });
+    };
+    assert_eq!(slow.sequencer.upload_len(), 0);
+    send(&mut slow, 10_000);
+    slow.run(10);
+    // This one is asked afresh, just now.
+    quick.run(9);
+    quick.fail_over();
+    quick.seat_everyone();
+    quick.asked.clear();
+    quick.find_snapshot(NEWEST);
+    send(&mut quick, 16_000);
+    let (now, rooms) = (slow.now, &mut [&mut quick.sequencer, &mut slow.sequencer]);
+    assert_eq!(Sequencer::shed_uploads(rooms, now, 26_000), 26_000);
+    assert_eq!(Sequencer::shed_uploads(rooms, now, 25_000), 16_000);
+    slow.run(1);
+    assert_eq!(slow.asked.len(), 2, "the other backer is asked");
 }

@@ -209,7 +209,7 @@ impl Table {
             self.sequencer.poll_within(self.now, &self.room, self.upload_len_max)
         {
             match effect {
-                RoomEffect::AskUpload { seat, turn, .. } => self.asked.push((seat.0, turn)),
+                RoomEffect::AskUpload { seat, turn } => self.asked.push((seat.0, turn)),
                 RoomEffect::Found { snapshot, .. } => {
                     self.found.push(snapshot.map(|stored| stored.header.claim.turn));
                 }
