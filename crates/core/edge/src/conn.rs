@@ -1,6 +1,7 @@
 //! The state of one client connection: who is on it, and what it is to be sent next.
 
 use crate::capacity::Claim;
+use crate::debts::Account;
 use crate::feed::FeedKey;
 use crate::meter::{Meter, Rates};
 use crate::scheduler::{Class, Scheduler, Work};
@@ -21,6 +22,8 @@ pub struct Conn {
     /// Encoded messages other than turns and snapshots. They go at the front of the next write.
     pub notices: Vec<u8>,
     pub meter: Meter,
+    /// The seat that is left with the meter's charges when this connection goes.
+    pub account: Option<Account>,
     /// Whether the driver has said that there may be bytes which have not been read yet.
     pub is_readable: bool,
     pub heard_at: Time,
@@ -119,6 +122,7 @@ impl Conn {
             partial: Vec::new(),
             notices: Vec::new(),
             meter: Meter::default(),
+            account: None,
             is_readable: false,
             heard_at: now,
             wrote_at: now,

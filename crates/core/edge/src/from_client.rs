@@ -2,8 +2,8 @@
 
 use crate::capacity::{Claim, Kind, Verdict};
 use crate::conn::{Client, ConnState, Cursor, Player, Role};
+use crate::debts::Account;
 use crate::feed::{Feed, FeedKey, FeedState};
-use crate::meter::Meter;
 use crate::scheduler::{Class, Work};
 use crate::standby::Intent;
 use crate::sweep::alive_after;
@@ -214,7 +214,7 @@ impl Edge {
         self.displace_holder(now, ticket)?;
         let kind =
             if matches!(ticket.grant, Grant::Seat(_)) { Kind::Player } else { Kind::Spectator };
-        let claim = self.claim_place(now, id, kind)?;
+        let claim = self.claim_place(now, id, kind, Account::of(&ticket))?;
         self.drop_refused_feed(now, ticket.match_id);
         let is_new_feed = self.feeds.of_match(ticket.match_id).is_none();
         let key = self.feed_for(now, ticket.match_id, start);
@@ -274,6 +274,9 @@ impl Edge {
         if matches!(ticket.grant, Grant::Seat(seat) if seat.0 >= SEATS_MAX) {
             return Err((CloseReason::BadTicket, "no match has that seat"));
         }
+        if Account::of(&ticket).is_some_and(|account| self.debts.is_over_limit(now, account)) {
+            return Err((CloseReason::Overloaded, "this pass has connected or sent too much"));
+        }
         self.check_can_serve(now, ticket.match_id).map(|()| ticket)
     }
 
@@ -304,12 +307,13 @@ impl Edge {
         now: Time,
         id: ConnId,
         kind: Kind,
+        account: Option<Account>,
     ) -> Result<Claim, Disconnect> {
         self.release(now, id);
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
-        // The meter starts afresh, so that a player may send a burst at once whatever its
-        // handshakes cost.
-        conn.meter = Meter::default();
+        // Its handshakes are forgiven, so that a player may send a burst at once.
+        conn.meter = account.map(|account| self.debts.open(now, account)).unwrap_or_default();
+        conn.account = account;
         let claim = Claim { kind, has_socket: conn.has_socket, serial: self.next_serial };
         self.next_serial += 1;
         let is_short_of_memory = self.short_of_memory && kind != Kind::Player;
@@ -406,6 +410,9 @@ impl Edge {
     pub(crate) fn release(&mut self, now: Time, id: ConnId) {
         self.release_standby(id);
         let Some(conn) = self.conns.get_mut(id) else { return };
+        if let Some(account) = conn.account.take() {
+            self.debts.close(account, conn.meter);
+        }
         let client = match std::mem::replace(&mut conn.state, ConnState::Closing) {
             ConnState::Admitted(client) => client,
             ConnState::Unauthenticated { .. } => {

@@ -17,6 +17,7 @@
 
 mod capacity;
 mod conn;
+mod debts;
 mod disbanded;
 mod feed;
 mod fetch_queue;
@@ -72,6 +73,7 @@ pub struct Edge {
     standbys: BTreeMap<(MatchId, Grant, PassGeneration), ConnId>,
     /// When this edge last began to push turns to the standbys of each node's players.
     pushed_at: BTreeMap<NodeId, Time>,
+    debts: debts::Debts,
     next_serial: u64,
     /// The time spent on tasks other than players' inputs and turns, and when the present one began.
     sheddable: Duration,
@@ -119,6 +121,7 @@ impl Edge {
             lingering: BTreeSet::new(),
             capacity: capacity::Capacity::new(&settings),
             standbys: BTreeMap::new(),
+            debts: debts::Debts::default(),
             sheddable: Duration::ZERO,
             sheddable_since: None,
             pushed_at: BTreeMap::new(),

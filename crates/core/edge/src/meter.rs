@@ -22,6 +22,9 @@ const TIME_MULTIPLIER: u32 = 50;
 /// another thread, which is not the client's fault.
 const READ_TIME_MAX: Duration = Duration::from_millis(2);
 
+/// What a player is charged for each `Hello`, `Standby` or `Return` that is accepted.
+const GREETING_COST: Duration = Duration::from_millis(20);
+
 /// What a connection is charged, which depends on who it has shown itself to be.
 #[derive(Clone, Copy)]
 pub struct Rates {
@@ -41,7 +44,7 @@ impl Rates {
         Rates { per_byte: Duration::from_micros(60), per_message: Duration::from_millis(50) };
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Meter {
     /// The time by which the charges so far will have drained from the bucket.
     paid_until: Time,
@@ -58,6 +61,14 @@ impl Meter {
 
     pub fn charge_time(&mut self, now: Time, read_time: Duration) {
         self.charge(now, read_time.min(READ_TIME_MAX) * TIME_MULTIPLIER);
+    }
+
+    pub fn charge_greeting(&mut self, now: Time) {
+        self.charge(now, GREETING_COST);
+    }
+
+    pub fn is_paid(&self, now: Time) -> bool {
+        self.paid_until <= now
     }
 
     /// Takes back the charge for bytes that the edge had asked a player for.

@@ -9,6 +9,7 @@
 
 use crate::capacity::{Claim, Kind};
 use crate::conn::ConnState;
+use crate::debts::Account;
 use crate::feed::{FeedKey, FeedState};
 use crate::from_client::Disconnect;
 use crate::scheduler::{Class, Work};
@@ -107,7 +108,8 @@ impl Edge {
         ticket: &str,
         intent: Intent,
     ) -> Result<(), Disconnect> {
-        let Ticket { match_id, grant, generation, .. } = self.authenticate(now, id, ticket)?;
+        let ticket = self.authenticate(now, id, ticket)?;
+        let Ticket { match_id, grant, generation, .. } = ticket;
         if intent == Intent::Return {
             self.check_knows_leader(match_id)?;
             self.check_keeps_up(now, match_id, Duration::ZERO)?;
@@ -119,7 +121,7 @@ impl Edge {
             Grant::Seat(_) => Kind::Standby,
             Grant::View { .. } => Kind::SpectatorStandby,
         };
-        let claim = self.claim_place(now, id, kind)?;
+        let claim = self.claim_place(now, id, kind, Account::of(&ticket))?;
         self.standbys.insert((match_id, grant, generation), id);
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         conn.state = ConnState::Standby(Standby {

@@ -105,6 +105,7 @@ impl Edge {
 
     fn expire(&mut self, now: Time) {
         self.gate.sweep();
+        self.debts.expire(now);
         self.pages.expire(now);
         self.snapshots.expire(now);
         self.foreign_cells.retain(|_, &mut wanted| now - wanted < UNWANTED_CELL_KEPT_FOR);

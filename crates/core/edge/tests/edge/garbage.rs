@@ -19,7 +19,8 @@ fn a_players_garbage_costs_only_that_player() {
         frame::put_bytes(&mut bytes, &[&[1], &noise(&mut random)[..]].concat());
         bytes.extend(noise(&mut random));
         rig.edge.receive(rig.now, ConnId(vandal), bytes.len(), &bytes);
-        rig.wait_ms(5);
+        // Any sooner, and the edge would refuse the next `Hello` without reading the garbage.
+        rig.wait_ms(25);
         rig.save_empty(1);
     }
     rig.wait_ms(300);

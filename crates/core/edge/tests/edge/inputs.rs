@@ -70,6 +70,25 @@ fn a_flood_is_left_unread_for_a_while() {
 }
 
 #[test]
+fn a_new_connection_brings_a_seat_no_new_allowance() {
+    let mut rig = Rig::new();
+    let flooder = rig.player(0, 0);
+    (0..4500).for_each(|_| rig.acts(flooder, Action::Ready));
+    let again = rig.player(0, 0);
+    (0..4500).for_each(|_| rig.acts(again, Action::Ready));
+    assert!(!rig.is_read(again));
+
+    let (attempts, honest) = ([(); 2].map(|()| rig.player(0, 0)), rig.player(1, 0));
+    rig.wait_ms(20);
+    assert_eq!(rig.clients[attempts[1]].bye(), Some(CloseReason::Overloaded));
+    assert_eq!(rig.clients[honest].bye(), None);
+    rig.wait_ms(1000);
+    let later = rig.player(0, 0);
+    rig.wait_ms(20);
+    assert_eq!(rig.clients[later].bye(), None);
+}
+
+#[test]
 fn an_upload_is_free_of_the_allowance_only_if_it_was_asked_for() {
     let mut rig = Rig::new();
     let (asked, unasked) = (rig.player(0, 0), rig.player(1, 0));
