@@ -74,6 +74,8 @@ pub struct Driver {
     disk_errors: BTreeSet<DiskError>,
     callers: FxHashMap<CallId, Caller>,
     calls_made: u64,
+    /// The processor time that listings and overviews have taken.
+    time_on_surveys: Duration,
     publish_due: Time,
     count_groups_due: Time,
 }
@@ -105,6 +107,7 @@ impl Driver {
             disk_errors: BTreeSet::new(),
             callers: FxHashMap::default(),
             calls_made: 0,
+            time_on_surveys: Duration::ZERO,
             publish_due: Time::ZERO,
             count_groups_due: Time::ZERO,
         })
@@ -138,7 +141,7 @@ impl Driver {
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;
                 self.membership.versions().advance_to(self.core.format());
-                self.helpers.board.publish(self.core.stats());
+                self.helpers.board.publish(self.core.stats(), self.time_on_surveys);
             }
             if now >= self.count_groups_due {
                 self.count_groups_due = now + COUNT_GROUPS_EVERY;
@@ -243,9 +246,8 @@ impl Driver {
                 Message::Damaged(id) => Input::SegmentDamaged(id),
                 Message::Done(done) => Input::Done(done),
                 Message::Call(call, caller) => {
-                    self.calls_made += 1;
-                    self.callers.insert(CallId(self.calls_made), caller);
-                    Input::Call(CallId(self.calls_made), call)
+                    self.take_call(now, call, caller);
+                    continue;
                 }
                 Message::Download(download) => {
                     self.helpers.jobs.download(*download);
@@ -260,6 +262,21 @@ impl Driver {
             self.core.handle(now, input);
         }
         ControlFlow::Continue(())
+    }
+
+    fn take_call(&mut self, now: Time, call: Call, caller: Caller) {
+        let is_survey = matches!(call, Call::List { .. } | Call::Overview);
+        let only_reads = is_survey || matches!(call, Call::Inspect(_) | Call::Recording(_));
+        if only_reads && caller.reply.is_closed() {
+            return;
+        }
+        self.calls_made += 1;
+        self.callers.insert(CallId(self.calls_made), caller);
+        let began = is_survey.then(clock::thread_processor_time);
+        self.core.handle(now, Input::Call(CallId(self.calls_made), call));
+        if let Some(began) = began {
+            self.time_on_surveys += clock::thread_processor_time() - began;
+        }
     }
 
     fn perform(&mut self, effect: Effect) {

@@ -8,7 +8,7 @@ use ironfield_server_storage::Blob;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 /// The most calls that may await an answer. The largest call is a 128 KiB part of a recorded log,
 /// so they take 256 MiB at worst.
@@ -26,6 +26,9 @@ pub struct Handle {
     board: Board,
     scrubbed: Scrubbed,
     calls: Arc<Semaphore>,
+    /// A listing takes the replica thread milliseconds, so only one is in its mailbox at a time. The
+    /// others wait outside, where they go with their callers.
+    listings: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
     thread: Arc<Mutex<Option<JoinHandle<()>>>>,
 }
@@ -44,6 +47,7 @@ impl Handle {
             board,
             scrubbed,
             calls: Arc::new(Semaphore::new(CALLS_MAX)),
+            listings: Arc::new(Semaphore::new(1)),
             downloads: Arc::new(Semaphore::new(DOWNLOADS_MAX)),
             thread: Arc::new(Mutex::new(Some(thread))),
         }
@@ -56,17 +60,31 @@ impl Handle {
         slots: &Arc<Semaphore>,
         message: impl FnOnce(Caller<T>) -> Message,
     ) -> Answer<T> {
-        let (reply, answer) = oneshot::channel();
-        if let Ok(_slot) = slots.clone().try_acquire_owned() {
-            self.mailbox.post(message(Caller { reply, _slot }));
+        match slots.clone().try_acquire_owned() {
+            Ok(slot) => self.post(slot, message),
+            Err(_) => oneshot::channel().1,
         }
+    }
+
+    fn post<T>(
+        &self,
+        _slot: OwnedSemaphorePermit,
+        message: impl FnOnce(Caller<T>) -> Message,
+    ) -> Answer<T> {
+        let (reply, answer) = oneshot::channel();
+        self.mailbox.post(message(Caller { reply, _slot }));
         answer
     }
 
     /// Makes a call on the host. It fails with `Unavailable` if too many calls are waiting, or if
     /// the host has stopped.
     pub async fn call(&self, call: Call) -> Result<Reply, Refusal> {
-        let answer = self.ask(&self.calls, |caller| Message::Call(call, caller));
+        let answer = if matches!(call, Call::List { .. }) {
+            let slot = self.listings.clone().acquire_owned().await.expect("it is never closed");
+            self.post(slot, |caller| Message::Call(call, caller))
+        } else {
+            self.ask(&self.calls, |caller| Message::Call(call, caller))
+        };
         answer.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
@@ -87,7 +105,7 @@ impl Handle {
         self.board.group_sizes()
     }
 
-    /// The processor time that the replica thread has used.
+    /// The processor time that the replica thread has used, other than for listings and overviews.
     pub fn processor_time(&self) -> std::time::Duration {
         self.board.processor_time()
     }
@@ -122,4 +140,20 @@ impl Handle {
             thread.join().expect("the replica thread does not panic");
         }
     }
+}
+
+#[test]
+fn listings_whose_callers_have_gone_do_not_pile_up_in_the_mailbox() {
+    let (mailbox, inbox) = crate::mailbox::for_test();
+    let handle = Handle::new(mailbox, Board::new(), Scrubbed::default(), std::thread::spawn(|| ()));
+    let ask_and_hang_up = |call| {
+        let cx = &mut std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(std::pin::pin!(handle.call(call)).poll(cx).is_pending());
+    };
+    let list = Call::List { after: None, search: String::new(), phase: None, limit: 1000 };
+    (0..400).for_each(|_| ask_and_hang_up(list.clone()));
+    ask_and_hang_up(Call::Place);
+    assert_eq!(inbox.try_iter().count(), 2);
+    ask_and_hang_up(list);
+    assert_eq!(inbox.try_iter().count(), 1);
 }

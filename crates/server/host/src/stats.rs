@@ -46,11 +46,13 @@ impl Board {
         }
     }
 
-    pub fn publish(&self, stats: Stats) {
+    /// `on_surveys` is the processor time so far that was no cost of live matches.
+    pub fn publish(&self, stats: Stats, on_surveys: Duration) {
         self.levels.iter().for_each(|(gauge, read)| gauge.set(read(&stats) as f64));
         self.counts.iter().for_each(|(counter, read)| counter.absolute(read(&stats)));
         *self.latest.lock().expect("no holder panics") = stats;
-        *self.processor_time.lock().expect("no holder panics") = clock::thread_processor_time();
+        *self.processor_time.lock().expect("no holder panics") =
+            clock::thread_processor_time().saturating_sub(on_surveys);
     }
 
     pub fn processor_time(&self) -> Duration {
