@@ -9,6 +9,19 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} does not answer" }
 
+      # The other pages come from the nodes' own metrics, so they need a node that is up.
+      - alert: IronfieldCellDown
+        expr: sum by (cell) (up{job="ironfield"}) == 0 or absent(up{job="ironfield"})
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "No node of cell {{ $labels.cell }} answers" }
+
+      - alert: IronfieldTurnsLate
+        expr: rate(ironfield_time_lost_seconds_total[1m]) > 0.05 or rate(ironfield_edge_turns_overdue_total[1m]) > 10
+        for: 3m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} keeps closing or sending turns late" }
+
       - alert: IronfieldNodeNotReady
         expr: ironfield_ready == 0
         for: 5m

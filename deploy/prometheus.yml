@@ -15,3 +15,4 @@ scrape_configs:
       server_name: node.ironfield.invalid # Every node's certificate bears this name.
     static_configs:
       - targets: [10.0.0.1:7000, 10.0.0.2:7000, 10.0.0.3:7000]
+        labels: { cell: "0" } # Give each cell an entry of its own.

@@ -174,6 +174,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
 | [Four connections with no key held `/readyz` up for 20 s](bug-flood-of-probes-held-readyz-up.md) | fixed | X10 |
+| [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [One pass got a new allowance with each `Hello`, and threw other matches' players out](bug-each-hello-brought-a-new-allowance.md) | fixed | M2 |
 | [One player's `Finish` broke an official's pause](bug-a-finish-broke-an-officials-pause.md) | fixed | M3 |
 | [One seat kept every snapshot from every late joiner](bug-one-seat-kept-every-snapshot-out.md) | fixed | M4 |

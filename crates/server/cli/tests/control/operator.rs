@@ -158,6 +158,10 @@ fn prometheus_accepts_the_metrics_and_the_alerts_and_dashboard_use_only_real_one
             .arg(lab.path("panels.yml"))
             .output(),
         tool("promtool")
+            .args(["test", "rules"])
+            .arg(root().join("crates/server/cli/tests/control/alerts.yml"))
+            .output(),
+        tool("promtool")
             .args(["check", "config", "--syntax-only"])
             .arg(root().join("deploy/prometheus.yml"))
             .output(),
