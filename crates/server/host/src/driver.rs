@@ -7,7 +7,9 @@ use crate::mailbox::{Caller, DiskError, Message};
 use crate::stats::Board;
 use crate::timer::Timer;
 use crossbeam_channel::Receiver;
-use ironfield_core_host::{BatchNumber, CallId, EdgeId, Effect, Host, Input, Member, PeerChannel};
+use ironfield_core_host::{
+    BatchNumber, Call, CallId, EdgeId, Effect, Host, Input, Member, PeerChannel,
+};
 use ironfield_protocol::{NodeId, NodeInfo, Time};
 use ironfield_server_membership::Membership;
 use ironfield_server_net::{
