@@ -170,6 +170,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A paused match did not end when every seat left](bug-a-paused-match-outlasted-its-players.md) | fixed | M11 |
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
+| [A refused request for passes held other cells' room](bug-a-refused-request-held-room.md) | fixed | L18 |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
@@ -189,5 +190,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
 | [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |
 | [`Finish` overtook its own seat's inputs](bug-finish-overtook-inputs.md) | fixed | K13 |
+| [`drain` was allowed when it stopped or ended matches](bug-a-drain-stopped-matches.md) | fixed | L8 |
+| [`health` passed when one more host, or one machine, could not go](bug-health-passed-when-no-host-could-go.md) | fixed | L9 |
 | [`pause?limit_s=2` got a 200, and paused the match for an hour](bug-a-query-was-ignored.md) | fixed | K13 |
 | [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |

@@ -2,27 +2,20 @@
 //! health. One that changed nothing is answered with an error that says why, so repeating a command
 //! is harmless.
 
+use crate::drain::Drain;
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
 use crate::members::ListMembers;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result, edge_list};
+use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal};
-use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
-use ironfield_protocol::{CellId, EdgeOrder, GroupId, NodeId};
+use ironfield_protocol::api::{Cluster, NodeState};
+use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_membership::RunId;
 use ironfield_server_membership::gossip::Introduction;
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
-
-/// The current replicas that a group needs to save a turn.
-const MAJORITY: usize = 2;
-
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a draining edge waits for its clients to move.
-const CLIENTS_GRACE: Duration = Duration::from_secs(10);
 
 /// Hosts take a moment to notice that one has stopped. A command that is given sooner waits up to
 /// this long for them.
@@ -73,7 +66,7 @@ impl Rpc for AdminCommand {
     }
 }
 
-fn nothing_changed(why: impl Display) -> Error {
+pub fn nothing_changed(why: impl Display) -> Error {
     Error::conflict(format_args!("nothing changed: {why}"))
 }
 
@@ -203,81 +196,5 @@ impl Node {
             }
             tokio::time::sleep(LOOK_AGAIN_AFTER).await;
         }
-    }
-
-    /// How many groups have a majority now, and would lose it if this node stopped. Hosts that are
-    /// draining are about to stop too, so they are not counted on.
-    async fn groups_that_need_this_node(&self) -> Result<usize> {
-        let (cluster, me) = (CheckHealth.handle(self).await?, self.info.id);
-        let draining = cluster.nodes.iter().filter(|node| node.state == NodeState::Draining);
-        let draining: Vec<_> = draining.map(|node| node.info.id).collect();
-        let needs_it = |group: &&GroupStatus| {
-            let current: Vec<_> =
-                group.replicas.iter().filter(|host| !group.behind.contains(host)).collect();
-            let staying = current.iter().filter(|&&&host| host != me && !draining.contains(&host));
-            current.contains(&&me) && current.len() >= MAJORITY && staying.count() < MAJORITY
-        };
-        Ok(cluster.groups.iter().filter(needs_it).count())
-    }
-
-    /// Drains this node because its process was told to stop, which cannot be refused.
-    pub async fn prepare_to_stop(&self) -> Result<()> {
-        if self.host.is_none() {
-            return self.drain().await;
-        }
-        let (groups, drained) = tokio::join!(self.groups_that_need_this_node(), self.drain());
-        if let Ok(groups @ 1..) = groups {
-            tracing::warn!(
-                groups,
-                "stopping costs groups their majority: their matches stand still until this host is back"
-            );
-        }
-        drained
-    }
-
-    /// Hands over this node's leaderships and then its clients. Only a restart undoes it.
-    pub async fn drain(&self) -> Result<()> {
-        self.draining.store(true, Ordering::Relaxed);
-        let members = ListMembers.handle(self).await?;
-        let mut elsewhere = edge_list::edges(&members, None, EdgeOrder::drawn(fastrand::u128(..)));
-        elsewhere.retain(|edge| members.iter().any(|m| m.status.serving && m.info.id == edge.node));
-        let (core, edge) = (self.host.as_ref().map(|host| host.core.clone()), self.edge.clone());
-        let handed_over = tokio::task::spawn_blocking(move || {
-            let handed_over = core.is_none_or(|core| core.drain(HANDOVER_TIMEOUT));
-            edge.drain(elsewhere, CLIENTS_GRACE);
-            handed_over
-        });
-        match handed_over.await {
-            Ok(true) => Ok(()),
-            _ => Err(Error::conflict("some groups have no other replica that is fit to lead")),
-        }
-    }
-}
-
-/// Has the node that is called drain itself, unless a group needs it for its majority.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Drain(RunId);
-
-impl Rpc for Drain {
-    const NAME: &str = "drain";
-    type Response = ();
-
-    async fn handle(self, node: &Node) -> Result<()> {
-        node.ensure_same_run(node.info.id, self.0).await?;
-        let groups_led = node.host.as_ref().map_or(0, |host| host.core.stats().groups_led);
-        let edge = node.edge.stats();
-        if node.is_draining() && groups_led == 0 && edge.players + edge.spectators == 0 {
-            return Err(nothing_changed(format_args!("node {} is already drained", node.info.id)));
-        }
-        if node.host.is_some()
-            && let groups @ 1.. = node.groups_that_need_this_node().await?
-        {
-            return Err(nothing_changed(format_args!(
-                "{groups} group(s) would lose their majority without host {}; first bring back \
-                 or replace the host that they lack",
-                node.info.id
-            )));
-        }
-        node.drain().await
     }
 }

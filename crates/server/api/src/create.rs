@@ -1,7 +1,7 @@
 //! Creates a match. [`Creation`] makes the decisions; this module checks the request, carries out
 //! each step over the network, and loads the recorded turns if there are any.
 
-use crate::admission::Demand;
+use crate::admission::{Demand, RequestId};
 use crate::leader::{AtCore, AtLeader, CoreResult, status_in, unexpected};
 use crate::matches::Inspect;
 use crate::recorded::{Piece, Recorded};
@@ -136,7 +136,8 @@ impl Admission {
         if let Some(decision) = self.decided.get(&cell) {
             return decision.clone();
         }
-        let decision = node.admit(cell, Demand::Match { seats: self.seats }).await;
+        let decision =
+            node.admit(cell, Demand::Match { seats: self.seats }, RequestId::random()).await;
         self.decided.entry(cell).or_insert(decision).clone()
     }
 }

@@ -10,6 +10,7 @@ mod archive;
 mod client;
 mod cluster;
 mod create;
+mod drain;
 mod edge_list;
 mod envelope;
 mod error;
@@ -42,7 +43,7 @@ use ironfield_server_host::ArchiveJob;
 use ironfield_server_membership::{Membership, Registry};
 use ironfield_server_net::{Faults, Keys};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 use tokio::sync::mpsc;
@@ -90,6 +91,7 @@ pub struct Node {
     scratch: PathBuf,
     host: Option<Host>,
     draining: AtomicBool,
+    drains_asked: AtomicUsize,
     peer_client: rpc::PeerClient,
     leaders: leader::Leaders,
     /// Limits the rate at which recorded turns reach this host's core.
@@ -145,6 +147,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         scratch,
         host,
         draining: AtomicBool::new(false),
+        drains_asked: AtomicUsize::new(0),
         peer_client: Default::default(),
         leaders: Default::default(),
         preloading: Default::default(),

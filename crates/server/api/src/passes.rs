@@ -1,15 +1,16 @@
 //! Issues passes. A pass is a signed ticket, and the list of edges at which to present it.
 
-use crate::admission::Demand;
+use crate::admission::{Demand, RequestId};
 use crate::edge_list::edges;
 use crate::matches::Inspect;
 use crate::overflow::{Sharing, cells_to_ask};
 use crate::{Error, Node, Result};
+use futures_util::future::join_all;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
 use ironfield_server_net::clock;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Mutex;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -127,8 +128,10 @@ impl Node {
         let cached = |cell| self.membership.view().members_of_other_cell(cell);
         let others: Vec<_> = others.into_iter().filter_map(cached).collect();
         let mut sharing = Sharing::new(id, &members, &others, audience);
+        let (request, asked) = (RequestId::random(), Mutex::new(BTreeSet::new()));
         let admit = async |cell, count| {
-            let decision = self.admit(cell, Demand::Spectators(count));
+            asked.lock().unwrap().insert(cell);
+            let decision = self.admit(cell, Demand::Spectators(count), request);
             if cell == id.cell() {
                 return decision.await;
             }
@@ -138,7 +141,13 @@ impl Node {
             let grant = Grant::View { serial: fastrand::u64(..) };
             self.pass(id, grant, PassGeneration::default(), lifetime, edges)
         };
-        Ok(sharing.place(count, admit).await?.into_iter().map(pass).collect())
+        let placed = sharing.place(count, admit).await;
+        if placed.is_err() {
+            let asked = asked.into_inner().unwrap().into_iter();
+            join_all(asked.map(|cell| timeout(OVERFLOW_TIMEOUT, self.release(cell, request))))
+                .await;
+        }
+        Ok(placed?.into_iter().map(pass).collect())
     }
 
     fn pass(

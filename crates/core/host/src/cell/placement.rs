@@ -94,6 +94,15 @@ fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
     ranked.min().map(|(.., id)| id)
 }
 
+/// A voter, other than this host, that shares a machine with another although the cell now has enough
+/// machines. A cell that has grown from fewer has such voters.
+pub fn crowding(cell: &Cell, voters: &[NodeId]) -> Option<NodeId> {
+    voters.iter().copied().filter(|&host| host != cell.me).rfind(|&host| {
+        let others: Vec<_> = voters.iter().copied().filter(|&other| other != host).collect();
+        cell.get(host).is_some_and(|peer| closeness(cell, &others, &peer.member).is_none())
+    })
+}
+
 /// Whether `host` shares a machine, and a zone, with any of `beside`. `None` if it is too close to
 /// them to hold a replica of the same group.
 fn closeness(cell: &Cell, beside: &[NodeId], host: &Member) -> Option<(bool, bool)> {

@@ -180,7 +180,9 @@ impl Leading<'_> {
             host != cx.me()
                 && (cx.cell.health(cx.now, host) == Health::GivenUp || has_no_room(host))
         };
+        // A voter that would fail together with another is replaced like a lost one.
         let lost = members.voters.iter().copied().find(given_up);
+        let lost = lost.or_else(|| placement::crowding(&cx.cell, &members.voters));
         let lacks_a_voter = members.voters.len() < REPLICAS || lost.is_some();
         let last_lacked = &mut self.leader.maintenance.last_lacked_a_voter;
         if lacks_a_voter {

@@ -1,7 +1,7 @@
 //! Where groups are led and held, and how many there are.
 
 use crate::cell::{Cell, create_call};
-use ironfield_core_host::{Call, CallId, Input, Refusal, Reply, Role};
+use ironfield_core_host::{Call, CallId, Input, Member, Refusal, Reply, Role};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -163,6 +163,24 @@ fn a_voter_that_never_has_room_is_replaced_when_another_host_does() {
     cell.give(other, Input::DiskFailing(false));
     cell.run_ms(35_000);
     assert_eq!(cell.stats(other).rooms_followed, 1);
+}
+
+#[test]
+fn a_voter_that_shares_a_machine_with_another_is_replaced_once_there_is_a_third() {
+    let mut cell = Cell::new(4);
+    let (id, [home, twin, _]) = cell.play();
+    let member = |id| Member {
+        id,
+        machine: if id == twin { home } else { id }.to_string(),
+        zone: String::new(),
+    };
+    let hosts = [1, 2, 3, 4].map(NodeId);
+    hosts.into_iter().for_each(|host| cell.give(host, Input::Roster(hosts.map(member).into())));
+    cell.run_ms(20_000);
+    let groups = cell.overview(home).groups;
+    assert!(groups.iter().any(|group| group.id == id.group()));
+    assert!(groups.iter().all(|it| it.replicas.len() == 3 && !it.replicas.contains(&twin)));
+    assert!(cell.longest_gap_since(0).as_millis() < 300);
 }
 
 #[test]

@@ -23,6 +23,7 @@ use crate::{Error, Node, Result};
 use capacity::{Amount, Capacity};
 pub use effort::EffortMeter;
 use effort::Reading;
+use futures_util::future::join_all;
 pub use headroom::Ratchet;
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::ProblemCode;
@@ -65,10 +66,21 @@ impl Demand {
     }
 }
 
+/// Names the reservations of one request, so that giving them back twice does no harm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId(u64);
+
+impl RequestId {
+    pub fn random() -> RequestId {
+        RequestId(fastrand::u64(..))
+    }
+}
+
 /// Asks a host to set room aside in its cell. It fails with `overloaded` if there is none.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Reserve {
     demand: Demand,
+    request: RequestId,
     /// The caller takes this host for the coordinator, so the request goes no further.
     is_forwarded: bool,
 }
@@ -96,17 +108,57 @@ impl Rpc for Reserve {
             }
         }
         let mut reservations = node.reservations.lock().unwrap();
-        reservations.reserve(Instant::now(), &capacity, self.demand).map_err(|shortage| {
-            Error::overloaded(format_args!("cell {} has no room for {shortage}", node.info.cell))
-        })
+        reservations.reserve(Instant::now(), &capacity, self.demand, self.request).map_err(
+            |shortage| {
+                Error::overloaded(format_args!(
+                    "cell {} has no room for {shortage}",
+                    node.info.cell
+                ))
+            },
+        )
+    }
+}
+
+/// Has a cell give back the spectators' places of a request that has failed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Release {
+    request: RequestId,
+    is_forwarded: bool,
+}
+
+impl Rpc for Release {
+    const NAME: &str = "release";
+    type Response = ();
+
+    async fn handle(self, node: &Node) -> Result<()> {
+        node.reservations.lock().unwrap().release(self.request);
+        if !self.is_forwarded {
+            // Any host may have decided, if the coordinator was slow.
+            let forwarded = Release { is_forwarded: true, ..self };
+            let others = node.own_hosts().into_iter().filter(|host| !node.is_me(host));
+            let targets: Vec<_> = others.filter_map(|host| node.target(&host).ok()).collect();
+            let calls = join_all(targets.iter().map(|target| node.call_at(target, &forwarded)));
+            tokio::time::timeout(COORDINATOR_TIMEOUT, calls).await.ok();
+        }
+        Ok(())
     }
 }
 
 impl Node {
+    /// Gives back what `request` was granted in `cell`. If that fails, it lapses by itself.
+    pub(crate) async fn release(&self, cell: CellId, request: RequestId) {
+        self.call_cell(cell, &Release { request, is_forwarded: false }).await.ok();
+    }
+
     /// Sets room aside in `cell`, or fails with `overloaded`. A cell that cannot be asked admits
     /// it.
-    pub(crate) async fn admit(&self, cell: CellId, demand: Demand) -> Result<()> {
-        match self.call_cell(cell, &Reserve { demand, is_forwarded: false }).await {
+    pub(crate) async fn admit(
+        &self,
+        cell: CellId,
+        demand: Demand,
+        request: RequestId,
+    ) -> Result<()> {
+        match self.call_cell(cell, &Reserve { demand, request, is_forwarded: false }).await {
             Err(error) if error.code() == ProblemCode::Overloaded => {
                 metrics::counter!("ironfield_admission_refusals_total", "kind" => demand.kind())
                     .increment(1);

@@ -4,8 +4,8 @@
 //! each rise in the reported load fulfils the oldest reservations. When leavers hide the arrivals,
 //! a reservation lasts until it expires, so the count errs on the high side.
 
-use super::Demand;
 use super::capacity::{Amount, Capacity};
+use super::{Demand, RequestId};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -30,13 +30,22 @@ impl Reservations {
         now: Instant,
         capacity: &Capacity,
         demand: Demand,
+        request: RequestId,
     ) -> Result<(), String> {
         capacity.check(self.promised(now, capacity.used), demand)?;
         let Amount { seats, spectators, rooms } = demand.amount();
-        self.seats.add(seats, now + MATCH_SHOWS_WITHIN);
-        self.rooms.add(rooms, now + MATCH_SHOWS_WITHIN);
-        self.spectators.add(spectators, now + SPECTATOR_SHOWS_WITHIN);
+        self.seats.add(seats, now + MATCH_SHOWS_WITHIN, request);
+        self.rooms.add(rooms, now + MATCH_SHOWS_WITHIN, request);
+        self.spectators.add(spectators, now + SPECTATOR_SHOWS_WITHIN, request);
         Ok(())
+    }
+
+    /// Gives back the spectators' places of a request that has failed.
+    pub fn release(&mut self, request: RequestId) {
+        let Pending { queue, total, .. } = &mut self.spectators;
+        for (amount, ..) in queue.iter_mut().filter(|(.., whose)| *whose == request) {
+            *total -= std::mem::take(amount);
+        }
     }
 
     /// The load that the nodes report, plus what has been admitted and is still to come.
@@ -52,16 +61,16 @@ impl Reservations {
 /// The reservations of one quantity.
 #[derive(Default)]
 struct Pending {
-    /// Each has an amount and the time at which it expires. The oldest is first.
-    queue: VecDeque<(u64, Instant)>,
+    /// Each has an amount, the time at which it expires, and its request. The oldest is first.
+    queue: VecDeque<(u64, Instant, RequestId)>,
     total: u64,
     last_reported: u64,
 }
 
 impl Pending {
-    fn add(&mut self, amount: u64, expires: Instant) {
+    fn add(&mut self, amount: u64, expires: Instant, request: RequestId) {
         if amount > 0 {
-            self.queue.push_back((amount, expires));
+            self.queue.push_back((amount, expires, request));
             self.total += amount;
         }
     }
@@ -69,7 +78,7 @@ impl Pending {
     fn promised(&mut self, now: Instant, reported: u64) -> u64 {
         let mut arrived = reported.saturating_sub(self.last_reported);
         self.last_reported = reported;
-        while let Some((amount, expires)) = self.queue.front_mut() {
+        while let Some((amount, expires, _)) = self.queue.front_mut() {
             let settled = if *expires <= now { *amount } else { arrived.min(*amount) };
             arrived = arrived.saturating_sub(settled);
             self.total -= settled;

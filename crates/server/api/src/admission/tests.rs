@@ -175,7 +175,7 @@ fn a_reservation_counts_until_it_shows_in_the_load_or_expires() {
     let (mut reservations, start) = (Reservations::default(), Instant::now());
     let capacity = Capacity::of(&cell(3, 0)).unwrap();
     for demand in [Demand::Spectators(100), Demand::Spectators(50), Demand::Match { seats: 4 }] {
-        reservations.reserve(start, &capacity, demand).unwrap();
+        reservations.reserve(start, &capacity, demand, RequestId::random()).unwrap();
     }
     let mut promised = |after, spectators| {
         reservations.promised(start + after, Amount { spectators, ..Amount::default() })
@@ -186,13 +186,28 @@ fn a_reservation_counts_until_it_shows_in_the_load_or_expires() {
     assert_eq!(promised(SPECTATOR_SHOWS_WITHIN, 110).spectators, 110);
 }
 
+#[test]
+fn a_failed_request_gives_back_its_own_places_and_no_others() {
+    let (mut reservations, now) = (Reservations::default(), Instant::now());
+    let capacity = Capacity::of(&cell(3, 0)).unwrap();
+    for (count, request) in [(100, 1), (50, 2), (7, 1)] {
+        reservations
+            .reserve(now, &capacity, Demand::Spectators(count), RequestId(request))
+            .unwrap();
+    }
+    for _ in 0..2 {
+        reservations.release(RequestId(1));
+        assert_eq!(reservations.promised(now, Amount::default()).spectators, 50);
+    }
+}
+
 /// Whether all of it is admitted at the same moment, with none of it yet in any report.
 fn admits(nodes: &[NodeLoad], (matches, seats): (u32, u8), spectators: u32) -> bool {
     let (mut reservations, now) = (Reservations::default(), Instant::now());
     let capacity = Capacity::of(nodes).unwrap();
     let demands = (0..matches).map(|_| Demand::Match { seats });
     let mut demands = demands.chain([Demand::Spectators(spectators)]);
-    demands.all(|demand| reservations.reserve(now, &capacity, demand).is_ok())
+    demands.all(|demand| reservations.reserve(now, &capacity, demand, RequestId::random()).is_ok())
 }
 
 #[test]

@@ -133,6 +133,19 @@ pub fn all_have_three_current_replicas(evidence: &Evidence) -> Vec<String> {
     })
 }
 
+/// With fewer machines than replicas, the cell is a development setup, and they have to share.
+pub fn replicas_are_on_different_machines(evidence: &Evidence) -> Vec<String> {
+    let hosts =
+        evidence.reports.iter().map(|it| &it.status.info).filter(|it| it.peer_address.is_some());
+    let machines: BTreeMap<_, _> = hosts.map(|host| (host.id, &host.machine)).collect();
+    let has_enough = machines.values().collect::<BTreeSet<_>>().len() >= CURRENT_VOTERS_MIN;
+    tally(evidence, "with two replicas on one machine, of which one is yet to move", |group| {
+        let used: Vec<_> =
+            group.newest().1.replicas.iter().filter_map(|id| machines.get(id)).collect();
+        has_enough && used.iter().collect::<BTreeSet<_>>().len() < used.len()
+    })
+}
+
 /// A group in an election loop has a leader most of the time, so one look would not show it.
 pub fn leaders_last(evidence: &Evidence) -> Vec<String> {
     let seconds = RECENT_ELECTIONS.as_secs();

@@ -8,6 +8,7 @@
 mod damage;
 mod groups;
 mod nodes;
+pub mod places;
 mod report;
 mod storage;
 #[cfg(test)]
@@ -39,7 +40,9 @@ const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     groups::none_waits_for_a_host,
     groups::all_make_progress,
     groups::all_have_three_current_replicas,
+    groups::replicas_are_on_different_machines,
     groups::leaders_last,
+    places::seats_fit_without_any_host,
     storage::segments_are_sound,
     storage::archive_has_its_copies,
 ];

@@ -5,6 +5,7 @@ use crate::{Node, Result, telemetry};
 use ironfield_core_host::{Call, Overview, Reply};
 use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::{NodeState, NodeStatus};
+use ironfield_server_membership::Load;
 use serde::{Deserialize, Serialize};
 
 /// One node's report. The default value of every field must mean "not shown to be sound".
@@ -22,6 +23,10 @@ pub struct NodeReport {
     /// Whether the node has a public certificate that has expired. A node that does not answer
     /// leaves this unset, and is a problem already.
     pub has_expired_certificate: bool,
+    /// Whether the node is draining, or is asking whether it may.
+    pub is_leaving: bool,
+    /// What the node carries, and what it can.
+    pub load: Load,
 }
 
 impl NodeReport {
@@ -83,6 +88,8 @@ impl Rpc for GetReport {
             status,
             core: overview,
             segments_verified,
+            is_leaving: node.is_leaving(),
+            load: node.own_load(),
             archive_problem,
             clashes: node.membership.clashes(),
             has_expired_certificate: node.keys.public_expiry_unix_s().is_some_and(|at| at < now),

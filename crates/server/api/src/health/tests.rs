@@ -1,9 +1,11 @@
 //! Each test takes one piece of evidence away from a sound cell.
 
 use super::*;
+use crate::drain::objection;
 use ironfield_core_host::{GroupView, Health, HostView, Role};
 use ironfield_protocol::GroupId;
 use ironfield_protocol::api::{NodeState, NodeStatus};
+use ironfield_server_membership::{GroupLoad, Load};
 
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
@@ -47,6 +49,8 @@ fn sound_cell() -> Evidence {
                 segments_missing: 0,
             }),
             segments_verified: true,
+            is_leaving: false,
+            load: Load::default(),
             archive_problem: None,
             clashes: Vec::new(),
         }
@@ -129,5 +133,53 @@ fn a_leader_must_be_of_the_latest_term_and_saving_turns() {
 fn an_election_loop_is_a_problem_even_while_the_group_has_a_leader() {
     assert_reported("3 or more elections", |cell| {
         (1..=3).for_each(|host| group(cell, host).recent_elections = 1);
+    });
+}
+
+/// A sound cell whose hosts each have places for this many of its 100 seats.
+fn cell_with_places(places: [u64; 3]) -> Evidence {
+    let mut cell = sound_cell();
+    for (report, places) in cell.reports.iter_mut().zip(places) {
+        report.load.limits.clients = places;
+        report.load.groups.insert(GroupId([7; 6]), GroupLoad { rooms: 5, seats: 100 });
+    }
+    cell
+}
+
+#[test]
+fn the_seats_must_fit_without_any_one_host() {
+    assert_eq!(cell_with_places([50; 3]).problems(), Vec::<String>::new());
+    assert_reported("no place without host 2: 10", |cell| *cell = cell_with_places([50, 60, 40]));
+}
+
+#[test]
+fn a_node_is_not_drained_if_the_others_may_not_keep_a_majority_or_hold_the_seats() {
+    let objection_after = |change: fn(&mut Evidence)| {
+        let mut cell = cell_with_places([50; 3]);
+        change(&mut cell);
+        objection(&cell, HOSTS[0]).unwrap_or_default()
+    };
+    assert_eq!(objection_after(|_| ()), "");
+    assert!(objection_after(|cell| cell.reports[1].is_leaving = true).contains("majority"));
+    assert!(objection_after(|cell| cell.reports[1].load.limits.clients = 0).contains("50 seat(s)"));
+    // Host 3 is dead, and host 2 is heard but gives no report.
+    let blind = objection_after(|cell| {
+        core(cell, 1).hosts[2].heard = false;
+        for report in &mut cell.reports[1..] {
+            *report = NodeReport::unanswered(report.status.info.clone());
+        }
+    });
+    assert!(blind.contains("majority"));
+}
+
+#[test]
+fn two_replicas_on_one_machine_are_a_problem_once_the_cell_has_three() {
+    assert_reported("two replicas on one machine", |cell| {
+        cell.reports.push(cell.reports[2].clone());
+        cell.reports[3].status.info.id = NodeId(4);
+        core(cell, 4).groups.clear();
+        for (report, machine) in cell.reports.iter_mut().zip(["a", "a", "b", "c"]) {
+            report.status.info.machine = machine.into();
+        }
     });
 }

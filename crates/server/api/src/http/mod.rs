@@ -24,7 +24,7 @@ use crate::rpc::{self, Rpc};
 use crate::transfer::{self, Transfer};
 use crate::{Error, Node, health};
 use crate::{
-    admin, admission, cluster, create, leader, matches, members, officials, replays, results,
+    admin, admission, cluster, create, drain, leader, matches, members, officials, replays, results,
 };
 use axum::Router;
 use axum::body::Body;
@@ -111,8 +111,10 @@ fn internal() -> Router<Arc<Node>> {
 
 fn rpcs() -> Vec<Route> {
     vec![
-        route::<admin::Drain>(),
+        route::<drain::Drain>(),
+        route::<drain::MayDrain>(),
         route::<admin::AdminCommand>(),
+        route::<admission::Release>(),
         route::<admission::Reserve>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),

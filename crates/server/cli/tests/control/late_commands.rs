@@ -1,6 +1,7 @@
-//! An operator's command that the network holds up between two nodes, and delivers much later.
+//! Operators' commands that overlap, or that the network holds up and delivers much later.
 
 use crate::lab::{Lab, until};
+use crate::openapi::Api;
 use ironfield_protocol::api::ProblemCode::Unavailable;
 use ironfield_protocol::api::{NodeState, NodeStatus};
 use std::io::{Read, Write};
@@ -83,4 +84,22 @@ fn a_command_is_sent_once_and_a_late_drain_spares_the_nodes_next_process() {
         assert_ne!(node.state, NodeState::Draining);
         String::from_utf8_lossy(&network.lock().unwrap().answer).contains("restarted").then_some(())
     });
+}
+
+#[test]
+fn of_two_hosts_that_are_drained_at_once_only_one_goes() {
+    let mut lab = Lab::new(false).with_cell("");
+    lab.plan(4, "gateway", &lab.as_peer(3));
+    lab.start(4);
+    lab.await_members(3, 4);
+    // Each host's look at the cell now takes long enough to overlap with the other's.
+    lab.signal(4, libc::SIGSTOP);
+    let mut statuses = std::thread::scope(|threads| {
+        let drain = |(id, api): (u32, Api)| {
+            threads.spawn(move || api.call(&format!("POST /v1/nodes/{id}/drain")).status)
+        };
+        [1, 2].map(|id| (id, lab.api(id))).map(drain).map(|thread| thread.join().unwrap())
+    });
+    statuses.sort();
+    assert_eq!(statuses, [200, 409]);
 }
