@@ -14,6 +14,8 @@ const ANNOUNCED_MAX: usize = 100_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Batch {
+    /// Its own name, which shows a file that has been put in another batch's place.
+    pub name: Option<Name>,
     /// The number of the last batch that is known to be stored. A failed write leaves a gap in the
     /// numbers, and this lets a reader tell such a gap from a batch whose hosts it cannot reach.
     pub previous: Option<u64>,
@@ -75,7 +77,7 @@ impl FeedWriter {
         }
         let events = self.writing.insert(std::mem::take(&mut self.queued)).events.clone();
         let name = Name::Batch { stream: self.stream, number: self.next_number };
-        Some((name, Batch { previous: self.last_stored, events }))
+        Some((name, Batch { name: Some(name), previous: self.last_stored, events }))
     }
 
     /// Returns the requests that were waiting for the batch.

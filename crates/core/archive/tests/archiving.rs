@@ -67,7 +67,7 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
                 outcome.writes.push((name, write.host.0));
                 if let (Name::Batch { .. }, Content::Json(json), 1) = (name, content, write.host.0)
                 {
-                    let Batch { previous, events } = serde_json::from_slice(&json).unwrap();
+                    let Batch { previous, events, .. } = serde_json::from_slice(&json).unwrap();
                     let letter = |event: &FeedEvent| match event {
                         FeedEvent::Divergence { .. } => 'D',
                         FeedEvent::Result { .. } => 'R',

@@ -4,9 +4,14 @@
 //! readable by any tool: `{"checksum":"<hex>","format":1,...}`. That checksum covers all that
 //! follows its comma. Neither depends on the format, so a newer object is never mistaken for a
 //! damaged one.
+//!
+//! Each object also says inside what it is, and one that is found under another's name is damaged.
 
 use crate::{Blob, Name, Result};
 use anyhow::Context;
+use ironfield_protocol::MatchId;
+use ironfield_protocol::replay::stream::{self, StreamError, Turns};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, ReplayError};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
@@ -45,8 +50,11 @@ pub async fn read_json<T: DeserializeOwned>(blob: Blob) -> Result<T> {
 pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
     let blob = blob.clone();
     let check = move || match name {
-        Name::Replay(_) => verify_replay(&blob),
-        Name::Status(_) | Name::Batch { .. } => Ok(verify_json(&read_all(&blob)?)),
+        Name::Replay(id) => Ok(verify_replay(&blob)?.filter(|_| may_be_replay_of(id, &blob))),
+        Name::Status(_) | Name::Batch { .. } => {
+            let file = read_all(&blob)?;
+            Ok(verify_json(&file).filter(|_| may_be_named(name, &file)))
+        }
     };
     // A file that is open and cannot be read has a bad sector, which is damage too.
     let hash = crate::blocking(check).await.ok()??;
@@ -59,6 +67,31 @@ fn verify_replay(blob: &Blob) -> io::Result<Option<blake3::Hash>> {
     let hash = blake3::Hasher::new().update_reader(covered)?.finalize();
     reader.read_exact(&mut written)?;
     Ok((hash == written).then_some(hash))
+}
+
+/// A replay that this version cannot parse may be a newer one's, and so is given the benefit.
+fn may_be_replay_of(id: MatchId, blob: &Blob) -> bool {
+    let body = stream::unpack(blob.reader(), blob.size());
+    match body.and_then(|body| Ok(Turns::new(body, BODY_BYTES_MAX)?)) {
+        Ok(turns) => turns.header().match_id == id,
+        Err(StreamError::Io(_) | StreamError::Replay(ReplayError::Packing)) => false,
+        Err(StreamError::Replay(_)) => true,
+    }
+}
+
+fn may_be_named(name: Name, json: &[u8]) -> bool {
+    /// A status has an id, and a batch has events and a name. The first batches had no name.
+    #[derive(Default, Deserialize)]
+    struct Members {
+        id: Option<MatchId>,
+        name: Option<Name>,
+        events: Option<IgnoredAny>,
+    }
+    let members: Members = serde_json::from_slice(json).unwrap_or_default();
+    match members.name.or(members.id.map(Name::Status)) {
+        Some(own) => own == name,
+        None => members.events.is_none() || matches!(name, Name::Batch { .. }),
+    }
 }
 
 fn verify_json(file: &[u8]) -> Option<blake3::Hash> {
@@ -90,7 +123,6 @@ fn read_all(blob: &Blob) -> io::Result<Vec<u8>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use ironfield_protocol::MatchId;
     use ironfield_protocol::replay::{Codec, Header, Replay};
     use serde_json::{Value, json};
 

@@ -155,7 +155,7 @@ mod tests {
             let divergence = Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: vec![] };
             let (match_id, label) = (MatchId::default(), number.to_string());
             let events = vec![FeedEvent::Divergence { match_id, label, divergence }];
-            Ok(Some(Batch { previous, events }))
+            Ok(Some(Batch { name: None, previous, events }))
         };
         let (mut next, mut events) = (0, Vec::new());
         read_stream(fetch, [0, 3].into(), &mut next, &mut events).await.ok();

@@ -76,6 +76,19 @@ pub async fn results(store: &Store) -> Vec<MatchStatus> {
     results
 }
 
+/// The limit is only so that a broken test ends.
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let began = std::time::Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < Duration::from_secs(40), "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+pub async fn in_a_cell(story: impl AsyncFnOnce(&Cell)) {
+    Cell::run(tempfile::tempdir().unwrap().path(), story).await;
+}
+
 impl Cell {
     /// Runs `story` once the hosts have compared clocks, which they must do before they store.
     pub async fn run(root: &Path, story: impl AsyncFnOnce(&Cell)) {
@@ -112,6 +125,14 @@ impl Host<'_> {
     /// The path of the match's file with this extension.
     pub fn file(&self, extension: &str) -> PathBuf {
         self.cell.root.join(format!("{}/replays/0/{}/{ID}.{extension}", self.index, ID.group()))
+    }
+
+    pub fn path(&self, name: Name) -> PathBuf {
+        self.cell.root.join(self.index.to_string()).join(match name {
+            Name::Replay(id) => format!("replays/0/{}/{id}.replay", id.group()),
+            Name::Status(id) => format!("replays/0/{}/{id}.json", id.group()),
+            Name::Batch { stream, number } => format!("feed/0/{stream}/0/{number}.json"),
+        })
     }
 
     pub async fn add(&self, turns: u32) -> Result<()> {

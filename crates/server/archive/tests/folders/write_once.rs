@@ -1,13 +1,9 @@
 //! A match is offered in a second version, with some of the first stored.
 
-use crate::cell::{Cell, ID, bytes, open_store, results, version};
+use crate::cell::{Cell, ID, bytes, in_a_cell, open_store, results, version};
 use ironfield_protocol::NodeId;
 use ironfield_server_archive::{Lookup, Name};
 use std::fs;
-
-async fn in_a_cell(story: impl AsyncFnOnce(&Cell)) {
-    Cell::run(tempfile::tempdir().unwrap().path(), story).await;
-}
 
 /// The number of turns in each result of this host's part of the feed.
 async fn announced(cell: &Cell, host: usize) -> Vec<u32> {

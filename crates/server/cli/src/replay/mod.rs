@@ -52,7 +52,9 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             let query = if with_result { "?version=2" } else { "" };
             let path = format!("/v1/matches/{id}/replay{query}");
             let file = Client::bytes(remote.client()?.request(reqwest::Method::GET, &path)).await?;
-            let turns = Replay::read(&file, BODY_BYTES_MAX)?.turn_count();
+            let replay = Replay::read(&file, BODY_BYTES_MAX)?;
+            let (sent, turns) = (replay.header().match_id, replay.turn_count());
+            anyhow::ensure!(sent == id, "the server sent the replay of match {sent}");
             let out = out.unwrap_or_else(|| format!("{id}.replay").into());
             std::fs::write(&out, &file).with_context(|| out.display().to_string())?;
             println!("{}: {turns} turns in {} bytes", out.display(), file.len());

@@ -1,0 +1,67 @@
+//! Files that pass their checksum, or cannot be opened, and are not good copies.
+
+use crate::cell::{ID, bytes, in_a_cell, until, version};
+use ironfield_protocol::MatchId;
+use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::replay::{Codec, Header, Replay};
+use ironfield_server_archive::{Blob, Lookup, Name};
+use std::fs;
+
+#[tokio::test]
+async fn a_file_with_another_objects_contents_is_damaged() {
+    in_a_cell(async |cell| {
+        let (host, other) = (cell.host(0), MatchId::new(ID.cell(), ID.group(), 1));
+        host.add(9).await.unwrap();
+        let replay = Replay::new(Header { match_id: other, ..Header::default() });
+        let replay = Blob::Memory(replay.write(Codec::Zstd).into());
+        let status = MatchStatus { id: other, ..version(0).0 };
+        host.archive().add_match(&host, status, Some(replay)).await.unwrap();
+        let store = host.archive().store();
+        let stream = store.streams().await.unwrap()[0];
+        let [first, second] = [0, 1].map(|number| Name::Batch { stream, number });
+        for (name, source) in [
+            (Name::Replay(ID), Name::Replay(other)),
+            (Name::Status(ID), Name::Status(other)),
+            (Name::Status(ID), first),
+            (first, second),
+            (first, Name::Status(ID)),
+        ] {
+            let read = async |name| bytes(&host.archive().find(&host, name).await.found().unwrap());
+            let right = read(name).await;
+            fs::write(host.path(name), read(source).await).unwrap();
+            assert_eq!(store.checksum_of(name).await.unwrap(), Lookup::Unreadable, "{name:?}");
+            assert_eq!(read(name).await, right);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_opened_is_found_by_the_scrub_and_replaced() {
+    in_a_cell(async |cell| {
+        cell.host(0).add(9).await.unwrap();
+        // A link to itself can be listed, but neither opened nor dated.
+        let files = [cell.host(0).file("replay"), cell.host(0).file("json")];
+        for file in &files {
+            fs::remove_file(file).unwrap();
+            std::os::unix::fs::symlink(file, file).unwrap();
+        }
+        until("both are replaced", async || files.iter().all(|it| fs::read(it).is_ok())).await;
+        assert_eq!(fs::read(&files[0]).unwrap(), bytes(&version(9).1));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_directory_that_cannot_be_listed_is_a_problem_until_it_can() {
+    in_a_cell(async |cell| {
+        let host = cell.host(0);
+        host.add(9).await.unwrap();
+        let directory = host.file("replay").parent().unwrap().with_file_name("ffffffffffff");
+        std::os::unix::fs::symlink(&directory, &directory).unwrap();
+        until("it is reported", async || host.archive().problem(&host).is_some()).await;
+        fs::remove_file(directory).unwrap();
+        until("all is well", async || host.archive().problem(&host).is_none()).await;
+    })
+    .await;
+}
