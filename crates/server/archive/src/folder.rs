@@ -1,7 +1,7 @@
 //! An archive folder on a file system. Every method may block.
 
 use crate::layout::{self, FEED, Partition, REPLAYS};
-use crate::{Blob, Name};
+use crate::{Blob, Lookup, Name};
 use ironfield_protocol::{CellId, NodeId};
 use std::fs::{self, DirEntry, File};
 use std::io::{self, Write};
@@ -65,12 +65,27 @@ impl Folder {
         Ok(file)
     }
 
-    pub fn read(&self, name: Name) -> io::Result<Option<Blob>> {
-        unless_missing(File::open(self.path(name)))?.map(Blob::of_file).transpose()
+    /// Opens an object. It is unreadable if its directory lists it and it cannot be opened.
+    pub fn read(&self, name: Name) -> io::Result<Lookup<Blob>> {
+        let path = self.path(name);
+        let error = match File::open(&path).and_then(Blob::of_file) {
+            Ok(blob) => return Ok(Lookup::Found(blob)),
+            Err(error) if is_shortage(&error) => return Err(error),
+            Err(error) if is_missing(&error) && !path.is_symlink() => return Ok(Lookup::Absent),
+            Err(error) => error,
+        };
+        let mut is_listed = false;
+        for_each_entry(parent_of(&path), |_, entry| {
+            is_listed |= entry.path() == path;
+            Ok(())
+        })?;
+        if is_listed { Ok(Lookup::Unreadable) } else { Err(error) }
     }
 
     pub fn archived_unix_s(&self, name: Name) -> io::Result<Option<u64>> {
-        let Some(file) = unless_missing(fs::metadata(self.path(name)))? else { return Ok(None) };
+        let Some(file) = unless_missing(fs::symlink_metadata(self.path(name)))? else {
+            return Ok(None);
+        };
         Ok(Some(file.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()))
     }
 
@@ -147,9 +162,17 @@ fn create_durably(directory: &Path) -> io::Result<()> {
 }
 
 fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    use io::ErrorKind::{NotADirectory, NotFound};
     match result {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+        Err(error) if is_missing(&error) => Ok(None),
         other => other.map(Some),
     }
+}
+
+fn is_missing(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+}
+
+/// Whether the process is out of memory or descriptors, which says nothing about any file.
+fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOMEM | libc::ENFILE | libc::EMFILE))
 }

@@ -72,6 +72,7 @@ struct State {
     copies_possible: usize,
     is_sampled: bool,
     folder_failure: Option<String>,
+    scrub_failure: Option<String>,
     check_failure: Option<String>,
 }
 
@@ -84,7 +85,8 @@ impl State {
 
     /// `hosts` are those of the cell at present, which may have changed since the last round.
     fn problem(&self, hosts: &BTreeSet<NodeId>) -> Option<String> {
-        if let Some(failure) = self.folder_failure.as_ref().or(self.check_failure.as_ref()) {
+        let failures = [&self.folder_failure, &self.scrub_failure, &self.check_failure];
+        if let Some(failure) = failures.into_iter().flatten().next() {
             return Some(format!("cannot check the copies of its archive: {failure}"));
         }
         let is_checked_here = self.peers.keys().eq(hosts)
@@ -126,6 +128,7 @@ impl Default for Monitor {
             copies_possible: COPIES_WANTED,
             is_sampled: false,
             folder_failure: None,
+            scrub_failure: None,
             check_failure: None,
         };
         Monitor { state: Mutex::new(state), wake: Notify::new() }
@@ -142,6 +145,14 @@ impl Monitor {
         if !std::mem::replace(&mut self.state().is_sampled, true) {
             self.wake.notify_one();
         }
+    }
+
+    pub fn note_scrub_failure(&self, error: Option<&anyhow::Error>) {
+        let (mut state, failure) = (self.state(), error.map(|error| format!("{error:#}")));
+        if let (Some(error), None) = (&failure, &state.scrub_failure) {
+            tracing::warn!(error, "cannot scrub the archive");
+        }
+        state.scrub_failure = failure;
     }
 
     /// The hosts whose copies count, or `None` while that is not known.

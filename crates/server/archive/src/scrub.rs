@@ -16,13 +16,13 @@ const REST_MIN: Duration = Duration::from_secs(5);
 /// folder is damaged.
 const SAMPLE_TIME: Duration = Duration::from_secs(3);
 
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
 impl Archive {
     pub(crate) async fn keep_scrubbing(&self, cell: &impl Cell) {
         while self.store.is_folder() {
             let began = Instant::now();
-            if let Err(error) = self.scrub(began).await {
-                tracing::warn!(%error, "cannot scrub the archive");
-            }
+            self.scrub(began).await;
             self.monitor.note_sampled();
             tokio::time::sleep(REST_MIN.max(began.elapsed() * REST_FACTOR)).await;
             // An error is ignored, because the monitor reports a host that does not answer and the
@@ -33,16 +33,21 @@ impl Archive {
 
     /// Reads every object once. The order is random, so that a host which is often restarted still
     /// reaches every object in time.
-    async fn scrub(&self, began: Instant) -> Result<()> {
+    async fn scrub(&self, began: Instant) {
         let pacer = Pacer::default();
-        let mut partitions = self.store.in_folder(|folder| folder.partitions()).await?;
+        let mut partitions = self.insist(|| self.store.in_folder(|it| it.partitions())).await;
         fastrand::shuffle(&mut partitions);
         for partition in partitions {
-            let mut names = self.store.list(partition).await?;
+            let Ok(mut names) = self.store.list(partition).await else {
+                // The monitor lists it again, and reports the failure for as long as it lasts.
+                self.monitor.note_short(partition);
+                continue;
+            };
             fastrand::shuffle(&mut names);
             for name in names {
                 // The store takes note of damage, whoever reads the object.
-                let size = self.store.get(name).await?.found().map_or(0, |blob| blob.size());
+                let found = self.insist(|| self.store.get(name)).await.found();
+                let size = found.map_or(0, |blob| blob.size());
                 let worth = (size as f64 / BYTES_PER_S).max(1.0 / OBJECTS_PER_S);
                 pacer.book(Duration::from_secs_f64(worth)).await;
                 if began.elapsed() >= SAMPLE_TIME {
@@ -50,7 +55,19 @@ impl Archive {
                 }
             }
         }
-        Ok(())
+    }
+
+    /// Repeats a step of the scrub until it succeeds, and has its failure reported meanwhile. Such a
+    /// failure is the whole folder's or the process's, so the next step would do no better.
+    async fn insist<T, F: Future<Output = Result<T>>>(&self, step: impl Fn() -> F) -> T {
+        loop {
+            let result = step().await;
+            self.monitor.note_scrub_failure(result.as_ref().err());
+            match result {
+                Ok(value) => return value,
+                Err(_) => tokio::time::sleep(RETRY_AFTER).await,
+            }
+        }
     }
 
     /// Finds files that have vanished from another host's folder, which no epoch would show.
@@ -75,7 +92,9 @@ impl Archive {
     }
 
     async fn replace(&self, cell: &impl Cell, name: Name, pacer: &Pacer) -> Result<()> {
-        let Some(archived_unix_s) = self.live_date(name).await? else {
+        // A file whose date is lost with it is kept as long as a new one.
+        let date = self.live_date(name).await.or_else(|_| self.date_of_new_object().map(Some));
+        let Some(archived_unix_s) = date? else {
             // It has expired, or an operator has deleted the file to accept its loss.
             self.store.damaged().remove(&name);
             return Ok(());

@@ -45,7 +45,8 @@ pub struct Store {
     faults: Faults,
     /// Held while a damaged file is replaced, so that its replacement is not replaced in turn.
     repairing: tokio::sync::Mutex<()>,
-    /// Files in the folder that failed their checksum. Each stays until a good copy replaces it.
+    /// Files in the folder that failed their checksum, or could not be opened. Each stays until a
+    /// good copy replaces it.
     damaged: Mutex<BTreeSet<Name>>,
 }
 
@@ -144,8 +145,13 @@ impl Store {
     }
 
     async fn get_verified(&self, name: Name) -> Result<Lookup<(Blob, Checksum)>> {
-        let Some(blob) = self.read(name).await? else { return Ok(Lookup::Absent) };
-        if let Some(checksum) = checksum::verify(name, &blob).await {
+        let read = self.read(name).await?;
+        if let Lookup::Absent = read {
+            return Ok(Lookup::Absent);
+        }
+        if let Lookup::Found(blob) = read
+            && let Some(checksum) = checksum::verify(name, &blob).await
+        {
             // An operator, or a host that shares the folder, may have put a good copy back.
             self.damaged().remove(&name);
             return Ok(Lookup::Found((blob, checksum)));
@@ -158,16 +164,16 @@ impl Store {
         Ok(Lookup::Unreadable)
     }
 
-    async fn read(&self, name: Name) -> Result<Option<Blob>> {
+    async fn read(&self, name: Name) -> Result<Lookup<Blob>> {
         let objects = self.reach()?;
         if self.is_folder() {
             return self.in_folder(move |folder| folder.read(name)).await;
         }
         match objects.get(&layout::path(self.cell, name).into()).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            Err(object_store::Error::NotFound { .. }) => Ok(Lookup::Absent),
             found => {
                 let chunks = found?.into_stream().err_into::<anyhow::Error>();
-                streaming::spool(chunks, &self.scratch).await.map(Some)
+                streaming::spool(chunks, &self.scratch).await.map(Lookup::Found)
             }
         }
     }
