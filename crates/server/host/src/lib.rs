@@ -176,7 +176,7 @@ fn restore(dir: &DataDir) -> io::Result<(Restored, Wal)> {
         Found::Summary { bytes, .. } => restored.summary(bytes),
         Found::Gap(_) => restored.gap(),
     })?;
-    for id in dir.segments().list()? {
+    for id in dir.segments().take_stock()? {
         restored.segment(jobs::in_core(id));
     }
     Ok((restored, wal))

@@ -9,7 +9,7 @@ use ironfield_server_storage::segment::{SegmentError, Segments};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The pause between two passes. The first pass starts at once, since a host that has just started
 /// is the likeliest to have damaged files.
@@ -17,6 +17,9 @@ const REST: Duration = Duration::from_secs(600);
 
 /// A pass that could not read everything is tried again this soon.
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// Looking for files that have vanished takes only a listing, so it is done far more often.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// Whether the latest pass read every segment. It is false until the first pass has finished.
 #[derive(Clone, Default)]
@@ -37,12 +40,16 @@ pub fn spawn(
 ) -> io::Result<Sender<()>> {
     let (running, stopped) = crossbeam_channel::bounded(0);
     class.spawn(move |mut budget| {
+        let mut looked_at = Instant::now();
         loop {
             let listed = segments.list();
             let mut is_complete = listed.is_ok();
             for id in listed.unwrap_or_default() {
                 if stopped.try_recv() == Err(TryRecvError::Disconnected) {
                     return;
+                }
+                if looked_at.elapsed() >= LOOK_EVERY {
+                    looked_at = report_vanished(&segments, &mailbox);
                 }
                 match segments.verify(id) {
                     Ok(bytes) => budget.spend(bytes),
@@ -59,12 +66,27 @@ pub fn spawn(
                     }
                 }
             }
+            looked_at = report_vanished(&segments, &mailbox);
             scrubbed.0.store(is_complete, Ordering::Release);
-            let rest = if is_complete { REST } else { RETRY_AFTER };
-            if stopped.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
-                return;
+            let next_pass = looked_at + if is_complete { REST } else { RETRY_AFTER };
+            while looked_at < next_pass {
+                if stopped.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Disconnected) {
+                    return;
+                }
+                looked_at = report_vanished(&segments, &mailbox);
             }
         }
     })?;
     Ok(running)
+}
+
+/// Has the core fetch the segments whose files are gone, and returns the time.
+fn report_vanished(segments: &Segments, mailbox: &Mailbox) -> Instant {
+    let vanished = segments.vanished();
+    if let Some(first) = vanished.first() {
+        let count = vanished.len();
+        tracing::warn!(count, group = %first.group, first.number, "segments have vanished");
+    }
+    vanished.into_iter().for_each(|id| mailbox.post(Message::Damaged(in_core(id))));
+    Instant::now()
 }

@@ -15,11 +15,13 @@ use format::{Entry, Index, Part};
 use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The name of a segment: its group, and its position among that group's segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,11 +63,37 @@ pub enum SegmentError {
 pub struct Segments {
     dir: PathBuf,
     disk: Disk,
+    /// The segments that were found at the start or saved since, and have not been deleted.
+    expected: Arc<Mutex<BTreeSet<SegmentId>>>,
 }
 
 impl Segments {
     pub(crate) fn new(dir: PathBuf, disk: Disk) -> Segments {
-        Segments { dir, disk }
+        Segments { dir, disk, expected: Arc::default() }
+    }
+
+    fn expected(&self) -> MutexGuard<'_, BTreeSet<SegmentId>> {
+        self.expected.lock().expect("no holder panics")
+    }
+
+    /// Lists the segments that a host starts with. It relies on them until it deletes them.
+    pub fn take_stock(&self) -> io::Result<Vec<SegmentId>> {
+        self.list().inspect(|ids| self.expected().extend(ids))
+    }
+
+    /// The segments that the host relies on, and whose files something else has deleted.
+    pub fn vanished(&self) -> Vec<SegmentId> {
+        let (mut ids, listed) = (self.expected().clone(), self.list().unwrap_or_default());
+        // A listing can fail, or miss a file that is being replaced.
+        let is_gone = |id| self.path(id).try_exists().is_ok_and(|exists| !exists);
+        ids.retain(|&id| listed.binary_search(&id).is_err() && is_gone(id));
+        ids.intersection(&self.expected()).copied().collect()
+    }
+
+    fn save(&self, id: SegmentId, file: &[u8]) -> io::Result<()> {
+        self.disk.replace(&self.path(id), file)?;
+        self.expected().insert(id);
+        Ok(())
     }
 
     fn path(&self, id: SegmentId) -> PathBuf {
@@ -78,7 +106,7 @@ impl Segments {
         id: SegmentId,
         blocks: impl IntoIterator<Item = Block<&'a [u8]>>,
     ) -> io::Result<()> {
-        self.disk.replace(&self.path(id), &format::encode(id, blocks)?)
+        self.save(id, &format::encode(id, blocks)?)
     }
 
     /// Reads a room's block. Returns `None` if the segment is sound and has no block for `room`.
@@ -114,12 +142,12 @@ impl Segments {
     /// are used, to mend the local file, and the result is an error unless that makes it whole.
     pub fn install(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
         if verify(id, file).is_ok() {
-            return Ok(self.disk.replace(&self.path(id), file)?);
+            return Ok(self.save(id, file)?);
         }
         let own = self.read_remains(id)?;
         let mended = mend::mend(id, &own, file);
         if mended != own {
-            self.disk.replace(&self.path(id), &mended)?;
+            self.save(id, &mended)?;
         }
         verify(id, &mended)
     }
@@ -146,6 +174,7 @@ impl Segments {
     /// Deletes a segment. The deletion is not synced, so after a power cut the file may be back,
     /// and is then deleted again.
     pub fn delete(&self, id: SegmentId) -> io::Result<()> {
+        self.expected().remove(&id);
         self.disk.remove(&self.path(id))
     }
 
