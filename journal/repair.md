@@ -115,5 +115,4 @@ and were not tried against the simulator. It has **not** been run over `recovery
 
 - The matches of a group share its entries, so a lost entry stops all of them.
 - Accepting a lost entry drops all that follows it, though those entries may be intact.
-- A block whose reports are lost counts as lost, though its turns may be readable.
 - A late joiner who needs a lost segment is not told why it gets no turns.

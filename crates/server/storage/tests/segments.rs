@@ -1,7 +1,7 @@
 //! A segment gives back the right block or an error, whatever happens to its bytes.
 
 use ironfield_protocol::{GroupId, MatchId, NodeId};
-use ironfield_server_storage::segment::{Block, SegmentError, SegmentId};
+use ironfield_server_storage::segment::{Block, SegmentError, SegmentId, Segments};
 use ironfield_server_storage::{DataDir, Disk, Switches};
 use std::fs;
 
@@ -33,6 +33,12 @@ fn with_segment(disk: Disk) -> (tempfile::TempDir, DataDir) {
     (root, dir)
 }
 
+/// The room's turns and its reports.
+fn read_whole(segments: &Segments, room: MatchId) -> Result<Option<Block>, SegmentError> {
+    let reports = segments.read_reports(ID, room)?;
+    Ok(segments.read(ID, room)?.map(|block| Block { reports, ..block }))
+}
+
 #[test]
 fn a_written_segment_outlives_a_power_cut() {
     let disk = Disk::with_faults(Switches::default);
@@ -40,9 +46,9 @@ fn a_written_segment_outlives_a_power_cut() {
     disk.cut_power().unwrap();
     assert_eq!(dir.segments().list().unwrap(), [ID]);
     for room in [0, 9] {
-        assert_eq!(dir.segments().read(ID, block(room).room).unwrap(), Some(block(room)));
+        assert_eq!(read_whole(dir.segments(), block(room).room).unwrap(), Some(block(room)));
     }
-    assert_eq!(dir.segments().read(ID, block(1).room).unwrap(), None);
+    assert_eq!(read_whole(dir.segments(), block(1).room).unwrap(), None);
 }
 
 #[test]
@@ -61,8 +67,11 @@ fn every_flip_and_every_cut_is_noticed() {
             fs::write(&path, bad).unwrap();
             assert!(matches!(segments.install(ID, bad), Err(SegmentError::Damaged)));
             assert!(matches!(segments.verify(ID), Err(SegmentError::Damaged)));
-            if let Ok(read) = segments.read(ID, block(9).room) {
+            if let Ok(read) = read_whole(segments, block(9).room) {
                 assert_eq!(read, Some(block(9)));
+            }
+            if let Ok(read) = segments.read(ID, block(9).room) {
+                assert_eq!(read.unwrap().turns, block(9).turns);
             }
         }
     }
@@ -78,7 +87,7 @@ fn a_peers_copy_replaces_a_lost_segment_and_no_other() {
     assert!(segments.install(SegmentId { number: 4, ..ID }, &copy).is_err());
     segments.install(ID, &copy).unwrap();
     assert_eq!(segments.list().unwrap(), [ID]);
-    assert_eq!(segments.read(ID, block(9).room).unwrap(), Some(block(9)));
+    assert_eq!(read_whole(segments, block(9).room).unwrap(), Some(block(9)));
 }
 
 #[test]
@@ -119,8 +128,37 @@ fn a_piece_that_is_damaged_in_both_copies_costs_only_its_own_room() {
     let mut own = other.clone();
     own[20] ^= 1;
     fs::write(root.path().join(format!("segments/{}-3.seg", ID.group)), own).unwrap();
-    assert!(segments.read(ID, block(0).room).is_err());
+    assert!(read_whole(segments, block(0).room).is_err());
     assert!(matches!(segments.install(ID, &other), Err(SegmentError::Damaged)));
-    assert_eq!(segments.read(ID, block(0).room).unwrap(), Some(block(0)));
-    assert!(segments.read(ID, block(9).room).is_err());
+    assert_eq!(read_whole(segments, block(0).room).unwrap(), Some(block(0)));
+    assert!(read_whole(segments, block(9).room).is_err());
+}
+
+#[test]
+fn damage_to_hash_reports_costs_no_turn() {
+    let (root, dir) = with_segment(Disk::default());
+    let (segments, room) = (dir.segments(), block(9).room);
+    let mut file = segments.read_raw(ID).unwrap();
+    *file.last_mut().unwrap() ^= 1;
+    fs::write(root.path().join(format!("segments/{}-3.seg", ID.group)), file).unwrap();
+    assert!(segments.read_reports(ID, room).is_err());
+    assert_eq!(segments.read(ID, room).unwrap().unwrap().turns, block(9).turns);
+}
+
+#[test]
+fn a_host_without_a_segment_makes_one_from_the_damaged_copies_that_it_is_sent() {
+    let (_root, dir) = with_segment(Disk::default());
+    let segments = dir.segments();
+    let good = segments.read_raw(ID).unwrap();
+    // The first two places are in the index.
+    for places in [[20, 22], [good.len() - 60, good.len() - 40]] {
+        segments.delete(ID).unwrap();
+        let is_whole = places.map(|at| {
+            let mut copy = good.clone();
+            copy[at] ^= 1;
+            segments.install(ID, &copy).is_ok()
+        });
+        assert_eq!(is_whole, [false, true]);
+        assert_eq!(segments.read_raw(ID).unwrap(), good);
+    }
 }

@@ -91,7 +91,6 @@ impl Host {
     fn repair_from(&mut self, room: MatchId, number: SegmentNumber) {
         let was_missing = self.cx.segments.missing();
         self.on_segment_damaged(SegmentId { group: room.group(), number });
-        self.cx.segments.on_read(room, number, false);
         if self.cx.segments.missing() > was_missing {
             cov_mark::hit!(report_scan_probes_for_more_damage);
             let unread = self.segments_after(room, number);

@@ -3,6 +3,7 @@
 
 use crate::group::command::Slot;
 use crate::group::state::Hosted;
+use crate::ids::SegmentId;
 use crate::interface::Job;
 use crate::leader::state::{Leading, Led};
 use crate::pending::Purpose;
@@ -80,7 +81,10 @@ impl Leading<'_> {
         }
         let (segments, warm) = hosted.history.blocks_from(request.first_turn());
         let warm = warm.iter().map(|block| block.reports.clone()).collect();
-        let job = LateReportsJob { room, segments, warm, request };
+        let is_lost =
+            |&number: &_| self.cx.segments.is_lost(SegmentId { group: room.group(), number });
+        let lost = segments.iter().copied().filter(is_lost).collect();
+        let job = LateReportsJob { room, segments, lost, warm, request };
         let token = self.cx.pending.begin(Purpose::LateReports { job: job.clone(), term });
         self.cx.out.job(Job::ScanReports { token, job });
     }

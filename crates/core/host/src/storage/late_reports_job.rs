@@ -13,6 +13,9 @@ use std::sync::Arc;
 pub struct LateReportsJob {
     pub room: MatchId,
     pub(crate) segments: Vec<SegmentNumber>,
+    /// Those of `segments` that are whole on no running host. The scan does without any of these
+    /// that it cannot read, or one of them would stop every later comparison.
+    pub(crate) lost: Vec<SegmentNumber>,
     /// The compacted reports that were still in memory. They follow those in `segments`.
     pub(crate) warm: Vec<Bytes>,
     pub(crate) request: Arc<ReportScan>,
@@ -37,9 +40,10 @@ impl LateReportsJob {
     ) -> Result<ScanResult, LateReportsError> {
         let mut damaged = None;
         let cold = self.segments.iter().map_while(|&number| {
-            let reports = read(number);
+            let reports = read(number).map(Into::into);
+            let reports = reports.or_else(|| self.lost.contains(&number).then(Bytes::new));
             damaged = reports.is_none().then_some(number);
-            reports.map(Into::into)
+            reports
         });
         let answer = self.request.run(cold.chain(self.warm));
         let answer = answer.map_err(|_| LateReportsError::Unreadable)?;

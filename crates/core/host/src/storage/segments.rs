@@ -137,6 +137,11 @@ impl Segments {
         self.present.contains(&id)
     }
 
+    /// Whether no running host has the segment whole, or can put it together.
+    pub fn is_lost(&self, id: SegmentId) -> bool {
+        self.missing.get(&id).is_some_and(Missing::is_lost)
+    }
+
     pub fn groups(&self) -> BTreeSet<GroupId> {
         self.present.union(&self.damaged).map(|id| id.group).collect()
     }

@@ -418,9 +418,17 @@ impl Cell {
                 };
                 Done::Read { token, blocks: numbers.into_iter().map(read).collect() }
             }
-            Job::ScanReports { .. } | Job::CheckSnapshot { .. } => {
-                panic!("no story needs {job:?}")
+            Job::ScanReports { token, job } => {
+                let room = job.room;
+                let read = |number| {
+                    let id = SegmentId { group: room.group(), number };
+                    let is_sound = unreadable.get(&id).is_none_or(|&parts| parts == 0);
+                    let mut blocks = segments.get(&id).filter(|_| is_sound)?.iter();
+                    Some(blocks.find(|it| it.room == room)?.reports.clone())
+                };
+                Done::ReportsScanned { token, answer: job.run(read) }
             }
+            Job::CheckSnapshot { .. } => panic!("no story needs {job:?}"),
         };
         self.give(host, Input::Done(done));
     }

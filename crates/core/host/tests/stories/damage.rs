@@ -2,7 +2,9 @@
 
 use crate::cell::{Cell, Disk};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::{MatchId, NodeId};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::upstream::{FeedId, ToHost};
+use ironfield_protocol::{MatchId, NodeId, Seat};
 
 /// A match that has just been compacted and has then had a second's more turns, with its hosts
 /// stopped.
@@ -139,4 +141,37 @@ fn a_voter_is_not_replaced_while_a_damaged_segment_needs_its_pieces() {
     cell.run_ms(5000);
     assert_eq!(cell.possible_members(leader, id), [leader, stays, spare]);
     assert_eq!(cell.disks[&spare].segments[&segment], cell.disks[&leader].segments[&segment]);
+}
+
+/// A story's damage keeps a segment's reports from being read, and not its turns.
+#[test]
+fn reports_that_are_on_no_disk_cost_neither_the_replay_nor_the_flags_of_other_turns() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [leader, ..]) = cell.play();
+    let feed = FeedId(1);
+    for seat in [0, 1].map(Seat) {
+        let (conn, generation) = (seat.0.into(), Default::default());
+        cell.tell(leader, &ToHost::Attach { feed, seat, conn, epoch: None, generation });
+    }
+    let report = |cell: &mut Cell, seat, turn, hash: u64| {
+        let action = Action::Report { turn, hash: hash.into() };
+        cell.tell(leader, &ToHost::Act { feed, seat: Seat(seat), action });
+    };
+    cell.run_ms(200);
+    report(&mut cell, 0, 0, 7);
+    cell.run_ms(10_000);
+    report(&mut cell, 0, 90, 7);
+    // By now the leader must read those reports from its disk.
+    cell.run_ms(70_000);
+    let first = *cell.disks[&leader].segments.keys().find(|it| it.group == id.group()).unwrap();
+    for host in hosts {
+        cell.disks.get_mut(&host).unwrap().unreadable.insert(first, 1);
+    }
+    report(&mut cell, 1, 0, 7);
+    cell.run_ms(15_000);
+    report(&mut cell, 1, 90, 8);
+    cell.run_ms(3000);
+    let Ok(Reply::Status(status)) = cell.call(leader, Call::Inspect(id)) else { panic!() };
+    assert_eq!(status.room.divergences.iter().map(|it| it.turn).collect::<Vec<_>>(), [90]);
+    assert!(!status.turns_lost);
 }

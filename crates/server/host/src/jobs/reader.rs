@@ -86,7 +86,7 @@ impl Reader {
                 number
             })?;
         Ok(block.map(|segment::Block { room, first, count, turns, reports }| {
-            self.budget.spend(READ_OVERHEAD + turns.len() + reports.len());
+            self.budget.spend(READ_OVERHEAD + turns.len());
             Block { room, first, count, turns: turns.into(), reports: reports.into() }
         }))
     }

@@ -11,7 +11,7 @@ pub use format::verify;
 
 use crate::Disk;
 use crate::disk::read_around_damage;
-use format::{Entry, Index, Part};
+use format::{Entry, Index};
 use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -109,13 +109,14 @@ impl Segments {
         self.save(id, &format::encode(id, blocks)?)
     }
 
-    /// Reads a room's block. Returns `None` if the segment is sound and has no block for `room`.
+    /// Reads a room's block without its reports, so that damage to those costs no turn. Returns `None`
+    /// if the segment is sound and has no block for `room`.
     pub fn read(&self, id: SegmentId, room: MatchId) -> Result<Option<Block>, SegmentError> {
         let file = self.open(id)?;
         let Some((entry, base)) = file.find(id, room)? else { return Ok(None) };
-        let Entry { first, count, turns, reports, .. } = entry;
-        let unpack = |part: Part| part.unpack(&file.read(part.range(base))?);
-        Ok(Some(Block { room, first, count, turns: unpack(turns)?, reports: unpack(reports)? }))
+        let Entry { first, count, turns, .. } = entry;
+        let turns = turns.unpack(&file.read(turns.range(base))?)?;
+        Ok(Some(Block { room, first, count, turns, reports: Vec::new() }))
     }
 
     /// Reads only the hash reports of a room's block, which may be far smaller than its turns. They
