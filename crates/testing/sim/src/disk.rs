@@ -289,7 +289,7 @@ impl Disk {
             self.files.segments.insert(id, theirs);
             return true;
         }
-        let Some(own) = self.files.segments.get_mut(&id) else { return false };
+        let own = self.files.segments.entry(id).or_insert_with(|| theirs.clone());
         // As in the real storage, a block is repaired only if the two copies together make the
         // whole of it.
         for ((_, own), (_, theirs)) in own.iter_mut().zip(theirs) {

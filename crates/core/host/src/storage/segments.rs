@@ -362,9 +362,13 @@ impl Segments {
         }
     }
 
-    /// Uses a peer's damaged copy of a missing segment to mend this host's own, if it has one.
+    /// Uses a peer's damaged copy of a missing segment to mend this host's own. If it has none,
+    /// that copy becomes its own.
     pub fn on_pieces(&mut self, id: SegmentId, from: NodeId, file: &[u8], out: &mut Outbox) {
-        self.missing.entry(id).and_modify(|missing| missing.has_pieces = true);
+        if let Some(missing) = self.missing.get_mut(&id) {
+            missing.has_pieces = true;
+            self.damaged.insert(id);
+        }
         self.on_received(id, file, out);
         self.on_lacking(id, from, Lack::Missing);
     }

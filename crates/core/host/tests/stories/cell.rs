@@ -376,13 +376,19 @@ impl Cell {
             }
             Job::ExportSegment { id, to } => {
                 let unreadable = unreadable.get(&id).copied().unwrap_or(0);
-                self.exported.push(Exported { blocks: segments[&id].clone(), unreadable });
-                let bytes = self.exported.len().to_le_bytes().into();
-                let file = Some(SegmentFile { bytes, is_damaged: unreadable != 0 });
+                let file = segments.get(&id).cloned().map(|blocks| {
+                    self.exported.push(Exported { blocks, unreadable });
+                    let bytes = self.exported.len().to_le_bytes().into();
+                    SegmentFile { bytes, is_damaged: unreadable != 0 }
+                });
                 Done::SegmentExported { id, to, file }
             }
             Job::InstallSegment { id, file } => {
                 let theirs = &self.exported[usize::from_le_bytes(file.try_into().unwrap()) - 1];
+                if !segments.contains_key(&id) && theirs.unreadable != 0 && !self.repairs_fail {
+                    segments.insert(id, theirs.blocks.clone());
+                    unreadable.insert(id, theirs.unreadable);
+                }
                 if let Some(ours) = unreadable.get_mut(&id).filter(|_| !self.repairs_fail) {
                     *ours &= theirs.unreadable;
                 }

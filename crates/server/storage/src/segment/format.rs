@@ -113,16 +113,21 @@ impl Index {
 
     /// Checks the index in `bytes` against the checksum in `header`, and decodes it.
     pub fn decode(id: SegmentId, header: &[u8], bytes: &[u8]) -> Result<Index, SegmentError> {
+        let index = Index::decode_any(id, header, bytes)?;
+        (index.id == id).then_some(index).ok_or(SegmentError::Damaged)
+    }
+
+    /// The same, even if it is the index of another segment than `id`.
+    fn decode_any(id: SegmentId, header: &[u8], bytes: &[u8]) -> Result<Index, SegmentError> {
         // An empty index is refused, because a header that was overwritten with zeros has the right
         // checksum for one.
         if bytes.is_empty() || word(header, 12)? != crc32fast::hash(bytes) {
             return Err(SegmentError::Damaged);
         }
-        let index = Format::FIRST.decode::<Index>(bytes).map_err(|why| {
+        Format::FIRST.decode::<Index>(bytes).map_err(|why| {
             let what = format_args!("segment {} of group {}", id.number, id.group);
             SegmentError::Unreadable(why.in_reading(what))
-        })?;
-        (index.id == id).then_some(index).ok_or(SegmentError::Damaged)
+        })
     }
 }
 
@@ -147,6 +152,12 @@ impl Part {
             _ => Err(SegmentError::Damaged),
         }
     }
+}
+
+/// Whether `file` has a sound index that names another segment than `id`.
+pub fn is_another_segment(id: SegmentId, file: &[u8]) -> bool {
+    let index = index_range(file).and_then(|it| Index::decode_any(id, file, slice(file, it)?));
+    index.is_ok_and(|index| index.id != id)
 }
 
 /// Checks that `file` is the whole of segment `id`, with every checksum right.

@@ -140,12 +140,19 @@ impl Segments {
     }
 
     /// Saves a peer's copy of a segment, if it is sound. From a damaged copy only the sound pieces
-    /// are used, to mend the local file, and the result is an error unless that makes it whole.
+    /// are used, to mend the local file, and the result is an error unless that makes it whole. If
+    /// there is no local file, the damaged copy is kept, for the next one to mend.
     pub fn install(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
         if verify(id, file).is_ok() {
             return Ok(self.save(id, file)?);
         }
-        let own = self.read_remains(id)?;
+        let own = match self.read_remains(id) {
+            Err(SegmentError::Missing) if !format::is_another_segment(id, file) => {
+                self.save(id, file)?;
+                return Err(SegmentError::Damaged);
+            }
+            own => own?,
+        };
         let mended = mend::mend(id, &own, file);
         if mended != own {
             self.save(id, &mended)?;
