@@ -75,6 +75,7 @@ pub struct Archiver<R> {
     me: NodeId,
     storage: Storage,
     keepers: Vec<Keeper>,
+    unix_s: u64,
     feed: FeedWriter,
     objects: BTreeMap<u64, Object<R>>,
     last_id: u64,
@@ -90,6 +91,7 @@ impl<R: Clone> Archiver<R> {
             me,
             storage,
             keepers: Vec::new(),
+            unix_s: 0,
             feed: FeedWriter::new(stream),
             objects: BTreeMap::new(),
             last_id: 0,
@@ -100,6 +102,11 @@ impl<R: Clone> Archiver<R> {
     /// Sets the cell's hosts, this one included, for the objects that are begun from now on.
     pub fn set_keepers(&mut self, keepers: Vec<Keeper>) {
         self.keepers = with_failure_domains(keepers);
+    }
+
+    /// Sets the time with which batches of the feed are dated from now on.
+    pub fn set_time(&mut self, unix_s: u64) {
+        self.unix_s = unix_s;
     }
 
     /// Begins to archive an ended match. Archiving it twice only repeats its result in the feed.
@@ -181,7 +188,7 @@ impl<R: Clone> Archiver<R> {
     }
 
     fn finish_batch(&mut self, is_stored: bool) {
-        for request in self.feed.finish_batch(is_stored) {
+        for request in self.feed.finish_batch(is_stored, self.unix_s) {
             self.finish(request, is_stored);
         }
         self.begin_batch();

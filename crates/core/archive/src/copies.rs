@@ -7,7 +7,7 @@ pub const COPIES_WANTED: usize = 3;
 
 /// The number of copies with which a write succeeds. It is below `COPIES_WANTED` so that one dead
 /// host of three does not stop archiving.
-const COPIES_NEEDED: usize = 2;
+pub const COPIES_NEEDED: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Storage {
@@ -26,6 +26,9 @@ pub struct Keeper {
     pub machine: String,
     /// Whether it has lately failed to answer, in which case it is tried last.
     pub is_suspect: bool,
+    /// Whether an operator has given it up. It is soon to go, so it gets a copy only if no other host
+    /// can, and repair does not count the copies that it has.
+    pub is_leaving: bool,
 }
 
 /// Counts each host as a machine of its own if the whole cell is on one machine. Such a cell has
@@ -65,7 +68,9 @@ impl Copies {
         let my_machine = keepers.iter().find(|keeper| keeper.id == me).map(|me| &me.machine);
         let elsewhere = keepers.iter().filter(|keeper| Some(&keeper.machine) != my_machine);
         let mut untried: Vec<Keeper> = elsewhere.cloned().collect();
-        untried.sort_by_key(|keeper| (keeper.is_suspect, !preferred.contains(&keeper.id)));
+        untried.sort_by_key(|keeper| {
+            (keeper.is_suspect, keeper.is_leaving, !preferred.contains(&keeper.id))
+        });
         Copies { me, storage, untried, pending: 1, stored: 0 }
     }
 
@@ -115,6 +120,7 @@ mod tests {
             id: NodeId(id),
             machine: machine.into(),
             is_suspect: false,
+            is_leaving: false,
         };
         with_failure_domains((1..).zip(machines.chars()).map(keeper).collect())
     }

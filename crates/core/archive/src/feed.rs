@@ -19,6 +19,9 @@ pub struct Batch {
     /// The number of the last batch that is known to be stored. A failed write leaves a gap in the
     /// numbers, and this lets a reader tell such a gap from a batch whose hosts it cannot reach.
     pub previous: Option<u64>,
+    /// When that batch was stored, which tells a reader who cannot find it whether it has expired.
+    #[serde(default)]
+    pub previous_unix_s: u64,
     pub events: Vec<FeedEvent>,
 }
 
@@ -34,7 +37,8 @@ pub struct FeedWriter {
     /// The number of the next batch. No number is used twice, because a write that seemed to fail
     /// may still have been stored.
     next_number: u64,
-    last_stored: Option<u64>,
+    /// The last batch that was stored, and when.
+    last_stored: Option<(u64, u64)>,
     queued: Pending,
     writing: Option<Pending>,
     announced: BTreeSet<(MatchId, TurnNumber)>,
@@ -77,14 +81,16 @@ impl FeedWriter {
         }
         let events = self.writing.insert(std::mem::take(&mut self.queued)).events.clone();
         let name = Name::Batch { stream: self.stream, number: self.next_number };
-        Some((name, Batch { name: Some(name), previous: self.last_stored, events }))
+        let (previous, stored_at) = self.last_stored.unzip();
+        let previous_unix_s = stored_at.unwrap_or_default();
+        Some((name, Batch { name: Some(name), previous, previous_unix_s, events }))
     }
 
     /// Returns the requests that were waiting for the batch.
-    pub fn finish_batch(&mut self, is_stored: bool) -> Vec<RequestId> {
+    pub fn finish_batch(&mut self, is_stored: bool, unix_s: u64) -> Vec<RequestId> {
         let Pending { events, requests } = self.writing.take().expect("a batch was begun");
         if is_stored {
-            self.last_stored = Some(self.next_number);
+            self.last_stored = Some((self.next_number, unix_s));
             self.note_announced(&events);
         }
         self.next_number += 1;

@@ -18,6 +18,6 @@ mod feed;
 mod name;
 
 pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId};
-pub use copies::{COPIES_WANTED, Keeper, Storage, with_failure_domains};
+pub use copies::{COPIES_NEEDED, COPIES_WANTED, Keeper, Storage, with_failure_domains};
 pub use feed::Batch;
 pub use name::Name;

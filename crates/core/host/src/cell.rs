@@ -362,7 +362,7 @@ impl Cell {
         is_change
     }
 
-    fn is_given_up(&self, host: NodeId) -> bool {
+    pub fn is_given_up(&self, host: NodeId) -> bool {
         self.register.decisions.verdict(host) != Verdict::InService
     }
 
@@ -379,7 +379,20 @@ impl Cell {
             let Status { rooms_led, rooms_held, groups_recovering, .. } = peer.status;
             let (health, heard) = (self.health(now, id), !self.is_silent(now, id));
             let deaf = self.is_deaf(now, id);
-            HostView { id, deaf, health, heard, rooms_led, rooms_held, groups_recovering }
+            let (lost, has_run) = (self.is_lost(id), self.register.incarnations.has(id));
+            let vacated = self.is_given_up(id) && peer.status.holds_nothing;
+            HostView {
+                id,
+                deaf,
+                health,
+                heard,
+                lost,
+                has_run,
+                vacated,
+                rooms_led,
+                rooms_held,
+                groups_recovering,
+            }
         };
         self.hosts().map(view).collect()
     }

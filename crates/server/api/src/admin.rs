@@ -39,6 +39,7 @@ pub enum AdminCommand {
     AcceptDamage(GroupId),
     Remove(NodeId),
     RetireCell(CellId),
+    AcceptArchive,
 }
 
 impl Rpc for AdminCommand {
@@ -55,7 +56,10 @@ impl Rpc for AdminCommand {
                 node.command_hosts(Call::GiveUp { host, given_up }, Some(host)).await?;
             }
             AdminCommand::AcceptLoss(id) => {
-                ensure_host(node, id)?;
+                // An old log may still name a host that has been removed.
+                if !node.membership.view().removed().any(|removed| removed == id) {
+                    ensure_host(node, id)?;
+                }
                 ensure_stopped(node, id).await?;
                 node.command_hosts(Call::AcceptLoss(id), Some(id)).await?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
@@ -64,6 +68,7 @@ impl Rpc for AdminCommand {
                 node.command_hosts(Call::AcceptDamage(group), None).await?;
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
+            AdminCommand::AcceptArchive => node.accept_archive().await?,
             AdminCommand::Remove(id) => remove(node, id).await?,
             AdminCommand::RetireCell(cell) => retire(node, cell).await?,
         }
@@ -71,7 +76,7 @@ impl Rpc for AdminCommand {
     }
 }
 
-fn nothing_changed(why: impl Display) -> Error {
+pub fn nothing_changed(why: impl Display) -> Error {
     Error::conflict(format_args!("nothing changed: {why}"))
 }
 
@@ -127,12 +132,8 @@ async fn add(node: &Node, url: &str) -> Result<()> {
 async fn remove(node: &Node, id: NodeId) -> Result<()> {
     node.own_member(id)?;
     ensure_stopped(node, id).await?;
-    let cluster = CheckHealth.handle(node).await?;
-    let held = cluster.groups.iter().filter(|group| group.replicas.contains(&id)).count();
-    if held > 0 {
-        return Err(nothing_changed(format_args!(
-            "{held} group(s) still count on host {id}; give it up, and let them be replaced first"
-        )));
+    if node.own_host(id).is_some() {
+        crate::removal::check(node, id).await.map_err(nothing_changed)?;
     }
     node.membership.update(|view| view.remove(id));
     Ok(())

@@ -22,6 +22,7 @@ mod officials;
 mod overflow;
 mod passes;
 mod recorded;
+mod removal;
 mod replays;
 mod results;
 mod rpc;

@@ -39,7 +39,8 @@ impl Archive {
         before.sort_unstable();
         tokio::time::sleep(SETTLING_TIME).await;
         for missing in self.missing_copies(cell, keepers, partition).await? {
-            if before.binary_search(&missing).is_ok() && self.live_date(missing.0).await?.is_some()
+            if before.binary_search(&missing).is_ok()
+                && self.live_date(cell, missing.0).await?.is_some()
             {
                 return Ok(true);
             }
@@ -84,7 +85,7 @@ impl Archive {
     }
 
     async fn copy(&self, cell: &impl Cell, (name, host): Missing, pacer: &Pacer) -> Result<()> {
-        let Some(archived_unix_s) = self.live_date(name).await? else { return Ok(()) };
+        let Some(archived_unix_s) = self.live_date(cell, name).await? else { return Ok(()) };
         // Another holder may have been quicker.
         if cell.checksum_of(host, name).await?.found().is_some() {
             return Ok(());
@@ -99,9 +100,9 @@ impl Archive {
     }
 
     /// When the object was first archived, unless it has expired or is gone.
-    pub(crate) async fn live_date(&self, name: Name) -> Result<Option<u64>> {
+    pub(crate) async fn live_date(&self, cell: &impl Cell, name: Name) -> Result<Option<u64>> {
         let date = self.store.in_folder(move |folder| folder.archived_unix_s(name)).await?;
-        Ok(date.filter(|&date| !self.is_expired(name, date)))
+        Ok(date.filter(|&date| !self.is_expired(cell, name, date)))
     }
 }
 
@@ -148,7 +149,7 @@ mod tests {
         let holding = |(id, letter): (u32, char)| {
             let machine = letter.to_ascii_lowercase().into();
             let theirs = if letter.is_uppercase() { &names[..] } else { &[] };
-            let keeper = Keeper { id: NodeId(id), machine, is_suspect: false };
+            let keeper = Keeper { id: NodeId(id), machine, is_suspect: false, is_leaving: false };
             (keeper, (id != 1).then(|| summary.difference(theirs)))
         };
         let holdings: Vec<_> = (1..).zip(machines.chars()).map(holding).collect();

@@ -1,6 +1,8 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
-use crate::{Blob, Checksum, Difference, Lookup, Name, Probe, ProbeAnswer, Result, Summary};
+use crate::{
+    Blob, Checksum, Difference, Lookup, Name, Probe, ProbeAnswer, Result, Summary, Whereabouts,
+};
 use ironfield_core_archive::Keeper;
 use ironfield_protocol::NodeId;
 
@@ -14,6 +16,13 @@ pub trait Cell: Sync {
     /// [`Archive::answer_probe`](crate::Archive::answer_probe).
     fn probe(&self, host: NodeId, probe: Probe)
     -> impl Future<Output = Result<ProbeAnswer>> + Send;
+
+    /// [`Archive::whereabouts`](crate::Archive::whereabouts).
+    fn whereabouts(
+        &self,
+        host: NodeId,
+        afresh: bool,
+    ) -> impl Future<Output = Result<Whereabouts>> + Send;
 
     /// [`Store::compare`](crate::Store::compare).
     fn compare(

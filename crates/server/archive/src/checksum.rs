@@ -46,6 +46,11 @@ pub async fn read_json<T: DeserializeOwned>(blob: Blob) -> Result<T> {
     Ok(serde_json::from_slice(&[b"{", members].concat())?)
 }
 
+/// Decodes what [`with_checksum`] made, unless it is damaged.
+pub fn decode_checked<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
+    verify_json(file).and_then(|_| serde_json::from_slice(file).ok())
+}
+
 /// Reads the whole object, and returns its checksum unless it is damaged.
 pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
     let blob = blob.clone();

@@ -5,7 +5,7 @@
 //! there are two medians, each takes the one that keeps the object longer.
 
 use crate::layout::{FEED, REPLAYS};
-use crate::{Archive, Name, Result};
+use crate::{Archive, Cell, Name, Result};
 use anyhow::Context;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -61,34 +61,38 @@ impl Archive {
         if self.store.is_folder() { Ok(self.clock.now()?.latest) } else { Ok(0) }
     }
 
-    /// Whether the next sweep will delete the object. If so, repair must not bring it back.
-    pub(crate) fn is_expired(&self, name: Name, archived_unix_s: u64) -> bool {
-        let retention = match name {
-            Name::Batch { .. } => Some(FEED_RETENTION),
-            Name::Replay(_) | Name::Status(_) => self.retention,
-        };
-        retention.is_some_and(|it| self.cutoff(it).is_ok_and(|cutoff| archived_unix_s < cutoff))
+    /// A time that is not before the true one, if the cell's clocks have been compared.
+    pub(crate) fn latest_unix_s(&self) -> u64 {
+        self.clock.now().map_or_else(|_| ironfield_server_net::clock::unix_s(), |now| now.latest)
     }
 
-    fn cutoff(&self, retention: Duration) -> Result<u64> {
+    /// Whether the next sweep will delete the object. If so, repair must not bring it back.
+    pub(crate) fn is_expired(&self, cell: &impl Cell, name: Name, archived_unix_s: u64) -> bool {
+        let section = if matches!(name, Name::Batch { .. }) { FEED } else { REPLAYS };
+        self.cutoff(cell, section).is_ok_and(|cutoff| archived_unix_s < cutoff)
+    }
+
+    fn cutoff(&self, cell: &impl Cell, section: &str) -> Result<u64> {
+        let retention =
+            if section == FEED { FEED_RETENTION } else { self.identity.retention(cell)? };
         Ok(self.clock.now()?.earliest.saturating_sub(retention.as_secs()))
     }
 
-    pub(crate) async fn keep_expiring(&self) {
+    pub(crate) async fn keep_expiring(&self, cell: &impl Cell) {
         let replays = async {
-            if let Some(retention) = self.retention {
-                self.keep_sweeping(REPLAYS, retention).await;
+            if let Some(retention) = self.identity.own_retention() {
+                self.keep_sweeping(cell, REPLAYS, retention).await;
             }
         };
-        tokio::join!(replays, self.keep_sweeping(FEED, FEED_RETENTION));
+        tokio::join!(replays, self.keep_sweeping(cell, FEED, FEED_RETENTION));
     }
 
-    async fn keep_sweeping(&self, section: &str, retention: Duration) {
+    async fn keep_sweeping(&self, cell: &impl Cell, section: &str, retention: Duration) {
         loop {
             // The gap is random, so that hosts which share an archive do not all list it together.
             let gap = SWEEP_EVERY_MAX.min(retention / 2);
             tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
-            let sweep = async { self.store.expire(section, self.cutoff(retention)?).await };
+            let sweep = async { self.store.expire(section, self.cutoff(cell, section)?).await };
             match sweep.await {
                 Ok(0) => {}
                 Ok(deleted) => tracing::info!(section, deleted, "expired old parts of the archive"),

@@ -121,6 +121,18 @@ impl Folder {
         Ok(names)
     }
 
+    pub fn has_mark(&self) -> io::Result<bool> {
+        Ok(unless_missing(fs::metadata(self.root.join(layout::mark_path(self.cell))))?.is_some())
+    }
+
+    /// Marks the folder as a part of the cell's archive. The file is empty, so it cannot be damaged.
+    pub fn mark(&self) -> io::Result<()> {
+        let path = self.root.join(layout::mark_path(self.cell));
+        create_durably(parent_of(&path))?;
+        File::create(&path)?.sync_all()?;
+        File::open(parent_of(&path))?.sync_all()
+    }
+
     /// Puts `new` in this host's canary file, and returns what was there. If that is not what the
     /// host wrote last, the folder has been emptied or restored while the host was running.
     pub fn swap_canary(&self, new: u64) -> io::Result<Option<u64>> {

@@ -66,6 +66,7 @@ impl Archive {
                 }
                 Some((write, result)) = writes.next() => {
                     let result: Result<()> = result;
+                    core.set_time(self.latest_unix_s());
                     core.on_written(write, result.is_ok());
                     if let Err(error) = result {
                         last_failure = format!("host {}: {error:#}", write.host);
@@ -75,7 +76,14 @@ impl Archive {
             while let Some(effect) = core.poll() {
                 match effect {
                     Effect::Write { write, name, content } => writes.push(async move {
-                        (write, self.write(cell, write.host, name, content).await)
+                        let result = self.write(cell, write.host, name, content).await;
+                        if result.is_ok()
+                            && cell.keepers().iter().any(|it| it.id == write.host && it.is_leaving)
+                        {
+                            // That copy does not count, so repair must add another.
+                            self.note_stored(name, 0);
+                        }
+                        (write, result)
                     }),
                     Effect::Stored { name, copies } => self.note_stored(name, copies),
                     Effect::Finished { request, is_safe } => {

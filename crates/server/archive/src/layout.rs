@@ -4,6 +4,7 @@
 //! replays/<cell>/<group>/<match>.replay
 //! replays/<cell>/<group>/<match>.json          its last status
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed
+//! cells/<cell>/mark                            what tells this archive from another
 //! ```
 
 use crate::Name;
@@ -50,6 +51,10 @@ impl Partition {
         };
         (Partition::of(name) == self).then_some(name)
     }
+}
+
+pub fn mark_path(cell: CellId) -> String {
+    format!("cells/{cell}/mark")
 }
 
 pub fn path(cell: CellId, name: Name) -> String {

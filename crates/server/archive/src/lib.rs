@@ -9,6 +9,9 @@
 //! - `scrub` reads every object back, replaces damaged ones, and looks for single lost copies.
 //! - `expiry` deletes old objects, by a time that no single host's clock decides.
 //!
+//! With either kind, `identity` makes sure that every host uses the cell's own archive, and `gaps`
+//! keeps the feed's readers from passing a batch that is missing before its time.
+//!
 //! An object is written once: only a damaged copy is ever replaced. `matches` makes a match that is
 //! offered twice agree with what is stored.
 //!
@@ -23,6 +26,8 @@ mod cell;
 mod checksum;
 mod expiry;
 mod folder;
+mod gaps;
+mod identity;
 mod ingest;
 mod inventory;
 mod layout;
@@ -37,11 +42,12 @@ pub mod streaming;
 
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
+pub use identity::{Home, Whereabouts};
 pub use inventory::{Difference, Summary};
-pub use ironfield_core_archive::{Batch, Keeper, Name};
+pub use ironfield_core_archive::{Batch, COPIES_NEEDED, Keeper, Name, with_failure_domains};
 pub use ironfield_server_storage::Blob;
 pub use lookup::Lookup;
-pub use monitor::{Probe, ProbeAnswer};
+pub use monitor::{Epoch, Probe, ProbeAnswer, Reliance, Testimony};
 pub use pacer::Pacer;
 pub use store::{Location, Store};
 
@@ -51,17 +57,19 @@ use std::time::Duration;
 /// One host's part of its cell's archive.
 pub struct Archive {
     store: Store,
-    /// How long replays are kept. `None` is for ever.
-    retention: Option<Duration>,
+    identity: identity::Identity,
+    gaps: gaps::Gaps,
     ingest: ingest::Queue,
     monitor: monitor::Monitor,
     clock: expiry::CellClock,
 }
 
 impl Archive {
-    pub fn new(store: Store, retention: Option<Duration>) -> Archive {
-        let (ingest, monitor, clock) = Default::default();
-        Archive { store, retention, ingest, monitor, clock }
+    /// `retention` is how long this host would keep replays. `None` is for ever.
+    pub fn new(store: Store, home: Home, retention: Option<Duration>) -> Archive {
+        let identity = identity::Identity::new(&store, home, retention);
+        let (gaps, ingest, monitor, clock) = Default::default();
+        Archive { store, identity, gaps, ingest, monitor, clock }
     }
 
     /// What this host can read and write by itself.
@@ -72,11 +80,12 @@ impl Archive {
     /// Does all of the archive's background work, and never returns.
     pub async fn run(&self, cell: &impl Cell) {
         tokio::join!(
+            self.keep_identifying(cell),
             self.keep_ingesting(cell),
             self.keep_monitoring(cell),
             self.keep_watching_folder(),
             self.keep_scrubbing(cell),
-            self.keep_expiring(),
+            self.keep_expiring(cell),
         );
     }
 }

@@ -5,6 +5,12 @@
 //! it. Hosts probe each other for their epochs, and each runs anti-entropy whenever the set
 //! changes. A host reports a problem until every host, itself included, has finished a run for its
 //! epoch.
+//!
+//! The copies of a host that has been given up do not count, so it hands them all over while it runs.
+
+mod reliance;
+
+pub use reliance::{Reliance, Testimony};
 
 use crate::layout::Partition;
 use crate::{Archive, Cell, Name, Result};
@@ -28,36 +34,40 @@ const CANARY_EVERY: Duration = Duration::from_secs(1);
 /// restart, which leaves its folder intact.
 const LOST_AFTER: Duration = Duration::from_secs(60);
 
-type Epoch = u64;
+pub type Epoch = u64;
 
-/// The hosts whose copies count, each with its epoch and its machine.
-type View = BTreeMap<NodeId, (Epoch, String)>;
+/// The hosts that are present, each with its epoch. None of them is a suspect.
+type View = BTreeMap<NodeId, (Epoch, Keeper)>;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Probe {
     from: NodeId,
     epoch: Epoch,
+    reliance: Reliance,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProbeAnswer {
     epoch: Epoch,
     /// The asker's epoch, as it was when this host last found all of its own objects safe.
     checked_against: Option<Epoch>,
     unix_s: u64,
+    reliance: Reliance,
 }
 
 /// A host of the cell, which may be this one.
 struct Peer {
-    machine: String,
+    keeper: Keeper,
     answer: Option<ProbeAnswer>,
+    /// Whether it missed the last probe.
+    is_silent: bool,
     /// When it last answered, or else when it was first asked.
     heard_at: Instant,
 }
 
 impl Peer {
     fn is_lost(&self) -> bool {
-        self.heard_at.elapsed() >= LOST_AFTER
+        self.heard_at.elapsed() >= LOST_AFTER || self.is_silent && self.keeper.is_leaving
     }
 }
 
@@ -66,6 +76,10 @@ struct State {
     peers: BTreeMap<NodeId, Peer>,
     /// The view in which all of this host's objects were last found to have enough copies.
     checked: View,
+    /// Whether this host's folder has been seen to hold anything.
+    has_objects: bool,
+    /// What each host last said that it relies on. It is kept for as long as the host is a member.
+    reliances: BTreeMap<NodeId, Reliance>,
     /// Partitions that are known or suspected to be short of copies, and how often that was noted.
     short: BTreeMap<Partition, u64>,
     /// How many machines could have a copy, as of the last round.
@@ -80,42 +94,53 @@ impl State {
     /// `None` while a host that is not yet taken for lost has never answered.
     fn view(&self) -> Option<View> {
         let present = self.peers.iter().filter(|(_, peer)| !peer.is_lost());
-        present.map(|(&id, peer)| Some((id, (peer.answer?.epoch, peer.machine.clone())))).collect()
+        present
+            .map(|(&id, peer)| Some((id, (peer.answer.as_ref()?.epoch, peer.keeper.clone()))))
+            .collect()
     }
 
     /// `hosts` are those of the cell at present, which may have changed since the last round.
-    fn problem(&self, hosts: &BTreeSet<NodeId>) -> Option<String> {
+    fn problem(&self, hosts: &[Keeper]) -> Option<String> {
         let failures = [&self.folder_failure, &self.scrub_failure, &self.check_failure];
         if let Some(failure) = failures.into_iter().flatten().next() {
             return Some(format!("cannot check the copies of its archive: {failure}"));
         }
-        let is_checked_here = self.peers.keys().eq(hosts)
+        let is_known = |host: &Keeper| {
+            self.peers.get(&host.id).is_some_and(|peer| peer.keeper.is_leaving == host.is_leaving)
+        };
+        let is_checked_here = self.peers.len() == hosts.len()
+            && hosts.iter().all(is_known)
             && self.view().is_some_and(|view| view == self.checked)
             && self.checked.values().any(|(epoch, _)| *epoch == self.epoch);
         if !is_checked_here || !self.short.is_empty() {
             return Some("is checking that its archived matches have enough copies".into());
         }
         self.peers.iter().find_map(|(id, peer)| {
+            if peer.is_lost() && peer.keeper.is_leaving {
+                return None;
+            }
             if peer.is_lost() {
                 return Some(format!("cannot compare its archive with that of host {id}"));
             }
-            let is_checked = peer.answer.is_some_and(|it| it.checked_against == Some(self.epoch));
-            let is_me = peer.answer.is_some_and(|it| it.epoch == self.epoch);
+            let is_checked =
+                peer.answer.as_ref().is_some_and(|it| it.checked_against == Some(self.epoch));
+            let is_me = peer.answer.as_ref().is_some_and(|it| it.epoch == self.epoch);
             (!is_checked && !is_me)
                 .then(|| format!("waits for host {id} to send the archive copies that it lacks"))
         })
     }
 }
 
+/// The hosts whose copies count.
 fn keepers_in(view: &View) -> Vec<Keeper> {
-    let keeper = |(id, (_, machine))| Keeper { id, machine, is_suspect: false };
-    view.clone().into_iter().map(keeper).collect()
+    view.values().map(|(_, keeper)| keeper.clone()).filter(|keeper| !keeper.is_leaving).collect()
 }
 
 pub struct Monitor {
     state: Mutex<State>,
     /// Begins the next round at once.
     wake: Notify,
+    pub folder_replaced: Notify,
 }
 
 impl Default for Monitor {
@@ -124,6 +149,8 @@ impl Default for Monitor {
             epoch: crate::random(),
             peers: BTreeMap::new(),
             checked: View::new(),
+            has_objects: false,
+            reliances: BTreeMap::new(),
             short: BTreeMap::new(),
             copies_possible: COPIES_WANTED,
             is_sampled: false,
@@ -131,7 +158,7 @@ impl Default for Monitor {
             scrub_failure: None,
             check_failure: None,
         };
-        Monitor { state: Mutex::new(state), wake: Notify::new() }
+        Monitor { state: Mutex::new(state), wake: Notify::new(), folder_replaced: Notify::new() }
     }
 }
 
@@ -145,6 +172,10 @@ impl Monitor {
         if !std::mem::replace(&mut self.state().is_sampled, true) {
             self.wake.notify_one();
         }
+    }
+
+    pub fn note_objects(&self, is_any: bool) {
+        self.state().has_objects |= is_any;
     }
 
     pub fn note_scrub_failure(&self, error: Option<&anyhow::Error>) {
@@ -168,10 +199,11 @@ impl Monitor {
 impl Archive {
     /// Why it may not be safe to take a host away, as the end of a sentence that begins "Host 1".
     pub fn problem(&self, cell: &impl Cell) -> Option<String> {
-        if !self.store.is_folder() {
-            return None;
+        let of_either_kind = self.identity.problem().or_else(|| self.gap_problem());
+        if of_either_kind.is_some() || !self.store.is_folder() {
+            return of_either_kind;
         }
-        let hosts = cell.keepers().iter().map(|keeper| keeper.id).collect();
+        let hosts = cell.keepers();
         match self.store.damaged().len() {
             0 => self.monitor.state().problem(&hosts),
             count => Some(format!("has damaged files in its archive, not yet replaced: {count}")),
@@ -179,16 +211,18 @@ impl Archive {
     }
 
     pub fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
-        let state = self.monitor.state();
+        let mut state = self.monitor.state();
         let known = state.peers.get(&probe.from);
-        if known.is_some_and(|peer| peer.answer.is_none_or(|it| it.epoch != probe.epoch)) {
+        if known.is_some_and(|peer| peer.answer.as_ref().is_none_or(|it| it.epoch != probe.epoch)) {
             self.monitor.wake.notify_one();
         }
+        state.reliances.insert(probe.from, probe.reliance);
         let checked_against = state.checked.get(&probe.from).map(|(epoch, _)| *epoch);
         ProbeAnswer {
             epoch: state.epoch,
             checked_against,
             unix_s: ironfield_server_net::clock::unix_s(),
+            reliance: state.reliance(),
         }
     }
 
@@ -202,16 +236,21 @@ impl Archive {
         let mut gap = ROUND_GAP_MIN;
         loop {
             self.probe_all(cell, &with_failure_domains(cell.keepers())).await;
-            let began = Instant::now();
-            if self.store.is_folder() {
-                self.replace_damaged(cell).await;
-                let failure = self.check_copies(cell).await.err();
-                let failure = failure.map(|error| format!("{error:#}"));
-                let mut state = self.monitor.state();
+            let (began, told) = (Instant::now(), self.monitor.state().reliance());
+            self.review_gaps(cell).await;
+            self.replace_damaged(cell).await;
+            let failure = self.check_copies(cell).await.err();
+            {
+                let (mut state, failure) =
+                    (self.monitor.state(), failure.map(|it| format!("{it:#}")));
                 if let (Some(error), None) = (&failure, &state.check_failure) {
                     tracing::warn!(error, "cannot check the archive's copies yet");
                 }
                 state.check_failure = failure;
+                if state.reliance() != told {
+                    // This host may be about to stop, so the others are told at once.
+                    self.monitor.wake.notify_one();
+                }
             }
             gap = if self.problem(cell).is_some() { ROUND_GAP.min(gap * 5 / 4) } else { ROUND_GAP };
             // A check that keeps failing must not keep the disks busy.
@@ -225,19 +264,28 @@ impl Archive {
     }
 
     async fn probe_all(&self, cell: &impl Cell, keepers: &[Keeper]) {
-        let probe = Probe { from: cell.me(), epoch: self.monitor.state().epoch };
-        let answers = join_all(keepers.iter().map(|keeper| cell.probe(keeper.id, probe))).await;
+        let probe = {
+            let state = self.monitor.state();
+            Probe { from: cell.me(), epoch: state.epoch, reliance: state.reliance() }
+        };
+        let answers = join_all(keepers.iter().map(|it| cell.probe(it.id, probe.clone()))).await;
         let (mut state, mut clocks, now) = (self.monitor.state(), BTreeMap::new(), Instant::now());
-        state.peers.retain(|&id, _| keepers.iter().any(|keeper| keeper.id == id));
+        let State { peers, reliances, .. } = &mut *state;
+        peers.retain(|&id, _| keepers.iter().any(|keeper| keeper.id == id));
         for (keeper, answer) in keepers.iter().zip(answers) {
-            let new = || Peer { machine: String::new(), answer: None, heard_at: now };
-            let peer = state.peers.entry(keeper.id).or_insert_with(new);
-            peer.machine.clone_from(&keeper.machine);
+            let (last, heard_at) =
+                peers.remove(&keeper.id).map_or((None, now), |it| (it.answer, it.heard_at));
+            let (keeper, is_silent) =
+                (Keeper { is_suspect: false, ..keeper.clone() }, answer.is_err());
+            let mut peer = Peer { keeper, answer: last, is_silent, heard_at };
             if let Ok(answer) = answer {
+                clocks.insert(peer.keeper.machine.clone(), answer.unix_s);
+                reliances.insert(peer.keeper.id, answer.reliance.clone());
                 (peer.answer, peer.heard_at) = (Some(answer), now);
-                clocks.insert(&keeper.machine, answer.unix_s);
             }
+            peers.insert(peer.keeper.id, peer);
         }
+        reliances.retain(|id, _| peers.contains_key(id));
         self.clock.set(clocks.into_values().collect());
     }
 
@@ -245,8 +293,15 @@ impl Archive {
     async fn check_copies(&self, cell: &impl Cell) -> Result<()> {
         let (view, is_new_view, mut partitions) = {
             let mut state = self.monitor.state();
-            let Some(view) = state.view().filter(|_| state.is_sampled) else { return Ok(()) };
-            let machines: BTreeSet<_> = view.values().map(|(_, machine)| machine).collect();
+            let Some(view) = state.view() else { return Ok(()) };
+            if !self.store.is_folder() {
+                state.checked = view;
+                return Ok(());
+            } else if !state.is_sampled {
+                return Ok(());
+            }
+            let machines: BTreeSet<_> =
+                keepers_in(&view).into_iter().map(|it| it.machine).collect();
             state.copies_possible = machines.len().min(COPIES_WANTED);
             let is_new_view = view != state.checked;
             (view, is_new_view, state.short.keys().copied().collect::<BTreeSet<_>>())
@@ -254,6 +309,7 @@ impl Archive {
         if is_new_view {
             partitions.extend(self.store.in_folder(|folder| folder.partitions()).await?);
         }
+        self.monitor.note_objects(!partitions.is_empty());
         // Each host takes the partitions in a different order, so that two seldom send the same
         // object.
         let (mut partitions, keepers) = (Vec::from_iter(partitions), keepers_in(&view));
@@ -286,6 +342,7 @@ impl Archive {
                         );
                         state.epoch = crate::random();
                         self.monitor.wake.notify_one();
+                        self.monitor.folder_replaced.notify_one();
                     }
                 }
                 Err(error) => self.monitor.state().folder_failure = Some(format!("{error:#}")),

@@ -36,8 +36,10 @@ impl Archive {
     async fn scrub(&self, began: Instant) {
         let pacer = Pacer::default();
         let mut partitions = self.insist(|| self.store.in_folder(|it| it.partitions())).await;
+        self.monitor.note_objects(!partitions.is_empty());
         fastrand::shuffle(&mut partitions);
         for partition in partitions {
+            self.insist(|| async { self.store.reach_own().map(drop) }).await;
             let Ok(mut names) = self.store.list(partition).await else {
                 // The monitor lists it again, and reports the failure for as long as it lasts.
                 self.monitor.note_short(partition);
@@ -93,7 +95,8 @@ impl Archive {
 
     async fn replace(&self, cell: &impl Cell, name: Name, pacer: &Pacer) -> Result<()> {
         // A file whose date is lost with it is kept as long as a new one.
-        let date = self.live_date(name).await.or_else(|_| self.date_of_new_object().map(Some));
+        let date =
+            self.live_date(cell, name).await.or_else(|_| self.date_of_new_object().map(Some));
         let Some(archived_unix_s) = date? else {
             // It has expired, or an operator has deleted the file to accept its loss.
             self.store.damaged().remove(&name);

@@ -29,6 +29,20 @@ enum Place {
     Bucket(Bucket),
 }
 
+/// Whether a store is known to be the cell's archive. One that is not takes no object, lists nothing,
+/// and calls nothing absent. What it does find can still be used, since each object says what it is.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Standing {
+    /// It is used by itself, and not as a part of a cell.
+    Alone,
+    /// It is, for as long as it has this mark.
+    Confirmed(String),
+    Doubted,
+}
+
+/// The place and the mark of every archive that is kept in folders, whatever their paths.
+pub const FOLDERS: &str = "folders";
+
 pub struct Location<'a> {
     /// A folder, or `s3://bucket/prefix`. S3 takes the usual `AWS_*` variables.
     pub archive: &'a str,
@@ -40,7 +54,10 @@ pub struct Location<'a> {
 
 pub struct Store {
     place: Place,
-    cell: CellId,
+    /// [`FOLDERS`], or the bucket with its prefix.
+    pub(crate) place_name: String,
+    standing: Mutex<Standing>,
+    pub(crate) cell: CellId,
     scratch: PathBuf,
     faults: Faults,
     /// Held while a damaged file is replaced, so that its replacement is not replaced in turn.
@@ -66,7 +83,10 @@ impl Store {
             }
         };
         let (repairing, damaged) = Default::default();
-        Ok(Store { place, cell, scratch, faults, repairing, damaged })
+        let is_bucket = matches!(place, Place::Bucket(_));
+        let place_name = if is_bucket { archive.trim_end_matches('/') } else { FOLDERS }.into();
+        let standing = Mutex::new(Standing::Alone);
+        Ok(Store { place, place_name, standing, cell, scratch, faults, repairing, damaged })
     }
 
     /// Whether the objects are in a folder. Unlike a bucket, a folder may die with this machine.
@@ -89,6 +109,50 @@ impl Store {
         })
     }
 
+    /// The same, but it also fails unless this is known to be the cell's archive.
+    pub(crate) fn reach_own(&self) -> Result<&dyn ObjectStore> {
+        let objects = self.reach()?;
+        ensure!(*self.standing() != Standing::Doubted, "it is not known to be the cell's archive");
+        Ok(objects)
+    }
+
+    pub(crate) fn standing(&self) -> MutexGuard<'_, Standing> {
+        self.standing.lock().expect("no holder panics")
+    }
+
+    pub(crate) async fn read_mark(&self) -> Result<Option<String>> {
+        let objects = self.reach()?;
+        if self.is_folder() {
+            return Ok(self.in_folder(Folder::has_mark).await?.then(|| FOLDERS.into()));
+        }
+        match objects.get(&layout::mark_path(self.cell).into()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(Some(String::from_utf8_lossy(&found?.bytes().await?).into())),
+        }
+    }
+
+    /// Marks the store. A bucket that has a mark keeps it, and a folder's mark has no text.
+    pub(crate) async fn write_mark(&self, text: String) -> Result<()> {
+        self.reach()?;
+        match &self.place {
+            Place::Folder(..) => self.in_folder(Folder::mark).await,
+            Place::Bucket(bucket) => {
+                bucket.create(&layout::mark_path(self.cell).into(), Blob::Memory(text.into())).await
+            }
+        }
+    }
+
+    /// Whether this is the cell's archive at this moment. A volume that has been unmounted, or a proxy
+    /// with no bucket behind it, finds no object and so no mark either.
+    pub(crate) async fn is_in_place(&self) -> Result<bool> {
+        let standing = self.standing().clone();
+        Ok(match standing {
+            Standing::Alone => true,
+            Standing::Confirmed(mark) => self.read_mark().await? == Some(mark),
+            Standing::Doubted => false,
+        })
+    }
+
     pub(crate) async fn in_folder<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Folder) -> std::io::Result<T> + Send + 'static,
@@ -105,7 +169,7 @@ impl Store {
     /// Stores the object durably, unless it is damaged. It fails with [`Conflict`] rather than
     /// replace a good copy. A bucket dates objects by its own clock.
     pub async fn put(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
-        self.reach()?;
+        self.reach_own()?;
         let new =
             checksum::verify(name, &blob).await.context("an object was damaged on its way")?;
         let created = match &self.place {
@@ -119,7 +183,7 @@ impl Store {
         };
         if let Err(error) = created {
             let _alone = if self.is_folder() { Some(self.repairing.lock().await) } else { None };
-            match (self.checksum_of(name).await?, self.is_folder()) {
+            match (self.verified(name).await?.map(|(_, old)| old), self.is_folder()) {
                 (Lookup::Found(old), _) if old != new => bail!(Conflict(name)),
                 // The write that put the file there may have failed before its last sync.
                 (Lookup::Found(_), true) => self.in_folder(move |folder| folder.sync(name)).await?,
@@ -145,6 +209,13 @@ impl Store {
     }
 
     async fn get_verified(&self, name: Name) -> Result<Lookup<(Blob, Checksum)>> {
+        match self.verified(name).await? {
+            Lookup::Absent if !self.is_in_place().await? => Ok(Lookup::Unreadable),
+            other => Ok(other),
+        }
+    }
+
+    async fn verified(&self, name: Name) -> Result<Lookup<(Blob, Checksum)>> {
         let read = self.read(name).await?;
         if let Lookup::Absent = read {
             return Ok(Lookup::Absent);
@@ -180,7 +251,7 @@ impl Store {
 
     /// The partition's objects in this host's folder, less those that are known to be damaged.
     pub(crate) async fn list(&self, partition: Partition) -> Result<Vec<Name>> {
-        self.reach()?;
+        self.reach_own()?;
         let mut names = self.in_folder(move |folder| folder.list(partition)).await?;
         let damaged = self.damaged();
         if !damaged.is_empty() {
@@ -197,7 +268,12 @@ impl Store {
 
     /// The feed's streams, in order.
     pub async fn streams(&self) -> Result<Vec<u64>> {
-        self.numbers_in(format!("{FEED}/{}", self.cell)).await
+        let streams = self.numbers_in(format!("{FEED}/{}", self.cell)).await?;
+        ensure!(
+            !streams.is_empty() || self.is_in_place().await?,
+            "the archive is not in its place"
+        );
+        Ok(streams)
     }
 
     /// The numbers of a stream's batches from `from` on: at least `enough` of them, or all.
@@ -213,7 +289,7 @@ impl Store {
     }
 
     async fn numbers_in(&self, path: String) -> Result<Vec<u64>> {
-        let listed = self.reach()?.list_with_delimiter(Some(&path.into())).await?;
+        let listed = self.reach_own()?.list_with_delimiter(Some(&path.into())).await?;
         let paths = listed.common_prefixes.iter().chain(listed.objects.iter().map(|o| &o.location));
         let number = |path: &Path| path.filename()?.trim_end_matches(".json").parse().ok();
         let mut numbers: Vec<u64> = paths.filter_map(number).collect();
@@ -223,7 +299,7 @@ impl Store {
 
     /// Deletes what this cell put under `section` before that time, and counts the objects.
     pub(crate) async fn expire(&self, section: &str, before_unix_s: u64) -> Result<usize> {
-        let (objects, mut deleted) = (self.reach()?, 0);
+        let (objects, mut deleted) = (self.reach_own()?, 0);
         let mut listing = objects.list(Some(&format!("{section}/{}", self.cell).into()));
         while let Some(object) = listing.try_next().await? {
             if object.last_modified.timestamp() < before_unix_s as i64 {

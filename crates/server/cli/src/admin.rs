@@ -45,7 +45,7 @@ enum Command {
         #[arg(long)]
         undo: bool,
     },
-    /// Forget a node that is stopped and that no group counts on
+    /// Forget a node that is stopped. Refused while it may have the last copy of anything
     Remove { node: NodeId },
     /// Let groups that wait for a host go on without it. Only if its disk is gone for good: turns
     /// that no surviving disk holds are lost
@@ -53,6 +53,9 @@ enum Command {
     /// Let a group go on without the data that `health` reports as damaged on every disk. Its
     /// matches lose those turns for good
     AcceptDamage { group: GroupId },
+    /// Go on with the archive as the hosts find it now: in the new place that all are set to use, or
+    /// without the batches of the feed that `health` reports as missing. What it lacks is lost
+    AcceptArchive,
     /// Record that another cell, whose nodes are stopped, is gone for good. Its number cannot be
     /// used again
     RetireCell { number: CellId },
@@ -76,6 +79,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::RetireCell { number } => {
             client.request(Method::POST, &format!("/v1/cells/{number}/retire"))
         }
+        Command::AcceptArchive => client.request(Method::POST, "/v1/cluster/accept-archive"),
         Command::AcceptDamage { group } => {
             client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))
         }

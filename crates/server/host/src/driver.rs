@@ -139,6 +139,7 @@ impl Driver {
                 self.publish_due = now + PUBLISH_EVERY;
                 self.membership.versions().advance_to(self.core.format());
                 self.helpers.board.publish(self.core.stats());
+                self.helpers.board.publish_given_up(self.core.given_up());
             }
             if now >= self.count_groups_due {
                 self.count_groups_due = now + COUNT_GROUPS_EVERY;

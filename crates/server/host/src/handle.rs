@@ -4,6 +4,7 @@ use crate::jobs::Scrubbed;
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use crate::stats::Board;
 use ironfield_core_host::{Call, GroupSize, Recording, Refusal, Reply, Stats};
+use ironfield_protocol::NodeId;
 use ironfield_server_storage::Blob;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
@@ -85,6 +86,11 @@ impl Handle {
     /// The size of each group that the host holds, about a second old at most.
     pub fn group_sizes(&self) -> Vec<GroupSize> {
         self.board.group_sizes()
+    }
+
+    /// The hosts that an operator has given up, as of the same time as [`stats`](Self::stats).
+    pub fn given_up(&self) -> Vec<NodeId> {
+        self.board.given_up()
     }
 
     /// The processor time that the replica thread has used.

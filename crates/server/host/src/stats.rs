@@ -1,6 +1,7 @@
 //! Publishing the core's statistics, as metrics and for the [`Handle`](crate::Handle).
 
 use ironfield_core_host::{GroupSize, Stats};
+use ironfield_protocol::NodeId;
 use ironfield_server_net::clock;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -29,6 +30,7 @@ const COUNTS: &[(&str, Read)] = named!("_total":
 pub struct Board {
     latest: Arc<Mutex<Stats>>,
     group_sizes: Arc<Mutex<Vec<GroupSize>>>,
+    given_up: Arc<Mutex<Vec<NodeId>>>,
     /// What the replica thread had used when it last published.
     processor_time: Arc<Mutex<Duration>>,
     levels: Arc<[(metrics::Gauge, Read)]>,
@@ -40,6 +42,7 @@ impl Board {
         Board {
             latest: Arc::default(),
             group_sizes: Arc::default(),
+            given_up: Arc::default(),
             processor_time: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
             counts: COUNTS.iter().map(|&(name, read)| (metrics::counter!(name), read)).collect(),
@@ -63,6 +66,14 @@ impl Board {
 
     pub fn group_sizes(&self) -> Vec<GroupSize> {
         self.group_sizes.lock().expect("no holder panics").clone()
+    }
+
+    pub fn publish_given_up(&self, hosts: Vec<NodeId>) {
+        *self.given_up.lock().expect("no holder panics") = hosts;
+    }
+
+    pub fn given_up(&self) -> Vec<NodeId> {
+        self.given_up.lock().expect("no holder panics").clone()
     }
 
     pub fn latest(&self) -> Stats {

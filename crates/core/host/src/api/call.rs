@@ -181,6 +181,12 @@ pub struct HostView {
     pub deaf: bool,
     /// Whether its status messages are arriving. A host that was given up may still be heard.
     pub heard: bool,
+    /// Whether an operator has accepted the loss of its disk.
+    pub lost: bool,
+    /// Whether the register names it, as it does every host that has run in the cell.
+    pub has_run: bool,
+    /// Whether an operator has given it up, and it held no replica when it was last heard.
+    pub vacated: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,

@@ -25,6 +25,8 @@ pub struct Status {
     pub rooms_held: u32,
     pub groups_recovering: u32,
     pub groups_leaderless: u32,
+    /// It has no replica of any group.
+    pub holds_nothing: bool,
     /// It is the preferred leader of some group that it does not lead at present.
     pub awaits_a_group: bool,
     /// The digest of its tombstones.

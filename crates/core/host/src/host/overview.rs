@@ -8,7 +8,7 @@ use crate::host::state::{Host, RoomCounts};
 use crate::raft::log::{Body, Log};
 use crate::recovery::Recovery;
 use crate::wire;
-use ironfield_protocol::GroupId;
+use ironfield_protocol::{GroupId, NodeId};
 use std::collections::BTreeSet;
 
 impl RoomCounts {
@@ -38,6 +38,12 @@ fn count_rooms(log: &Log) -> u32 {
 }
 
 impl Host {
+    /// The hosts that an operator has given up.
+    pub fn given_up(&self) -> Vec<NodeId> {
+        let hosts = self.cx.cell.hosts().map(|(host, _)| host);
+        hosts.filter(|&host| self.cx.cell.is_given_up(host)).collect()
+    }
+
     pub(super) fn overview(&mut self) -> Overview {
         let (cx, replicas, counts) = (&self.cx, &self.replicas, &mut self.room_counts);
         counts.0.retain(|&id, _| matches!(replicas.get(id), Some(Replica::Recovering(_))));

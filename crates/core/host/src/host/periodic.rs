@@ -104,6 +104,7 @@ impl Host {
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
             groups_recovering: stats.groups_recovering as u32,
             groups_leaderless,
+            holds_nothing: self.replicas.iter().next().is_none(),
             tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
             founding_vote: self.founding_vote(),

@@ -1,11 +1,15 @@
 //! Connects the archive (`ironfield-server-archive`) to this host's core and to the other hosts.
 
+mod acceptance;
 mod ingest;
 pub mod peers;
 
+pub use acceptance::AcceptGaps;
+
 use crate::{Error, Node, Result};
-use ironfield_protocol::NodeInfo;
+use ironfield_core_host::{Call, Reply};
 use ironfield_protocol::api::ProblemCode;
+use ironfield_protocol::{NodeId, NodeInfo};
 use ironfield_server_archive::{Blob, Lookup, Name};
 
 /// Turns a failure of the archive into an error that is worth another try.
@@ -27,6 +31,14 @@ impl Node {
             }
             Lookup::Absent | Lookup::Unreadable => Err(otherwise),
         }
+    }
+
+    /// The hosts whose loss an operator has accepted. Their folders count as empty.
+    pub(crate) async fn lost_hosts(&self) -> Result<Vec<NodeId>> {
+        let Reply::Overview(overview) = self.host()?.core.call(Call::Overview).await? else {
+            return Err(crate::leader::unexpected());
+        };
+        Ok(overview.hosts.iter().filter(|host| host.lost).map(|host| host.id).collect())
     }
 
     /// The hosts that between them see all of the cell's archive.

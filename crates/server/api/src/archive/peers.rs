@@ -6,7 +6,7 @@ use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_protocol::{NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Checksum, Difference, Keeper, Lookup, Name, ProbeAnswer, Summary,
+    Blob, Cell, Checksum, Difference, Keeper, Lookup, Name, ProbeAnswer, Summary, Whereabouts,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +16,11 @@ impl Cell for Node {
     }
 
     fn keepers(&self) -> Vec<Keeper> {
+        let given_up = self.host.as_ref().map(|host| host.core.given_up()).unwrap_or_default();
         let keeper = |host: NodeInfo| Keeper {
             id: host.id,
             is_suspect: self.membership.liveness().suspects(&host),
+            is_leaving: given_up.contains(&host.id),
             machine: host.machine,
         };
         self.own_hosts().into_iter().map(keeper).collect()
@@ -30,6 +32,10 @@ impl Cell for Node {
         probe: ironfield_server_archive::Probe,
     ) -> anyhow::Result<ProbeAnswer> {
         Ok(self.call(&self.keeper(host)?, &Probe(probe)).await?)
+    }
+
+    async fn whereabouts(&self, host: NodeId, afresh: bool) -> anyhow::Result<Whereabouts> {
+        Ok(self.call(&self.keeper(host)?, &Locate { afresh }).await?)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
@@ -71,6 +77,20 @@ impl Rpc for Probe {
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
         Ok(node.host()?.archive.answer_probe(self.0))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Locate {
+    afresh: bool,
+}
+
+impl Rpc for Locate {
+    const NAME: &str = "archive-locate";
+    type Response = Whereabouts;
+
+    async fn handle(self, node: &Node) -> Result<Whereabouts> {
+        Ok(node.host()?.archive.whereabouts(self.afresh).await)
     }
 }
 

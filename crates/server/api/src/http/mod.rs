@@ -16,7 +16,8 @@ pub use connection::serve;
 pub use guard::Limits;
 pub use scopes::forbidden;
 
-use crate::archive::peers;
+use crate::archive::{self, peers};
+use crate::removal;
 use crate::rpc::{self, Rpc};
 use crate::transfer::{self, Transfer};
 use crate::{Error, Node, health};
@@ -111,6 +112,7 @@ fn rpcs() -> Vec<Route> {
         route::<admin::Drain>(),
         route::<admin::AdminCommand>(),
         route::<admission::Reserve>(),
+        route::<archive::AcceptGaps>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
         route::<results::ListBatches>(),
@@ -127,7 +129,9 @@ fn rpcs() -> Vec<Route> {
         route::<officials::Officiate>(),
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),
+        route::<peers::Locate>(),
         route::<peers::Probe>(),
+        route::<removal::Testify>(),
         transfer::<peers::Get>(),
         transfer::<peers::Put>(),
         transfer::<replays::Assemble>(),

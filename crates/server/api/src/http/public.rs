@@ -55,6 +55,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/remove", post(remove))
         .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/reissue", post(reissue))
         .add(Operator, "/v1/cluster/init", post(init))
+        .add(Operator, "/v1/cluster/accept-archive", post(accept_archive))
         .add(Operator, "/v1/groups/{id}/accept-damage", post(accept_damage))
         .add(Operator, "/v1/cells/{id}/retire", post(retire_cell))
         .add(Operator, "/v1/nodes", post(add_node))
@@ -67,6 +68,13 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
 
 async fn init(State(node): Shared, Query(cell): Query<InCell>) -> Result<impl IntoResponse> {
     node.call_cell(cell.or_own(&node), &AdminCommand::Init).await.map(Reply)
+}
+
+async fn accept_archive(
+    State(node): Shared,
+    Query(cell): Query<InCell>,
+) -> Result<impl IntoResponse> {
+    node.call_cell(cell.or_own(&node), &AdminCommand::AcceptArchive).await.map(Reply)
 }
 
 async fn accept_damage(

@@ -7,8 +7,8 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
-use ironfield_protocol::frame;
-use ironfield_server_archive::{Batch, Lookup, Name, read_json};
+use ironfield_protocol::{NodeId, frame};
+use ironfield_server_archive::{Batch, COPIES_NEEDED, Cell, Name, with_failure_domains};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,7 +42,8 @@ impl Rpc for ReadResults {
 
     async fn handle(self, node: &Node) -> Result<Bytes> {
         let ReadResults(mut cursor) = self;
-        let lists = node.call_each(&node.archive_keepers(), &ListBatches(cursor.clone())).await;
+        let (archive, keepers) = (&node.host()?.archive, node.archive_keepers());
+        let lists = node.call_each(&keepers, &ListBatches(cursor.clone())).await;
         if let Some(Err(error)) = lists.first().filter(|_| lists.iter().all(Result::is_err)) {
             return Err(error.clone());
         }
@@ -55,13 +56,17 @@ impl Rpc for ReadResults {
         }
         let (mut events, mut held_up) = (Vec::new(), Ok(()));
         for (stream, numbers) in listed {
-            let fetch = |number| fetch_batch(node, Name::Batch { stream, number });
+            let fetch = |number, date| async move {
+                archive.find_batch(node, Name::Batch { stream, number }, date).await.map_err(failed)
+            };
             let next = cursor.entry(stream).or_default();
             held_up = held_up.and(read_stream(fetch, numbers, next, &mut events).await);
         }
         // An empty page would tell the caller that it has caught up.
         if events.is_empty() {
             held_up?;
+            let silent = keepers.iter().zip(&lists).filter(|(_, list)| list.is_err());
+            ensure_nothing_is_hidden(node, silent.map(|(host, _)| host.id).collect()).await?;
         }
         let mut bytes = Vec::new();
         frame::put_value(&mut bytes, &cursor);
@@ -84,29 +89,35 @@ pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
     Ok(serde_json::to_vec(&page).expect("events serialise").into())
 }
 
-/// Finds one batch in the archive, or returns `None` if it has expired.
-async fn fetch_batch(node: &Node, name: Name) -> Result<Option<Batch>> {
-    match node.host()?.archive.find(node, name).await {
-        Lookup::Found(json) => read_json(json).await.map(Some).map_err(failed),
-        Lookup::Absent => Ok(None),
-        Lookup::Unreadable => {
-            Err(Error::unavailable("part of the feed is out of reach or damaged"))
-        }
+/// Fails if these hosts, which gave no listing, could have every copy of a batch between them.
+async fn ensure_nothing_is_hidden(node: &Node, silent: Vec<NodeId>) -> Result<()> {
+    if silent.len() < COPIES_NEEDED {
+        return Ok(());
     }
+    let (lost, mut keepers) = (node.lost_hosts().await?, with_failure_domains(node.keepers()));
+    keepers.retain(|keeper| silent.contains(&keeper.id));
+    let machines: BTreeSet<_> = keepers.iter().map(|keeper| &keeper.machine).collect();
+    if machines.len() < COPIES_NEEDED || silent.iter().all(|host| lost.contains(host)) {
+        return Ok(());
+    }
+    let silent = crate::health::listed(&silent);
+    Err(Error::unavailable(format_args!("hosts {silent} may have the next events, and are silent")))
 }
 
-/// Appends one stream's batches to `events`, and advances `next`. Each batch names the one before
-/// it, which reveals any batch that the listing missed.
+/// Appends one stream's batches to `events`, and advances `next`. Each batch names and dates the one
+/// before it, which reveals any batch that the listing missed. `fetch` is given that date, and returns
+/// `None` only for a batch that has expired.
 async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
-    fetch: impl Fn(u64) -> F,
-    mut unread: BTreeSet<u64>,
+    fetch: impl Fn(u64, Option<u64>) -> F,
+    listed: BTreeSet<u64>,
     next: &mut u64,
     events: &mut Vec<FeedEvent>,
 ) -> Result<()> {
-    while let Some(number) = unread.pop_first().filter(|_| events.len() < PAGE_EVENTS) {
-        if let Some(batch) = fetch(number).await? {
+    let mut unread: BTreeMap<_, _> = listed.into_iter().map(|number| (number, None)).collect();
+    while let Some((number, date)) = unread.pop_first().filter(|_| events.len() < PAGE_EVENTS) {
+        if let Some(batch) = fetch(number, date).await? {
             if let Some(skipped) = batch.previous.filter(|&one| (*next..number).contains(&one)) {
-                unread.extend([skipped, number]);
+                unread.extend([(skipped, Some(batch.previous_unix_s)), (number, date)]);
                 continue;
             }
             events.extend(batch.events);
@@ -145,7 +156,7 @@ mod tests {
     /// Batches 0, 2 and 3 were stored, and the write of 1 failed. Only 0 and 3 were listed.
     async fn read(two: Option<Result<Option<Batch>>>) -> (u64, Vec<String>) {
         let two = &two;
-        let fetch = |number: u64| async move {
+        let fetch = |number: u64, _| async move {
             let previous = match (number, two) {
                 (2, Some(instead)) => return instead.clone(),
                 (0, _) => None,
@@ -155,7 +166,7 @@ mod tests {
             let divergence = Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: vec![] };
             let (match_id, label) = (MatchId::default(), number.to_string());
             let events = vec![FeedEvent::Divergence { match_id, label, divergence }];
-            Ok(Some(Batch { name: None, previous, events }))
+            Ok(Some(Batch { name: None, previous, previous_unix_s: 0, events }))
         };
         let (mut next, mut events) = (0, Vec::new());
         read_stream(fetch, [0, 3].into(), &mut next, &mut events).await.ok();

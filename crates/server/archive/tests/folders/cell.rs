@@ -92,7 +92,12 @@ pub async fn in_a_cell(story: impl AsyncFnOnce(&Cell)) {
 impl Cell {
     /// Runs `story` once the hosts have compared clocks, which they must do before they store.
     pub async fn run(root: &Path, story: impl AsyncFnOnce(&Cell)) {
-        let archives = (0..3).map(|index| Archive::new(open_store(root, index), None)).collect();
+        let archive = |index| {
+            let data = root.join(format!("data-{index}"));
+            std::fs::create_dir_all(&data).unwrap();
+            Archive::new(open_store(root, index), Home { cluster: String::new(), data }, None)
+        };
+        let archives = (0..3).map(archive).collect();
         let cell = &Cell { root: root.into(), archives, silent: Mutex::default() };
         let hosts = [0, 1, 2].map(|index| cell.host(index));
         let story = async {
@@ -147,12 +152,21 @@ impl ironfield_server_archive::Cell for Host<'_> {
     }
 
     fn keepers(&self) -> Vec<Keeper> {
-        let keeper = |id| Keeper { id: NodeId(id), machine: id.to_string(), is_suspect: false };
+        let keeper = |id| Keeper {
+            id: NodeId(id),
+            machine: id.to_string(),
+            is_suspect: false,
+            is_leaving: false,
+        };
         (0..3).map(keeper).collect()
     }
 
     async fn probe(&self, host: NodeId, probe: Probe) -> Result<ProbeAnswer> {
         Ok(self.cell.reach(host)?.answer_probe(probe))
+    }
+
+    async fn whereabouts(&self, host: NodeId, afresh: bool) -> Result<Whereabouts> {
+        Ok(self.cell.reach(host)?.whereabouts(afresh).await)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {

@@ -11,7 +11,7 @@ use args::{LogFormat, ReplicaArgs};
 use ironfield_protocol::Identity;
 use ironfield_server_api::telemetry::Metrics;
 use ironfield_server_api::{AUDIT_TARGET, AuditWriter, HostConfig};
-use ironfield_server_archive::{Archive, Location, Store};
+use ironfield_server_archive::{Archive, Home, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Registry};
 use ironfield_server_net::{Faults, Keys};
@@ -195,7 +195,8 @@ fn start_host(
         Location { archive: &place, cell: node.cell, host: node.id, scratch: data.clone() };
     let store = Store::open(location, faults.clone());
     let store = store.with_context(|| format!("cannot use the archive {place}"))?;
-    let archive = Archive::new(store, host.retention_days);
+    let home = Home { cluster: keys.cluster()?.to_string(), data: data.clone() };
+    let archive = Archive::new(store, home, host.retention_days);
     let config = ironfield_server_host::Config {
         replica: host.replica(node),
         data,

@@ -170,9 +170,12 @@ fn s3_takes_matches_once_it_is_up_and_gives_them_up_when_they_expire() {
     assert_eq!(replay(&lab.api(2), id), file);
     follow(&lab.api(3), &mut String::new(), result_of(id));
 
-    lab.kill(1);
-    lab.server(1).arguments.push("--retention-days=0.00001".into());
-    lab.start(1);
+    for host in 1..=3 {
+        lab.kill(host);
+        lab.server(host).arguments.push("--retention-days=0.00001".into());
+        lab.start(host);
+        lab.await_members(host, 3);
+    }
     until("the replay has expired", || (!object.exists()).then_some(()));
     let answer = until("the status has too", || {
         Some(lab.api(2).call(&format!("GET /v1/matches/{id}"))).filter(|a| a.status != 200)

@@ -187,6 +187,15 @@ impl Lab {
         });
     }
 
+    /// Until health, at node `id`, has a problem with these words.
+    #[track_caller]
+    pub fn await_problem(&self, id: u32, words: &str) {
+        until(&format!("health says {words:?}"), || {
+            let cell: Cluster = self.api(id).try_get("/v1/cluster")?;
+            cell.problems.iter().any(|it| it.contains(words)).then_some(())
+        });
+    }
+
     /// Runs one of the binary's tools against node `id`.
     pub fn run(&self, id: u32, line: &str) -> Output {
         let mut command = Command::new(BINARY);

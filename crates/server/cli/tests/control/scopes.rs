@@ -79,8 +79,10 @@ fn every_scope_is_tried_on_every_route_and_every_attempt_at_a_change_is_audited(
             let needed = scope_needed(method, pattern);
             assert_eq!(operation["security"], json!([{ "key": [needed.to_string()] }]), "{line}");
             outsiders.iter().for_each(|api| assert_eq!(status(api), 401, "{line}"));
-            // The cell has been founded already, and says so.
-            let answers = if pattern == "/v1/cluster/init" { [409; 2] } else { [200, 400] };
+            // The cell has been founded already, and its archive is in place, and it says so.
+            let is_needless =
+                ["/v1/cluster/init", "/v1/cluster/accept-archive"].contains(&&**pattern);
+            let answers = if is_needless { [409; 2] } else { [200, 400] };
             for (scope, api) in &clients {
                 let (status, allowed) =
                     (status(api), if *scope < needed { [403; 2] } else { answers });

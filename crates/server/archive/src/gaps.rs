@@ -1,0 +1,85 @@
+//! Batches of the results feed that cannot be found, although it is not yet time for them to expire.
+//!
+//! No reader may pass one, since it may only be out of sight, as while an archive is being restored.
+//! It is reported until it is back, or an operator has an empty batch put in its place.
+
+use crate::{Archive, Batch, Cell, Lookup, Name, Result, checksum, layout, read_json};
+use anyhow::{bail, ensure};
+use futures_util::future::join_all;
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+
+/// The missing batches that this host's readers have come upon, each with its date.
+#[derive(Default)]
+pub struct Gaps(Mutex<BTreeMap<Name, u64>>);
+
+impl Gaps {
+    fn all(&self) -> MutexGuard<'_, BTreeMap<Name, u64>> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Archive {
+    /// Finds a batch, or returns `None` if it has expired. `stored_unix_s` is the date that the next
+    /// batch gives it. Without one, it has just been listed.
+    pub async fn find_batch(
+        &self,
+        cell: &impl Cell,
+        name: Name,
+        stored_unix_s: Option<u64>,
+    ) -> Result<Option<Batch>> {
+        let batch = match (self.find(cell, name).await, stored_unix_s) {
+            (Lookup::Found(json), _) => Some(read_json(json).await?),
+            (Lookup::Unreadable, _) => bail!("part of the feed is out of reach or damaged"),
+            // If it has only just expired, the next listing will not show it.
+            (Lookup::Absent, None) => bail!("part of the feed is listed, but cannot be found"),
+            (Lookup::Absent, Some(date)) if self.is_expired(cell, name, date) => None,
+            (Lookup::Absent, Some(date)) => {
+                self.gaps.all().insert(name, date);
+                bail!("part of the feed is missing; `ironfield admin health` says what to do")
+            }
+        };
+        self.gaps.all().remove(&name);
+        Ok(batch)
+    }
+
+    pub(crate) fn gap_problem(&self) -> Option<String> {
+        let gaps = self.gaps.all();
+        let (count, path) = (gaps.len(), layout::path(self.store.cell, *gaps.keys().next()?));
+        Some(format!(
+            "cannot find batches of the results feed, so their readers wait: {count}, such as {path}. \
+             Restore them, or run `ironfield admin accept-archive` to give their results up"
+        ))
+    }
+
+    /// Forgets the gaps that have been filled, or have expired.
+    pub(crate) async fn review_gaps(&self, cell: &impl Cell) {
+        let gaps = self.gaps.all().clone();
+        for (name, date) in gaps {
+            self.find_batch(cell, name, Some(date)).await.ok();
+        }
+    }
+
+    /// Puts an empty batch in each gap that this host knows of. Returns false if there is none.
+    pub async fn accept_gaps(&self, cell: &impl Cell) -> Result<bool> {
+        let (gaps, mut is_changed) = (self.gaps.all().clone(), false);
+        for name in gaps.into_keys() {
+            let (Name::Batch { number, .. }, Lookup::Absent) = (name, self.find(cell, name).await)
+            else {
+                continue;
+            };
+            // The batch before it is still read if it exists, and is not waited for if it does not.
+            let (previous, events) = (number.checked_sub(1), Vec::new());
+            let empty = Batch { name: Some(name), previous, previous_unix_s: 0, events };
+            let file = checksum::with_checksum(&serde_json::to_vec(&empty)?);
+            let date = self.date_of_new_object()?;
+            let hosts = self.other_keepers(cell, |_| true).chain([cell.me()]);
+            let puts = join_all(hosts.map(|host| cell.put(host, name, file.clone(), date))).await;
+            ensure!(puts.iter().any(Result::is_ok), "the archive takes no object");
+            tracing::warn!(?name, "an operator has accepted the loss of a batch of the feed");
+            self.gaps.all().remove(&name);
+            is_changed = true;
+        }
+        Ok(is_changed)
+    }
+}

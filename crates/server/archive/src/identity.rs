@@ -1,0 +1,241 @@
+//! Makes sure that every host uses its cell's own archive, and no other.
+//!
+//! A mistyped prefix, or a volume that is not mounted, looks like an archive that is empty. So an
+//! archive holds a *mark*, and each host records its cell's place and mark in its data directory.
+//! Hosts ask each other what they find and have recorded. One whose store is not the recorded archive
+//! stores, expires and denies nothing, until that is mended or an operator accepts the move.
+
+mod verdict;
+
+pub use verdict::Whereabouts;
+
+use crate::store::{FOLDERS, Standing};
+use crate::{Archive, Blob, Cell, Lookup, Result, Store, blocking, checksum};
+use anyhow::{bail, ensure};
+use futures_util::future::join_all;
+use ironfield_protocol::NodeId;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::time::timeout;
+use verdict::{Record, Verdict, judge};
+
+const RECORD_FILE: &str = "archive-id";
+
+/// While a host is in doubt, the gap between its rounds of asking grows from the first to the second.
+const DOUBT_GAP_MIN: Duration = Duration::from_millis(20);
+const DOUBT_GAP_MAX: Duration = Duration::from_secs(1);
+const ROUND_GAP: Duration = Duration::from_secs(5);
+
+const MARK_TIMEOUT: Duration = Duration::from_secs(10);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What ties a host to its cell's archive.
+pub struct Home {
+    pub cluster: String,
+    /// The host's data directory.
+    pub data: PathBuf,
+}
+
+pub struct Identity {
+    home: Home,
+    state: Mutex<State>,
+}
+
+struct State {
+    own: Whereabouts,
+    /// The record that the data directory has.
+    saved: Option<Record>,
+    /// How long each host would keep replays, when it last answered.
+    retentions: BTreeMap<NodeId, Option<Duration>>,
+    problem: Option<String>,
+}
+
+impl Identity {
+    /// Reads the data directory, and so may block.
+    pub fn new(store: &Store, home: Home, retention: Option<Duration>) -> Identity {
+        *store.standing() = Standing::Doubted;
+        // A record that is damaged is learnt again from the other hosts.
+        let saved = fs::read(home.data.join(RECORD_FILE)).ok();
+        let saved: Option<Record> = saved.and_then(|file| checksum::decode_checked(&file));
+        let (place, record) = (store.place_name.clone(), saved.clone());
+        let own = Whereabouts { place, mark: Lookup::Unreadable, record, retention };
+        let problem = Some("is checking that its archive is the cell's".into());
+        let state = State { own, saved, retentions: BTreeMap::new(), problem };
+        Identity { home, state: Mutex::new(state) }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        self.state().problem.clone()
+    }
+
+    pub fn own_retention(&self) -> Option<Duration> {
+        self.state().own.retention
+    }
+
+    /// The longest retention of any host, so that one host's setting deletes nothing for all.
+    pub fn retention(&self, cell: &impl Cell) -> Result<Duration> {
+        let (state, mut longest) = (self.state(), Duration::ZERO);
+        for keeper in cell.keepers().iter().filter(|it| !it.is_leaving || it.id == cell.me()) {
+            match state.retentions.get(&keeper.id) {
+                Some(&Some(retention)) => longest = longest.max(retention),
+                Some(None) => bail!("host {} keeps replays for ever", keeper.id),
+                None => bail!("host {} has yet to say how long it keeps replays", keeper.id),
+            }
+        }
+        Ok(longest)
+    }
+}
+
+impl Archive {
+    /// Where this host keeps the archive. A bucket charges for each request, so its mark is read again
+    /// only if that is asked for.
+    pub async fn whereabouts(&self, afresh: bool) -> Whereabouts {
+        if afresh || self.store.is_folder() {
+            let mark = match timeout(MARK_TIMEOUT, self.store.read_mark()).await {
+                Ok(Ok(mark)) => mark.map_or(Lookup::Absent, Lookup::Found),
+                _ => Lookup::Unreadable,
+            };
+            self.identity.state().own.mark = mark;
+        }
+        self.identity.state().own.clone()
+    }
+
+    pub(crate) async fn keep_identifying(&self, cell: &impl Cell) {
+        let mut gap = DOUBT_GAP_MIN;
+        loop {
+            self.identify(cell).await;
+            if *self.store.standing() == Standing::Doubted {
+                tokio::time::sleep(gap).await;
+                gap = DOUBT_GAP_MAX.min(gap * 5 / 4);
+            } else {
+                gap = DOUBT_GAP_MIN;
+                timeout(ROUND_GAP, self.monitor.folder_replaced.notified()).await.ok();
+            }
+        }
+    }
+
+    async fn identify(&self, cell: &impl Cell) {
+        let ask = async |host| {
+            Some((host, timeout(ANSWER_TIMEOUT, cell.whereabouts(host, false)).await.ok()?.ok()?))
+        };
+        let others = cell.keepers().into_iter().map(|it| it.id).filter(|&id| id != cell.me());
+        let (_, others) = tokio::join!(self.whereabouts(true), join_all(others.map(ask)));
+        let mut hosts: BTreeMap<_, _> = others.into_iter().flatten().collect();
+        let is_unmarked = {
+            let mut state = self.identity.state();
+            hosts.insert(cell.me(), state.own.clone());
+            state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
+            let all: Vec<_> = hosts.values().collect();
+            let (record, verdict) = judge(&state.own, &all, &self.identity.home.cluster);
+            state.own.record = record;
+            self.heed(&mut state, &verdict, all.iter().any(|it| it.mark != Lookup::Unreadable));
+            verdict == Verdict::Unmarked
+        };
+        if is_unmarked {
+            // Another host may be quicker. The next round shows how it went.
+            timeout(MARK_TIMEOUT, self.store.write_mark(self.new_mark())).await.ok();
+        }
+        if let Err(error) = self.save_record().await {
+            tracing::warn!(%error, "cannot record which archive the cell uses");
+        }
+    }
+
+    fn heed(&self, state: &mut State, verdict: &Verdict, is_any_in_reach: bool) {
+        let mut standing = self.store.standing();
+        let recorded = state.own.record.as_ref().map(|it| Standing::Confirmed(it.mark.clone()));
+        let problem = match verdict {
+            Verdict::Right => {
+                (*standing, state.problem) = (recorded.expect("it was judged by one"), None);
+                return;
+            }
+            // An outage changes nothing of what was known.
+            Verdict::Unknown if Some(&*standing) == recorded.as_ref() => return,
+            // A bucket that is down for all makes no host harder to spare.
+            Verdict::Unknown if !is_any_in_reach && !self.store.is_folder() => None,
+            Verdict::Unknown => Some("cannot read its archive".into()),
+            Verdict::Unmarked => Some("has yet to mark its archive as the cell's".into()),
+            Verdict::Wrong(why) => Some(format!(
+                "{why}. Until `--archive` is right, or `ironfield admin accept-archive` is run, it \
+                 archives nothing"
+            )),
+        };
+        if matches!(verdict, Verdict::Wrong(_)) && recorded.is_some() && problem != state.problem {
+            tracing::error!(problem, "this host's archive is not the cell's");
+        }
+        (*standing, state.problem) = (Standing::Doubted, problem);
+    }
+
+    fn new_mark(&self) -> String {
+        format!("{} {:016x}\n", self.identity.home.cluster, crate::random())
+    }
+
+    async fn save_record(&self) -> Result<()> {
+        let record = {
+            let state = self.identity.state();
+            state.own.record.clone().filter(|record| Some(record) != state.saved.as_ref())
+        };
+        let Some(record) = record else { return Ok(()) };
+        let file = checksum::with_checksum(&serde_json::to_vec(&record)?);
+        let data = self.identity.home.data.clone();
+        blocking(move || save(&data, &file)).await?;
+        self.identity.state().saved = Some(record);
+        Ok(())
+    }
+
+    /// Takes the archive that every one of `hosts` is set to use for the cell's, whatever it lacks.
+    /// Returns false if it is that already.
+    pub async fn accept_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<bool> {
+        let survey = async || {
+            let answers = join_all(hosts.iter().map(|&host| cell.whereabouts(host, true))).await;
+            let mut all = Vec::new();
+            for (&host, answer) in hosts.iter().zip(answers) {
+                let Ok(answer) = answer else { bail!("host {host} does not answer") };
+                let (place, own) = (&answer.place, &self.store.place_name);
+                ensure!(
+                    place == own,
+                    "host {host} is set to use {place}, and host {} {own}",
+                    cell.me()
+                );
+                ensure!(answer.mark != Lookup::Unreadable, "host {host} cannot read its archive");
+                all.push(answer);
+            }
+            Ok(all)
+        };
+        let (all, own) = (survey().await?, self.whereabouts(true).await);
+        let (_, verdict) =
+            judge(&own, &all.iter().collect::<Vec<_>>(), &self.identity.home.cluster);
+        if matches!(verdict, Verdict::Right | Verdict::Unmarked) {
+            return Ok(false);
+        }
+        if all.iter().all(|host| host.mark == Lookup::Absent) {
+            self.store.write_mark(self.new_mark()).await?;
+        }
+        let (all, place) = (survey().await?, own.place);
+        let Some(mark) = all.iter().find_map(|host| host.mark.clone().found()) else {
+            bail!("the archive has not kept its mark")
+        };
+        let is_shared = all.iter().all(|host| host.mark == Lookup::Found(mark.clone()));
+        ensure!(place == FOLDERS || is_shared, "the hosts find different archives at {place}");
+        let moves = all.iter().filter_map(|host| Some(host.record.as_ref()?.moves + 1)).max();
+        self.identity.state().own.record = Some(Record { moves: moves.unwrap_or(1), place, mark });
+        self.save_record().await?;
+        Ok(true)
+    }
+}
+
+/// Replaces the record atomically and durably.
+fn save(data: &Path, record: &Blob) -> io::Result<()> {
+    let mut draft = tempfile::Builder::new().suffix(".draft").tempfile_in(data)?;
+    io::copy(&mut record.reader(), &mut draft)?;
+    draft.as_file().sync_all()?;
+    draft.persist(data.join(RECORD_FILE))?;
+    File::open(data)?.sync_all()
+}

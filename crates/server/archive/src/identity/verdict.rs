@@ -1,0 +1,140 @@
+//! Whether a host's store is its cell's archive, given what every host that answers has found.
+
+use crate::Lookup;
+use crate::store::FOLDERS;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Which archive a cell uses. Every host keeps this in its data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// How often an operator has accepted another archive. The highest count prevails.
+    pub moves: u64,
+    pub place: String,
+    pub mark: String,
+}
+
+/// Where one host is set to keep the archive, and what it has found there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub(super) place: String,
+    pub(super) mark: Lookup<String>,
+    pub(super) record: Option<Record>,
+    pub(super) retention: Option<Duration>,
+}
+
+impl Whereabouts {
+    fn finds(&self, place: &str, mark: &str) -> bool {
+        self.place == place && matches!(&self.mark, Lookup::Found(found) if found == mark)
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Right,
+    /// The store is rightly without a mark so far, and is to be given one.
+    Unmarked,
+    /// Its mark cannot be read.
+    Unknown,
+    /// The reason is the end of a sentence that begins "Host 1".
+    Wrong(String),
+}
+
+/// Returns the record that this host should keep, and its verdict on its own store. `all` includes
+/// `own`. The marks that this cluster writes in buckets begin with `cluster`.
+pub fn judge(own: &Whereabouts, all: &[&Whereabouts], cluster: &str) -> (Option<Record>, Verdict) {
+    let records = || all.iter().filter_map(|host| host.record.as_ref());
+    let Some(record) = records().max_by_key(|record| record.moves) else {
+        return choose(own, all, cluster);
+    };
+    if records().any(|other| other.moves == record.moves && other != record) {
+        let why = "has heard of two archives that are each said to be the cell's";
+        return (own.record.clone(), Verdict::Wrong(why.into()));
+    }
+    let (place, right) = (&own.place, &record.place);
+    let verdict = match own.mark {
+        _ if place != right => {
+            Verdict::Wrong(format!("is set to use {place}, but the cell's archive is {right}"))
+        }
+        _ if own.finds(right, &record.mark) => Verdict::Right,
+        Lookup::Unreadable => Verdict::Unknown,
+        // An empty folder is filled from the others, but only if one of them is the real thing.
+        Lookup::Absent
+            if all.iter().any(|host| host.finds(FOLDERS, FOLDERS)) && place == FOLDERS =>
+        {
+            Verdict::Unmarked
+        }
+        _ => Verdict::Wrong(format!("does not find the cell's archive in the {}", kind(place))),
+    };
+    (Some(record.clone()), verdict)
+}
+
+/// A new cell takes the archive that most of its hosts find, so that one slip decides nothing.
+fn choose(own: &Whereabouts, all: &[&Whereabouts], cluster: &str) -> (Option<Record>, Verdict) {
+    let place = own.place.clone();
+    let mark = match &own.mark {
+        Lookup::Absent => return (None, Verdict::Unmarked),
+        Lookup::Unreadable => return (None, Verdict::Unknown),
+        Lookup::Found(mark) => mark.clone(),
+    };
+    if place != FOLDERS && !mark.starts_with(cluster) {
+        return (None, Verdict::Wrong(format!("finds another cluster's archive in {place}")));
+    }
+    let agreeing = all.iter().filter(|host| host.finds(&place, &mark)).count();
+    let looking = all.iter().filter(|host| host.mark != Lookup::Unreadable).count();
+    if agreeing < 2 || 2 * agreeing <= looking {
+        return (
+            None,
+            Verdict::Wrong(format!("waits for most hosts to find the same archive, {place}")),
+        );
+    }
+    (Some(Record { moves: 0, place, mark }), Verdict::Right)
+}
+
+fn kind(place: &str) -> &str {
+    if place == FOLDERS { "folder of any running host" } else { "bucket" }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn host(place: &str, mark: Option<&str>, record: Option<Record>) -> Whereabouts {
+        let mark = mark.map_or(Lookup::Absent, |mark| Lookup::Found(mark.into()));
+        Whereabouts { place: place.into(), mark, record, retention: None }
+    }
+
+    fn record(moves: u64, place: &str, mark: &str) -> Option<Record> {
+        Some(Record { moves, place: place.into(), mark: mark.into() })
+    }
+
+    /// Whether each host finds its store right.
+    fn verdicts<const N: usize>(hosts: [Whereabouts; N]) -> [bool; N] {
+        hosts.each_ref().map(|own| judge(own, &hosts.each_ref(), "us").1 == Verdict::Right)
+    }
+
+    #[test]
+    fn a_new_cell_takes_only_an_archive_of_its_cluster_that_most_hosts_find() {
+        let finding = |mark| host("s3://b", Some(mark), None);
+        assert_eq!(verdicts(["us 1", "us 1", "us 2"].map(finding)), [true, true, false]);
+        assert_eq!(verdicts(["us 1", "us 1", "us 2", "us 2"].map(finding)), [false; 4]);
+        assert_eq!(verdicts(["us 1"].map(finding)), [false]);
+        assert_eq!(verdicts(["them 1"; 3].map(finding)), [false; 3]);
+    }
+
+    #[test]
+    fn neither_a_copy_of_the_bucket_nor_another_of_its_name_is_the_archive() {
+        let at = |place, mark| host(place, mark, record(0, "s3://b", "us 1"));
+        let right = at("s3://b", Some("us 1"));
+        let hosts =
+            [right, at("s3://c", Some("us 1")), at("s3://b", Some("us 2")), at("s3://b", None)];
+        assert_eq!(verdicts(hosts), [true, false, false, false]);
+    }
+
+    #[test]
+    fn the_latest_move_prevails_and_rival_records_stop_everyone() {
+        let at = |moves, place| host(place, Some("us 1"), record(moves, place, "us 1"));
+        assert_eq!(verdicts([at(0, "s3://b"), at(1, "s3://c")]), [false, true]);
+        assert_eq!(verdicts([at(1, "s3://b"), at(1, "s3://c")]), [false, false]);
+    }
+}

@@ -1,0 +1,97 @@
+//! A cell knows which archive is its own, and neither fills nor trusts another.
+
+use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, start_s3};
+use crate::archive_faults::{archive_a_match, folder};
+use crate::lab::{Lab, text, until};
+use ironfield_protocol::MatchId;
+use std::process::Command;
+
+/// Restarts a host with this archive, or with its own folder.
+fn restart(lab: &mut Lab, host: u32, archive: Option<&str>) {
+    lab.kill(host);
+    let arguments = &mut lab.server(host).arguments;
+    arguments.retain(|argument| !argument.starts_with("--archive="));
+    arguments.extend(archive.map(|archive| format!("--archive={archive}")));
+    lab.start(host);
+}
+
+#[track_caller]
+fn assert_nothing_is_denied(lab: &Lab, host: u32, id: MatchId) {
+    for route in [format!("GET /v1/matches/{id}"), "GET /v1/feed".into()] {
+        assert_eq!(lab.api(host).call(&route).status, 503, "{route}");
+    }
+}
+
+#[test]
+fn a_host_with_another_prefix_archives_nothing_and_denies_nothing() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(&format!("{HASTY} --archive=s3://bucket/prod"));
+    let older = archive_a_match(&lab, "older");
+    // With no data directory either, only its peers can tell it.
+    lab.kill(3);
+    std::fs::remove_dir_all(lab.path("data-3")).unwrap();
+    restart(&mut lab, 3, Some("s3://bucket/prd"));
+    lab.await_problem(1, "but the cell's archive is s3://bucket/prod");
+    assert_nothing_is_denied(&lab, 3, older);
+    assert!(text(&lab.run(1, "admin accept-archive")).contains("nothing changed: host 3"));
+    let newer = ["a", "b", "c"].map(|label| lab.api(1).create_running(label));
+    newer.iter().for_each(|&id| drop(end(&lab.api(1), id)));
+
+    restart(&mut lab, 3, Some("s3://bucket/prod"));
+    newer.iter().for_each(|&id| drop(follow(&lab.api(2), &mut String::new(), result_of(id))));
+    assert!(!lab.path("s3/bucket/prd/replays").exists());
+    lab.await_members(1, 3);
+}
+
+#[test]
+fn an_archive_moves_to_a_bucket_only_when_an_operator_says_so() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(HASTY);
+    let older = archive_a_match(&lab, "older");
+    let file = replay(&lab.api(1), older);
+    (1..=3).for_each(|host| restart(&mut lab, host, Some("s3://bucket/league")));
+    lab.await_problem(1, "Host 1 is set to use s3://bucket/league");
+    assert_nothing_is_denied(&lab, 1, older);
+
+    let bucket = lab.path("s3/bucket/league");
+    std::fs::create_dir_all(&bucket).unwrap();
+    let sections = ["replays", "feed"].map(|section| folder(&lab, 1).join(section));
+    assert!(Command::new("cp").arg("-a").args(sections).arg(bucket).status().unwrap().success());
+    let accept = || lab.run(2, "admin accept-archive").status.success().then_some(());
+    until("the move is accepted", accept);
+    lab.await_members(1, 3);
+    assert_eq!(replay(&lab.api(3), older), file);
+    for id in [older, archive_a_match(&lab, "newer")] {
+        follow(&lab.api(3), &mut String::new(), result_of(id));
+    }
+}
+
+#[test]
+fn folders_that_are_all_empty_are_not_taken_for_the_archive() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_a_match(&lab, "kept");
+    (1..=3).for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| restart(&mut lab, host, Some(&format!("unmounted-{host}"))));
+    lab.await_problem(1, "Host 1 does not find the cell's archive");
+    assert_nothing_is_denied(&lab, 1, id);
+    restart(&mut lab, 2, None);
+    lab.await_members(1, 3);
+    replay(&lab.api(1), id);
+}
+
+#[test]
+fn one_hosts_shorter_retention_deletes_nothing() {
+    let lab = Lab::new(false);
+    let (flags, hasty) = (format!("{HASTY} --archive shared"), "--retention-days 0.00001");
+    let lab = lab.with_hosts([&format!("{flags} {hasty}"), &flags, &flags]);
+    let id = archive_a_match(&lab, "kept");
+    until("host 1 has put off many sweeps", || {
+        assert!(lab.path(&format!("shared/replays/0/{}/{id}.replay", id.group())).exists());
+        let log = std::fs::read_to_string(lab.path("node-1.log")).unwrap();
+        (log.matches("keeps replays for ever").count() >= 15).then_some(())
+    });
+}

@@ -1,0 +1,58 @@
+//! The results feed passes only what has expired, or what an operator has given up.
+
+use crate::archive::{HASTY, follow, result_of};
+use crate::archive_faults::{archive_a_match, folder, objects};
+use crate::lab::{Lab, until};
+use ironfield_protocol::api::FeedPage;
+use std::fs;
+
+/// Reads on until a page is empty, and returns the cursor. `None` if the feed says to wait.
+fn catch_up(lab: &Lab, mut cursor: String) -> Option<String> {
+    loop {
+        let page: FeedPage = lab.api(1).try_get(&format!("/v1/feed?cursor={cursor}"))?;
+        if page.events.is_empty() {
+            return Some(page.cursor);
+        }
+        cursor = page.cursor;
+    }
+}
+
+#[test]
+fn a_batch_that_is_missing_before_its_time_is_waited_for_until_its_loss_is_accepted() {
+    let lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    // With more matches than hosts, some stream has a second batch, which names the first.
+    let ids = ["a", "b", "c", "d"].map(|label| archive_a_match(&lab, label));
+    let (shared, whole) = (lab.path("shared"), objects(&lab.path("shared")));
+    let second = whole.keys().find(|path| path.ends_with("0/1.json")).unwrap();
+    let first = second.with_file_name("0.json");
+    fs::remove_file(shared.join(&first)).unwrap();
+    assert_eq!(catch_up(&lab, String::new()), None, "the cursor passed a missing batch");
+    lab.await_problem(2, "admin accept-archive");
+
+    fs::write(shared.join(&first), &whole[&first]).unwrap();
+    lab.await_members(2, 3);
+    ids.iter().for_each(|&id| drop(follow(&lab.api(1), &mut String::new(), result_of(id))));
+
+    fs::remove_file(shared.join(&first)).unwrap();
+    assert_eq!(catch_up(&lab, String::new()), None);
+    lab.run_ok(2, "admin accept-archive");
+    assert!(catch_up(&lab, String::new()).is_some());
+    lab.await_members(2, 3);
+}
+
+#[test]
+fn the_feed_does_not_say_caught_up_while_two_hosts_that_may_have_results_are_silent() {
+    let lab = Lab::new(false).with_cell(HASTY);
+    let cursor = until("the feed answers", || catch_up(&lab, String::new()));
+    lab.switch(1, "archive_down on");
+    assert!(lab.api(2).try_get::<FeedPage>("/v1/feed").is_some(), "one silent host is no bar");
+    lab.switch(1, "archive_down off");
+    let id = archive_a_match(&lab, "late");
+    lab.await_members(1, 3);
+
+    [2, 3].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
+    fs::remove_dir_all(folder(&lab, 1).join("feed")).unwrap();
+    assert_eq!(catch_up(&lab, cursor.clone()), None);
+    [2, 3].into_iter().for_each(|host| lab.switch(host, "archive_down off"));
+    follow(&lab.api(1), &mut cursor.clone(), result_of(id));
+}

@@ -1,0 +1,80 @@
+//! `admin remove` takes away no host that may have the last copy of anything.
+
+use crate::archive::{HASTY, follow, replay, result_of};
+use crate::archive_faults::{archive_a_match, folder, objects};
+use crate::lab::{Lab, text, until};
+use ironfield_protocol::api::Cluster;
+
+/// Adds these hosts to a cell of three.
+fn grow(lab: &mut Lab, hosts: &[u32]) {
+    for &host in hosts {
+        lab.plan(host, "host", &format!("{HASTY} {}", lab.as_peer(1)));
+        lab.start(host);
+    }
+    hosts.iter().for_each(|&host| lab.await_members(host, 3 + hosts.len()));
+}
+
+fn give_up(lab: &Lab, hosts: &[u32]) {
+    hosts.iter().for_each(|host| drop(lab.run_ok(4, &format!("admin give-up {host}"))));
+    until("no group counts on them", || {
+        let cell: Cluster = lab.api(4).try_get("/v1/cluster")?;
+        let mut replicas = cell.groups.iter().flat_map(|group| &group.replicas);
+        replicas.all(|host| !hosts.contains(&host.0)).then_some(())
+    });
+}
+
+#[track_caller]
+fn await_refusal(lab: &Lab, host: u32, words: &str) {
+    until(&format!("the refusal says {words:?}"), || {
+        let output = lab.run(4, &format!("admin remove {host}"));
+        assert!(!output.status.success(), "host {host} was removed");
+        text(&output).contains(words).then_some(())
+    });
+}
+
+#[test]
+fn hosts_that_are_given_up_hand_their_archive_over_and_can_then_all_be_removed() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_a_match(&lab, "kept");
+    grow(&mut lab, &[4, 5, 6]);
+    let whole = objects(&folder(&lab, 1));
+    give_up(&lab, &[1, 2, 3]);
+    until("they have handed everything over", || {
+        let cell: Cluster = lab.api(4).try_get("/v1/cluster")?;
+        let is_done = cell.nodes.iter().all(|node| !node.repairing_archive)
+            && cell.nodes[..3].iter().all(|node| node.groups_held == 0);
+        (is_done && (4..=6).all(|host| objects(&folder(&lab, host)) == whole)).then_some(())
+    });
+    (1..=3).for_each(|host| lab.signal(host, libc::SIGTERM));
+    for host in 1..=3 {
+        let line = format!("admin remove {host}");
+        until("it is removed", || lab.run(4, &line).status.success().then_some(()));
+    }
+    lab.await_members(4, 3);
+    replay(&lab.api(4), id);
+    follow(&lab.api(5), &mut String::new(), result_of(id));
+}
+
+#[test]
+fn a_host_is_not_removed_while_the_other_hosts_of_its_groups_are_silent() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    lab.api(1).create_running("live");
+    grow(&mut lab, &[4]);
+    (1..=3).for_each(|host| lab.kill(host));
+    await_refusal(&lab, 3, "host(s) 1, 2 do not answer");
+}
+
+#[test]
+fn a_host_that_may_have_the_last_copy_of_a_replay_is_removed_only_once_its_loss_is_accepted() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    archive_a_match(&lab, "kept");
+    grow(&mut lab, &[4]);
+    lab.kill(3);
+    [1, 2, 4].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
+    [1, 2].into_iter().for_each(|host| std::fs::remove_dir_all(folder(&lab, host)).unwrap());
+    give_up(&lab, &[3]);
+    [1, 2, 4].into_iter().for_each(|host| lab.switch(host, "archive_down off"));
+    await_refusal(&lab, 3, "may have the last copies");
+    lab.run_ok(4, "admin accept-loss 3");
+    until("it is removed", || lab.run(4, "admin remove 3").status.success().then_some(()));
+}

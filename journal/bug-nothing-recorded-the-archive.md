@@ -1,0 +1,33 @@
+# Nothing recorded which archive a cell used, so one slip lost replays and results
+
+**State:** fixed. **Found by:** an independent review (S10, L10).
+
+## How it showed
+
+One host had `prd` for `prod`, or the hosts were restarted in turn with a bucket in place of their folders. `health`
+passed, results were missing from the feed, and replays got a 404.
+
+## Cause
+
+Each host believed its own `--archive`, and an archive in the wrong place looks like an empty one. Each also expired a
+shared archive by its own `--retention-days`.
+
+## Fix
+
+An archive holds a mark, and each data directory records the cell's place and mark. A new cell takes what most of its
+hosts find, unless another cluster has marked it. A host whose store is not that archive stores, lists, expires and
+denies nothing, and `health` says so. That includes folders that are all empty. `admin accept-archive` confirms a move.
+Replays expire by the longest retention of any host.
+
+A bucket is known by its name, prefix and mark. A copy with all three the same, behind another `AWS_ENDPOINT`, cannot be
+told from the original.
+
+## Test
+
+The tests in `crates/server/cli/tests/control/archive_place.rs`, and those of `identity/verdict.rs`.
+
+## Cost
+
+A new object, `cells/<cell>/mark`, a new file, `archive-id`, and a new call between hosts. Each host reads the mark
+every 5 s, and after each object that it does not find. A move needs an operator's order, and nothing is archived during
+it. Replays do not expire while a host that is not given up has never been heard.
