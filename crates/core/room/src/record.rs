@@ -46,6 +46,8 @@ pub(crate) enum LeagueNote {
     Ended { unix_s: u64 },
     /// A seat said what the outcome was.
     Outcome(Seat, Outcome),
+    /// A seat sent `Finish` while those seats were missing, and no other seat played on.
+    FinishedWithout(Seat, SeatSet),
     /// An imposed pause begins, changes or ends.
     Pause(Option<ImposedPause>),
     /// An official resumed the match without these seats, and it will not pause for them again.
@@ -53,7 +55,9 @@ pub(crate) enum LeagueNote {
     /// An official removed this seat.
     Removed(Seat),
     /// An official revoked the seat's passes below `generation`, perhaps for a new player.
-    Reissued { seat: Seat, generation: PassGeneration, player: Option<String> },
+    Reissued { seat: Seat, generation: PassGeneration, player: Option<String>, token: u64 },
+    /// An official ordered a pause with this limit, or else the end of a pause.
+    PauseOrdered { limit_s: Option<u32> },
 }
 
 /// An entry of the report log. Entries are kept for as long as the match, so that a report can be

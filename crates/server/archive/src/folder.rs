@@ -128,9 +128,10 @@ impl Folder {
     /// Marks the folder as a part of the cell's archive. The file is empty, so it cannot be damaged.
     pub fn mark(&self) -> io::Result<()> {
         let path = self.root.join(layout::mark_path(self.cell));
-        create_durably(parent_of(&path))?;
+        let directory = parent_of(&path);
+        create_durably(directory)?;
         File::create(&path)?.sync_all()?;
-        File::open(parent_of(&path))?.sync_all()
+        File::open(directory)?.sync_all()
     }
 
     /// Puts `new` in this host's canary file, and returns what was there. If that is not what the

@@ -9,6 +9,7 @@ use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Divergence, Event, Turn};
 use ironfield_protocol::{Digest, MatchSpec, Seat, SeatSet, Time, TurnNumber, frame};
 use std::sync::Arc;
+use std::time::Duration;
 
 pub const COMPACT_EVERY_TICKS: u32 = 300;
 
@@ -143,6 +144,15 @@ impl Table {
         })
     }
 
+    /// Pauses the match for 600 s, as an official who has just read its status.
+    pub fn pause(&mut self) -> Result<(), OrderError> {
+        self.order(Order::Pause { limit_s: 600, after: self.room.status().pause_orders })
+    }
+
+    pub fn resume(&mut self) -> Result<(), OrderError> {
+        self.order(Order::Resume { after: self.room.status().pause_orders })
+    }
+
     /// A new leader, from a checkpoint of the room. Nobody is attached to it yet.
     pub fn fail_over(&mut self) {
         let mut checkpoint = Vec::new();
@@ -168,6 +178,11 @@ impl Table {
             }
             self.perform_effects();
         }
+    }
+
+    /// Lets time go by with no tick, as on a leader that can save nothing.
+    pub fn stall(&mut self, seconds: u64) {
+        self.now += Duration::from_secs(seconds);
     }
 
     fn save(&mut self, record: &[u8]) {

@@ -9,6 +9,7 @@ mod archive_place;
 mod cells;
 mod feed_gaps;
 mod fixture;
+mod floods;
 mod forgeries;
 mod health;
 mod identity;
