@@ -12,7 +12,12 @@ const STREAM: u64 = 7;
 /// Host 1's archiver, in a cell of five machines.
 fn archiver() -> Archiver<()> {
     let mut archiver = Archiver::new(NodeId(1), Storage::Folders, STREAM);
-    let keeper = |id| Keeper { id: NodeId(id), machine: format!("m{id}"), is_suspect: false };
+    let keeper = |id| Keeper {
+        id: NodeId(id),
+        machine: format!("m{id}"),
+        is_suspect: false,
+        is_leaving: false,
+    };
     archiver.set_keepers((1..=5).map(keeper).collect());
     archiver
 }
@@ -69,7 +74,7 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
                 outcome.writes.push((name, write.host.0));
                 if let (Name::Batch { .. }, Content::Json(json), 1) = (name, content, write.host.0)
                 {
-                    let Batch { previous, events } = serde_json::from_slice(&json).unwrap();
+                    let Batch { previous, events, .. } = serde_json::from_slice(&json).unwrap();
                     let letter = |event: &FeedEvent| match event {
                         FeedEvent::Divergence { .. } => 'D',
                         FeedEvent::Result { .. } => 'R',

@@ -11,15 +11,17 @@ pub use format::verify;
 
 use crate::Disk;
 use crate::disk::read_around_damage;
-use format::{Entry, Index, Part};
+use format::{Entry, Index};
 use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{GroupId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 /// The name of a segment: its group, and its position among that group's segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -61,11 +63,37 @@ pub enum SegmentError {
 pub struct Segments {
     dir: PathBuf,
     disk: Disk,
+    /// The segments that were found at the start or saved since, and have not been deleted.
+    expected: Arc<Mutex<BTreeSet<SegmentId>>>,
 }
 
 impl Segments {
     pub(crate) fn new(dir: PathBuf, disk: Disk) -> Segments {
-        Segments { dir, disk }
+        Segments { dir, disk, expected: Arc::default() }
+    }
+
+    fn expected(&self) -> MutexGuard<'_, BTreeSet<SegmentId>> {
+        self.expected.lock().expect("no holder panics")
+    }
+
+    /// Lists the segments that a host starts with. It relies on them until it deletes them.
+    pub fn take_stock(&self) -> io::Result<Vec<SegmentId>> {
+        self.list().inspect(|ids| self.expected().extend(ids))
+    }
+
+    /// The segments that the host relies on, and whose files something else has deleted.
+    pub fn vanished(&self) -> Vec<SegmentId> {
+        let (mut ids, listed) = (self.expected().clone(), self.list().unwrap_or_default());
+        // A listing can fail, or miss a file that is being replaced.
+        let is_gone = |id| self.path(id).try_exists().is_ok_and(|exists| !exists);
+        ids.retain(|&id| listed.binary_search(&id).is_err() && is_gone(id));
+        ids.intersection(&self.expected()).copied().collect()
+    }
+
+    fn save(&self, id: SegmentId, file: &[u8]) -> io::Result<()> {
+        self.disk.replace(&self.path(id), file)?;
+        self.expected().insert(id);
+        Ok(())
     }
 
     fn path(&self, id: SegmentId) -> PathBuf {
@@ -78,16 +106,17 @@ impl Segments {
         id: SegmentId,
         blocks: impl IntoIterator<Item = Block<&'a [u8]>>,
     ) -> io::Result<()> {
-        self.disk.replace(&self.path(id), &format::encode(id, blocks)?)
+        self.save(id, &format::encode(id, blocks)?)
     }
 
-    /// Reads a room's block. Returns `None` if the segment is sound and has no block for `room`.
+    /// Reads a room's block without its reports, so that damage to those costs no turn. Returns `None`
+    /// if the segment is sound and has no block for `room`.
     pub fn read(&self, id: SegmentId, room: MatchId) -> Result<Option<Block>, SegmentError> {
         let file = self.open(id)?;
         let Some((entry, base)) = file.find(id, room)? else { return Ok(None) };
-        let Entry { first, count, turns, reports, .. } = entry;
-        let unpack = |part: Part| part.unpack(&file.read(part.range(base))?);
-        Ok(Some(Block { room, first, count, turns: unpack(turns)?, reports: unpack(reports)? }))
+        let Entry { first, count, turns, .. } = entry;
+        let turns = turns.unpack(&file.read(turns.range(base))?)?;
+        Ok(Some(Block { room, first, count, turns, reports: Vec::new() }))
     }
 
     /// Reads only the hash reports of a room's block, which may be far smaller than its turns. They
@@ -111,15 +140,22 @@ impl Segments {
     }
 
     /// Saves a peer's copy of a segment, if it is sound. From a damaged copy only the sound pieces
-    /// are used, to mend the local file, and the result is an error unless that makes it whole.
+    /// are used, to mend the local file, and the result is an error unless that makes it whole. If
+    /// there is no local file, the damaged copy is kept, for the next one to mend.
     pub fn install(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
         if verify(id, file).is_ok() {
-            return Ok(self.disk.replace(&self.path(id), file)?);
+            return Ok(self.save(id, file)?);
         }
-        let own = self.read_remains(id)?;
+        let own = match self.read_remains(id) {
+            Err(SegmentError::Missing) if !format::is_another_segment(id, file) => {
+                self.save(id, file)?;
+                return Err(SegmentError::Damaged);
+            }
+            own => own?,
+        };
         let mended = mend::mend(id, &own, file);
         if mended != own {
-            self.disk.replace(&self.path(id), &mended)?;
+            self.save(id, &mended)?;
         }
         verify(id, &mended)
     }
@@ -146,6 +182,7 @@ impl Segments {
     /// Deletes a segment. The deletion is not synced, so after a power cut the file may be back,
     /// and is then deleted again.
     pub fn delete(&self, id: SegmentId) -> io::Result<()> {
+        self.expected().remove(&id);
         self.disk.remove(&self.path(id))
     }
 
