@@ -60,6 +60,8 @@ pub struct Context {
     pub stats: Stats,
     /// The bytes of snapshots that are being uploaded to this host, summed over its leaders.
     pub uploading: u32,
+    /// Whether other hosts cannot reach this one's API. It then avoids leading.
+    pub is_api_unreachable: bool,
     pub transfers: Transfers,
     pub catch_up: BTreeMap<NodeId, CatchUpBudget>,
     /// The earliest time at which this host may begin another handover.
@@ -91,6 +93,7 @@ impl Context {
             cohorts: Cohorts::new(config.cohort_seats_max),
             stats: Stats::default(),
             uploading: 0,
+            is_api_unreachable: false,
             transfers: Transfers::default(),
             catch_up: BTreeMap::new(),
             next_handover: now,

@@ -119,6 +119,7 @@ impl Host {
             Input::EdgeClosed(edge) => self.on_edge_closed(edge),
             Input::Logged(batch) => self.cx.wal.on_logged(now, batch, &mut self.replicas.woken),
             Input::DiskFailing(failing) => self.cx.wal.failing = failing,
+            Input::ApiUnreachable(unreachable) => self.cx.is_api_unreachable = unreachable,
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),
             Input::Call(id, call) => self.on_call(id, call),

@@ -138,6 +138,8 @@ pub enum Input<'a> {
     Logged(BatchNumber),
     /// The disk has begun (`true`) or stopped refusing writes, or is nearly full.
     DiskFailing(bool),
+    /// Whether the other hosts cannot reach this one's API, through which a leader takes its calls.
+    ApiUnreachable(bool),
     /// A scrub or a read found this segment damaged or missing. It is fetched again from a peer.
     SegmentDamaged(SegmentId),
     /// A [`Job`] has finished.

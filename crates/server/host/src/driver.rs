@@ -144,9 +144,11 @@ impl Driver {
                 self.publish_due = now + PUBLISH_EVERY;
                 self.membership.versions().advance_to(self.core.format());
                 self.helpers.board.publish(self.core.stats(), self.time_on_surveys);
+                self.helpers.board.publish_given_up(self.core.given_up());
             }
             if now >= self.count_groups_due {
                 self.count_groups_due = now + COUNT_GROUPS_EVERY;
+                self.core.handle(now, Input::ApiUnreachable(self.membership.is_api_unreachable()));
                 self.helpers.board.publish_group_sizes(self.core.group_sizes());
             }
             self.wait(&mut events);

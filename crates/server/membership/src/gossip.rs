@@ -51,6 +51,8 @@ pub struct Gossip {
     status: Status,
     /// The sender has not yet read the registry, and asks for the list of cells.
     wants_cells: bool,
+    /// The receiver did not answer at its advertised address, so this went to its configured one.
+    is_diverted: bool,
     load: Option<Load>,
 }
 
@@ -113,6 +115,9 @@ impl Membership {
     /// Answers a peer's gossip message. Admitting the caller has already merged its own entry.
     pub fn on_gossip(&self, node: &impl LocalNode, gossip: Gossip) -> GossipReply {
         self.liveness().on_gossip(&gossip.from, gossip.status, gossip.load);
+        if !gossip.is_diverted {
+            self.liveness().on_called(gossip.from.id);
+        }
         let view = self.view();
         let agrees = view.digest() == gossip.digest;
         GossipReply {
@@ -123,6 +128,11 @@ impl Membership {
             entries: if agrees { Vec::new() } else { view.entries().cloned().collect() },
             cells: view.records.values().filter(|_| gossip.wants_cells).cloned().collect(),
         }
+    }
+
+    /// Whether the other hosts answer this node, but most of them cannot reach its API.
+    pub fn is_api_unreachable(&self) -> bool {
+        self.liveness().is_unreachable_for(&self.view().hosts(self.me().cell))
     }
 
     /// Makes the node at `url` a member, if it belongs to this cell, and tells it of this node.
@@ -144,7 +154,7 @@ impl Membership {
         let view = self.view();
         let (from, wants_cells) = (self.me().clone(), !view.knows_cells());
         let (status, load) = (node.status(), Some(node.load()));
-        Gossip { from, digest: view.digest(), status, wants_cells, load }
+        Gossip { from, digest: view.digest(), status, wants_cells, is_diverted: false, load }
     }
 
     /// A host sends to every member. A gateway sends only to hosts, as it never calls a gateway.
@@ -189,6 +199,8 @@ impl Membership {
         urls.extend(view.configured_api(peer.id).filter(|&url| peer.api.as_deref() != Some(url)));
         let mut failure = "it has no API".to_owned();
         for url in urls {
+            let gossip =
+                &Gossip { is_diverted: peer.api.as_deref() != Some(url), ..gossip.clone() };
             match node.send(url, view.identity_of(peer.cell, Some(peer.id)), gossip).await {
                 Ok(reply) => return Ok(reply),
                 Err(error) => failure = error.to_string(),

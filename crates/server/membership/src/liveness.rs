@@ -13,6 +13,10 @@ use std::time::{Duration, Instant};
 /// How long an address is suspected after a call to it has failed, unless another succeeds.
 const SUSPECT_FOR: Duration = Duration::from_secs(10);
 
+/// A peer that has answered for this long, and has not called in turn, cannot reach this node's API.
+/// It is longer than the interval between gossip messages.
+const CALLS_BACK_WITHIN: Duration = Duration::from_secs(7);
+
 /// What a node says about itself in each gossip message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
@@ -43,6 +47,8 @@ struct Heard {
     load: Option<Arc<Load>>,
     /// When the node's own latest gossip message arrived.
     gossip_at: Option<Instant>,
+    /// The first and last of its replies since it last called this node's advertised address.
+    replies: Option<(Instant, Instant)>,
 }
 
 impl Liveness {
@@ -83,9 +89,27 @@ impl Liveness {
     }
 
     pub(crate) fn on_gossip(&self, from: &NodeInfo, status: Status, load: Option<Load>) {
-        let heard = Heard { status, load: load.map(Arc::new), gossip_at: Some(Instant::now()) };
-        lock(&self.statuses).insert(from.id, heard);
+        let mut statuses = lock(&self.statuses);
+        let heard = statuses.entry(from.id).or_default();
+        (heard.status, heard.load) = (status, load.map(Arc::new));
+        heard.gossip_at = Some(Instant::now());
+        drop(statuses);
         self.on_call(from.api.as_deref().unwrap_or_default(), true);
+    }
+
+    /// Records that `from` has reached this node at its advertised address.
+    pub(crate) fn on_called(&self, from: NodeId) {
+        lock(&self.statuses).entry(from).or_default().replies = None;
+    }
+
+    /// Whether most of those `peers` that answer this node do not get through to it.
+    pub(crate) fn is_unreachable_for(&self, peers: &[NodeInfo]) -> bool {
+        let statuses = lock(&self.statuses);
+        let heard = peers.iter().filter(|peer| !self.suspects(peer));
+        let heard: Vec<_> = heard.filter_map(|peer| statuses.get(&peer.id)).collect();
+        let is_cut =
+            |it: &&&Heard| it.replies.is_some_and(|(first, last)| last - first > CALLS_BACK_WITHIN);
+        2 * heard.iter().filter(is_cut).count() > heard.len()
     }
 
     /// Records the reply to a gossip message that was sent at `sent_at`, or `None` if there was
@@ -102,6 +126,8 @@ impl Liveness {
     ) {
         let mut statuses = lock(&self.statuses);
         let heard = statuses.entry(from).or_default();
+        let first = heard.replies.map_or(sent_at, |(first, _)| first);
+        heard.replies = reply.is_some().then_some((first, sent_at));
         if heard.gossip_at.is_some_and(|at| at >= sent_at) {
             return;
         }

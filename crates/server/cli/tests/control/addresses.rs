@@ -4,6 +4,7 @@ use crate::lab::{Lab, text, until};
 use crate::player::play_over;
 use ironfield_client::{Options, Transport};
 use ironfield_protocol::NodeId;
+use ironfield_protocol::api::MatchStatus;
 use serde_json::json;
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -171,4 +172,22 @@ fn accepts_certificate(lab: &Lab, name: &str, authorities: &[u8]) -> bool {
         .resolve(name, api);
     let client = reqwest::blocking::ClientBuilder::from(builder).build().unwrap();
     client.get(format!("https://{name}:{}/healthz", api.port())).send().is_ok()
+}
+
+#[test]
+fn a_host_whose_api_cannot_be_reached_hands_its_groups_over() {
+    let mut lab = Lab::new(false).with_cell("");
+    let created = lab.api(1).create("first", json!({ "spec": { "start_timeout_s": 600 } }));
+    let (id, host) = (created.status.id, created.status.leader.unwrap().0);
+    let nowhere = lab.ports.claim().unwrap();
+    lab.kill(host);
+    lab.server(host).arguments.push(format!("--advertise-api={nowhere}"));
+    lab.start(host);
+    let leader =
+        || Some(lab.api(host).try_get::<MatchStatus>(&format!("/v1/matches/{id}"))?.leader?.0);
+    until("its group has come home", || (leader()? == host).then_some(()));
+    until("it has handed the group over", || (leader()? != host).then_some(()));
+    let api = lab.api(host % 3 + 1);
+    api.create("second", json!({}));
+    crate::season::order::<MatchStatus>(&api, id, "end", json!({}));
 }
