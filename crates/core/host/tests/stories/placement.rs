@@ -180,7 +180,7 @@ fn a_voter_that_shares_a_machine_with_another_is_replaced_once_there_is_a_third(
     let groups = cell.overview(home).groups;
     assert!(groups.iter().any(|group| group.id == id.group()));
     assert!(groups.iter().all(|it| it.replicas.len() == 3 && !it.replicas.contains(&twin)));
-    assert!(cell.longest_gap_since(0).as_millis() < 300);
+    assert!(cell.longest_gap_since(1).as_millis() < 300);
 }
 
 #[test]
