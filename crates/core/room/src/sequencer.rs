@@ -112,10 +112,13 @@ impl Sequencer {
             return 0;
         }
         self.detach(now, seat);
-        self.lifecycle.attach(seat, &self.spec, &self.record.state);
+        self.lifecycle.attach(seat);
         self.uploads.attach(seat);
         let first_seq = self.inputs.first_seq(seat, &self.record.state);
-        self.inputs.restart(seat, &self.record.state);
+        if !self.lifecycle.is_bound(seat, &self.spec, &self.record.state) {
+            self.lifecycle.forget_goodbye(seat);
+            self.inputs.restart(seat, &self.record.state);
+        }
         // A match that has ended takes no inputs, and gets no more records.
         if self.record.state.phase != Phase::Ended {
             self.record.note(Note::FirstSeq(seat, first_seq));

@@ -20,8 +20,8 @@ pub(super) struct Goodbyes {
 }
 
 impl Goodbyes {
-    pub fn is_empty(&self) -> bool {
-        (self.leaving | self.unheard).is_empty()
+    pub fn held(&self) -> SeatSet {
+        self.leaving | self.unheard
     }
 
     /// Notes that `seat` has said that the game is over, while inputs up to `last_input` wait.
@@ -30,11 +30,6 @@ impl Goodbyes {
             self.unheard.insert(seat);
             self.last_input[seat.index()] = last_input;
         }
-    }
-
-    /// Lets the seat's goodbye through at the next tick, whatever inputs it sends.
-    pub fn stop_waiting(&mut self, seat: Seat) {
-        self.last_input[seat.index()] = None;
     }
 
     pub fn forget(&mut self, seat: Seat) {

@@ -112,15 +112,19 @@ impl Lifecycle {
         &mut self.attendance
     }
 
-    pub fn attach(&mut self, seat: Seat, spec: &MatchSpec, state: &MatchState) {
+    /// Whether the seat has a goodbye held back that a new connection cannot take back, because it has
+    /// let turns close in an official's pause, or has kept another seat out.
+    pub fn is_bound(&self, seat: Seat, spec: &MatchSpec, state: &MatchState) -> bool {
+        let has_lifted_pause = || state.officials.has_paused() && self.is_everyone_out(spec, state);
+        self.goodbyes.held().contains(seat) && (self.is_anyone_shut_out || has_lifted_pause())
+    }
+
+    pub fn forget_goodbye(&mut self, seat: Seat) {
+        self.goodbyes.forget(seat);
+    }
+
+    pub fn attach(&mut self, seat: Seat) {
         self.attached.insert(seat);
-        // A goodbye that has let turns close in an official's pause, or has kept a seat out, cannot be
-        // taken back.
-        let has_lifted_pause = state.officials.has_paused() && self.is_everyone_out(spec, state);
-        match has_lifted_pause || self.is_anyone_shut_out {
-            true => self.goodbyes.stop_waiting(seat),
-            false => self.goodbyes.forget(seat),
-        }
         self.attendance_mut().seen.insert(seat);
         self.attendance_mut().connected.insert(seat);
     }
@@ -191,7 +195,7 @@ impl Lifecycle {
             return true;
         }
         self.goodbyes.release(sending, &record.state, &mut self.attendance);
-        self.next_review = if self.goodbyes.is_empty() { now + REVIEW_EVERY } else { now };
+        self.next_review = if self.goodbyes.held().is_empty() { now + REVIEW_EVERY } else { now };
         self.attendance.connected = self.attendance.connected - self.away_for(now, RECONNECT_GRACE);
         self.time_the_finish(now, spec, &record.state);
         let (phase, may_join) = (record.state.phase, !self.is_closing(&record.state));
@@ -387,7 +391,9 @@ impl Lifecycle {
         }
         // A pause that nobody could play on from would keep every timer from ending the match.
         let is_everyone_out = self.is_everyone_out(spec, &record.state);
-        if !record.state.officials.has_paused() || (is_everyone_out && self.goodbyes.is_empty()) {
+        if !record.state.officials.has_paused()
+            || (is_everyone_out && self.goodbyes.held().is_empty())
+        {
             wait_for(self.awaited(spec, &record.state), record);
         }
         let active = self.active(&record.state);

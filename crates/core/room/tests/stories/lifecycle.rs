@@ -155,6 +155,10 @@ fn a_paused_match_ends_once_every_seat_has_left_and_their_inputs_are_in() {
         table.run(5);
         (1..=inputs).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
         (0..2).for_each(|seat| table.act(seat, Action::Leave));
+        // It reconnects, and sends everything again.
+        table.join(1);
+        (1..=inputs).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+        table.act(1, Action::Leave);
         table.run(30);
         assert!(table.room.is_ended());
         assert_eq!(table.inputs().len(), inputs as usize);

@@ -106,7 +106,10 @@ fn no_seat_plays_through_an_officials_pause_by_taking_back_its_finish() {
             }
             table.run(1);
         }
-        assert!(table.inputs().iter().filter(|input| input.2 >= 100).count() <= 1);
+        // Its later inputs get into no turn but those that let out the last of the earlier ones.
+        let inputs = table.inputs();
+        let last_earlier = inputs.iter().rfind(|input| input.2 <= 60).unwrap().0;
+        assert!(inputs.iter().all(|input| input.0 <= last_earlier + 1));
         assert_eq!(table.room.phase(), if fails_over { Phase::Paused } else { Phase::Ended });
     }
 }
