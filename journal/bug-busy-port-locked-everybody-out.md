@@ -28,4 +28,5 @@ from then. Those who were cut off dialled again, so the backlog never emptied. A
 ## Cost
 
 A caller that has waited 2 s must dial again, even at an edge that was only frozen. A flood can take more of a thread's spare time than before.
-Players' inputs and turns still come first.
+Players' inputs and turns still come first, but spectators catch up more slowly while accepting fills the thread. The simulator charges nothing
+for an accept. When a review charged 25 µs, in a flood of 20,000 calls a second at a busy edge, the slowest join took 1.3 s, and at 50 µs 11.5 s.

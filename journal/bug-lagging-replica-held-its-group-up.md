@@ -14,14 +14,19 @@ log never grew.
 
 ## Fix
 
-A replica that has no leader, has applied all that it knows to be committed, and is asked for a later segment, copies the asker's log as a
-replica that fell behind does. It then either makes the segment or says that it is missing. It takes only a log that is at least as far on as
-its own, so it gives up no committed entry.
+A voter that waits for segments already tells its peers that its checkpoint is committed. A replica that has no leader and ends before that
+checkpoint first applies all that it can tell to be committed, which may make the segment. Then it copies that voter's log, as a replica that fell
+behind does. It takes only a log that is at least as far on as its own, so it gives up no committed entry.
+
+A first fix acted on any request for a segment. A review showed that this took the vote from an active peer which could have been elected, and
+that it threw away entries which could have made the segment.
 
 ## Test
 
-`a_lagging_replica_does_not_hold_its_group_up_over_a_segment_that_is_lost`.
+`a_lagging_replica_does_not_hold_its_group_up_over_a_segment_that_is_lost`, `a_lagging_replica_votes_for_an_active_peer_that_wants_a_segment`
+and `a_lagging_replica_makes_a_lost_segment_from_its_entries_before_it_gives_them_up`.
 
 ## Cost
 
-Such a replica does not vote while it copies the log. It was too far behind to be elected.
+Such a replica does not vote while it copies the log. It was too far behind to be elected. If the leader has changed since it fell behind, it cannot
+tell whether its last few entries were committed, and makes no segment from them.

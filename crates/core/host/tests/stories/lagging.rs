@@ -1,6 +1,14 @@
 //! A replica that fell behind is asked for a segment that its own log does not reach.
 
 use crate::cell::{Cell, Disk};
+use ironfield_core_host::{Input, SegmentId};
+use ironfield_protocol::NodeId;
+use std::time::Duration;
+
+fn first_lacked(cell: &Cell, holder: NodeId, lagging: NodeId) -> SegmentId {
+    let mut held = cell.disks[&holder].segments.keys().copied();
+    held.find(|it| !cell.disks[&lagging].segments.contains_key(it)).unwrap()
+}
 
 #[test]
 fn a_lagging_replica_does_not_hold_its_group_up_over_a_segment_that_is_lost() {
@@ -10,8 +18,7 @@ fn a_lagging_replica_does_not_hold_its_group_up_over_a_segment_that_is_lost() {
         let (_, [a, b, lagging]) = cell.play();
         cell.cut_off.insert(lagging);
         cell.run_ms(25_000);
-        let lacks = |it: &&_| !cell.disks[&lagging].segments.contains_key(it);
-        let segment = *cell.disks[&a].segments.keys().find(lacks).unwrap();
+        let segment = first_lacked(&cell, a, lagging);
         for host in [a, b] {
             cell.stop(host);
             cell.disks.get_mut(&host).unwrap().segments.remove(&segment).unwrap();
@@ -25,4 +32,45 @@ fn a_lagging_replica_does_not_hold_its_group_up_over_a_segment_that_is_lost() {
         cell.run_ms(10_000);
         assert!(cell.turns.len() > turns + 10, "the match stands still");
     }
+}
+
+#[test]
+fn a_lagging_replica_votes_for_an_active_peer_that_wants_a_segment() {
+    let mut cell = Cell::new(3);
+    let (_, [a, b, lagging]) = cell.play();
+    cell.cut_links.push([a, lagging]);
+    cell.run_ms(2500);
+    let segment = first_lacked(&cell, b, lagging);
+    cell.stop(a);
+    cell.disks.get_mut(&b).unwrap().unreadable.insert(segment, 1);
+    cell.give(b, Input::SegmentDamaged(segment));
+    let turns = cell.turns.len();
+    cell.run_ms(5000);
+    assert!(cell.longest_gap_since(turns) < Duration::from_secs(2));
+}
+
+/// It is cut off when it has the entry that makes the segment, but does not know that to be committed.
+#[test]
+fn a_lagging_replica_makes_a_lost_segment_from_its_entries_before_it_gives_them_up() {
+    let mut rehearsal = Cell::new(3);
+    let (_, [a, ..]) = rehearsal.play();
+    let (had, mut compacts_at_ms) = (rehearsal.disks[&a].segments.len(), 0);
+    while rehearsal.disks[&a].segments.len() == had {
+        rehearsal.run_ms(1);
+        compacts_at_ms += 1;
+    }
+    let mut cell = Cell::new(3);
+    let (_, [a, b, lagging]) = cell.play();
+    cell.run_ms(compacts_at_ms);
+    cell.cut_off.insert(lagging);
+    cell.run_ms(25_000);
+    let segment = first_lacked(&cell, a, lagging);
+    for host in [a, b] {
+        cell.stop(host);
+        cell.disks.get_mut(&host).unwrap().segments.remove(&segment).unwrap();
+    }
+    cell.cut_off.clear();
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(20_000);
+    assert!(cell.disks.values().all(|disk| disk.segments.contains_key(&segment)));
 }

@@ -5,24 +5,23 @@
 
 use super::key_shares::Slot;
 use super::streams::Streams;
+use super::unkept::Unkept;
 use crate::Node;
 use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use ironfield_server_net::{Faults, Traffic};
-use std::collections::VecDeque;
 use std::io;
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::task::AbortHandle;
 use tokio::time::{Sleep, sleep};
 use tower_http::add_extension::AddExtension;
 
@@ -36,6 +35,11 @@ const LINGER_TIME: Duration = Duration::from_secs(10);
 
 const STREAMS_MAX: u32 = 1024;
 
+/// The most that is read from a connection that is not kept, before the others have their turn.
+/// Decoding that many bytes of headers costs about as much as a handshake.
+const UNKEPT_READ_MAX: usize = 4096;
+const UNKEPT_REST: Duration = Duration::from_millis(1);
+
 /// How often a connection that a fault test has cut checks whether it has been healed.
 const HEAL_CHECK: Duration = Duration::from_millis(50);
 
@@ -45,9 +49,24 @@ pub struct Caller {
     /// Its slot in the share of the first key that had one for it.
     slot: OnceLock<Slot>,
     is_peer: AtomicBool,
+    /// Each request in progress that has shown an API key holds a clone of this.
+    requests: Arc<()>,
 }
 
 impl Caller {
+    pub(super) fn new(ip: IpAddr) -> Caller {
+        Caller { ip, slot: OnceLock::new(), is_peer: false.into(), requests: Arc::default() }
+    }
+
+    /// The connection counts as being served until the returned value is dropped.
+    pub(super) fn begin_request(&self) -> Arc<()> {
+        self.requests.clone()
+    }
+
+    pub(super) fn is_being_served(&self) -> bool {
+        Arc::strong_count(&self.requests) > 1
+    }
+
     /// Keeps the connection if `take_slot` finds it a slot, and returns whether it is kept.
     pub fn keep(&self, take_slot: impl FnOnce() -> Option<Slot>) -> bool {
         self.is_kept() || take_slot().is_some_and(|slot| self.slot.set(slot).is_ok())
@@ -79,35 +98,26 @@ impl Caller {
 pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
     let router = super::router(node.clone());
     let connections_max = ironfield_server_net::Descriptors::shares().api;
-    // A new connection beyond this pushes out the oldest that is not kept.
-    let unkept_max = connections_max / 2;
     let slots = Arc::new(Semaphore::new(connections_max));
-    let mut unkept: VecDeque<(Weak<Caller>, AbortHandle)> = VecDeque::new();
+    let mut unkept = Unkept::new(connections_max / 2);
     while let Ok(slot) = slots.clone().acquire_owned().await {
         let Ok((tcp, from)) = listener.accept().await else {
             // The process is most likely out of descriptors, and spinning would not bring any back.
             sleep(Duration::from_millis(100)).await;
             continue;
         };
-        if unkept.len() >= unkept_max {
-            unkept.retain(|(caller, _)| caller.upgrade().is_some_and(|open| !open.is_kept()));
-        }
-        if unkept.len() >= unkept_max
-            && let Some((_, oldest)) = unkept.pop_front()
-        {
-            oldest.abort();
-        }
-        let caller = Arc::new(Caller {
-            ip: from.ip().to_canonical(),
-            slot: OnceLock::new(),
-            is_peer: false.into(),
-        });
+        let caller = Arc::new(Caller::new(from.ip().to_canonical()));
         let connection = connect(node.clone(), router.clone(), caller.clone(), tcp, tls);
         let task = tokio::spawn(async move {
             let _slot = slot;
             connection.await
         });
-        unkept.push_back((Arc::downgrade(&caller), task.abort_handle()));
+        if let Some(victim) = unkept.add(&caller, task.abort_handle()) {
+            victim.abort();
+        }
+        // Accepting is quicker than serving. Without this a crowd's newcomers would push each other
+        // out before any had been read.
+        tokio::task::yield_now().await;
     }
 }
 
@@ -125,6 +135,8 @@ async fn connect(
         caller: caller.clone(),
         cut: None,
         linger: None,
+        ration: UNKEPT_READ_MAX,
+        rest: None,
     };
     if !tls {
         return serve_http(socket, router, caller).await;
@@ -175,6 +187,9 @@ struct FaultySocket {
     cut: Option<Pin<Box<Sleep>>>,
     /// Set once the sending half is closed.
     linger: Option<Pin<Box<Sleep>>>,
+    /// How much more may be read before the next `rest`, while the connection is not kept.
+    ration: usize,
+    rest: Option<Pin<Box<Sleep>>>,
 }
 
 impl FaultySocket {
@@ -197,7 +212,22 @@ impl AsyncRead for FaultySocket {
         cx: &mut Context,
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        ready!(self.get_mut().open(cx, Faults::can_receive)).poll_read(cx, buf)
+        let socket = self.get_mut();
+        if socket.caller.is_kept() {
+            return ready!(socket.open(cx, Faults::can_receive)).poll_read(cx, buf);
+        }
+        if socket.ration == 0 {
+            ready!(
+                socket.rest.get_or_insert_with(|| Box::pin(sleep(UNKEPT_REST))).as_mut().poll(cx)
+            );
+            (socket.ration, socket.rest) = (UNKEPT_READ_MAX, None);
+        }
+        let mut part = ReadBuf::new(buf.initialize_unfilled_to(buf.remaining().min(socket.ration)));
+        ready!(ready!(socket.open(cx, Faults::can_receive)).poll_read(cx, &mut part))?;
+        let len = part.filled().len();
+        buf.advance(len);
+        socket.ration -= len;
+        Poll::Ready(Ok(()))
     }
 }
 

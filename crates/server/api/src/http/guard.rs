@@ -41,6 +41,7 @@ pub async fn require_api_key(
 ) -> Result<Response> {
     let key = authenticate(&request, |key| node.keys.identify_api_key(key))?;
     request.extensions_mut().insert(key);
+    let _in_progress = caller.begin_request();
     let is_kept = caller.keep(|| node.limits.shares.try_take(key, Resource::Connection));
     let must_close = !is_kept && request.version() < Version::HTTP_2;
     let mut response = next.run(request).await;

@@ -12,6 +12,7 @@ mod readiness;
 mod scopes;
 mod streams;
 mod tls;
+mod unkept;
 
 pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;

@@ -45,15 +45,22 @@ pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
     // The first call raises the limit on descriptors. It is made here, before there is any thread
     // that would have to wait for it.
     ironfield_server_net::Descriptors::shares();
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(BLOCKING_THREADS_MAX)
-        .thread_name("api-blocking")
-        .on_thread_start(lower_priority)
-        .build()?;
+    let runtime = runtime()?;
     let result = runtime.block_on(serve(node, host));
     runtime.shutdown_timeout(Duration::from_secs(1));
     result.map(|()| ExitCode::SUCCESS)
+}
+
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        // A task that another thread has woken is a request in progress. By default those get one
+        // turn in 31 while new connections keep this thread busy, so a crowd would starve them.
+        .global_queue_interval(1)
+        .max_blocking_threads(BLOCKING_THREADS_MAX)
+        .thread_name("api-blocking")
+        .on_thread_start(lower_priority)
+        .build()
 }
 
 fn lower_priority() {
@@ -235,4 +242,22 @@ fn start_edge(
         tuning: node.edge_tuning(),
     };
     ironfield_server_edge::start(config).context("cannot listen for clients")
+}
+
+#[test]
+fn tasks_that_other_threads_wake_do_not_wait_behind_a_crowd_of_local_ones() {
+    let (order, done) = std::sync::mpsc::channel();
+    let runtime = runtime().unwrap();
+    runtime.block_on(async {
+        let spawn = |is_remote: bool| {
+            let order = order.clone();
+            runtime.spawn(async move { order.send(is_remote).unwrap() })
+        };
+        let crowd: Vec<_> = (0..1000).map(|_| spawn(false)).collect();
+        std::thread::scope(|scope| drop(scope.spawn(|| (0..100).for_each(|_| drop(spawn(true))))));
+        for task in crowd {
+            task.await.unwrap();
+        }
+    });
+    assert_eq!(done.try_iter().take(200).filter(|&is_remote| is_remote).count(), 100);
 }

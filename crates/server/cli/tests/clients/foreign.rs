@@ -301,6 +301,7 @@ fn freeze_the_players_edge() -> (bool, bool) {
     }
     let command =
         |seat: usize| [c_command, csharp_command][seat % 2](&running, &passes[seat], "tls");
+    let since_start = StallWatch::begin(running.dir.path()).unwrap();
     let mut with = [0, 1].map(|seat| Player::spawn(&mut command(seat)));
     let mut without = [2, 3].map(|seat| Player::spawn(command(seat).arg("--no-standby")));
 
@@ -309,6 +310,11 @@ fn freeze_the_players_edge() -> (bool, bool) {
     for player in &mut without {
         player.await_said("turn", 180);
         assert!(player.said("standby").is_empty());
+    }
+    // A player joins its second edge only if the first has stalled for most of a second.
+    let metrics = running.api.only(frozen.node.0 as usize - 1).metrics().unwrap();
+    if !metrics.lines().any(|line| line == "ironfield_edge_players 4") {
+        return (false, !since_start.end().is_empty());
     }
     let watch = StallWatch::begin(running.dir.path()).unwrap();
     running.cluster.signal(frozen.node, libc::SIGSTOP);
