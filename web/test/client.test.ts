@@ -151,6 +151,23 @@ test("a snapshot is given up if its own turn is disputed, even in a tie", (t) =>
   assert.deepEqual(play("snapshot_rejected"), [{ kind: "snapshot_rejected", turn: 10 }]);
 });
 
+test("a snapshot is named on each connection, and given up when it is withdrawn", (t) => {
+  const { log, newest, play, wait } = scripted(t, null);
+  const links = Array.from({ length: 40 }, () => (log.add(), log.link));
+  const state = counting.save({ turns: 11n });
+  const first = newest().open().welcome({ seat: null, head: 40 });
+  first.snapshot(claimOf(10, 11n, state), links[10]!, state).turns(...log.turns.slice(11));
+  assert.deepEqual(first.heard(), framed(hello(NEWEST), { kind: "loaded", turn: 10 }));
+  first.reset();
+  wait(20);
+  const second = newest().open().welcome({ seat: null, head: 40 });
+  assert.deepEqual(second.heard(), framed(from(40), { kind: "loaded", turn: 10 }));
+  second.say(new Writer().u32(10).u32(10));
+  assert.deepEqual(play("snapshot_rejected"), [{ kind: "snapshot_rejected", turn: 10 }]);
+  wait(20);
+  assert.deepEqual(newest().open().heard(), framed(hello({ kind: "snapshot", before: 40 })));
+});
+
 test("a player vouches when it is due, and uploads only what it still has", (t) => {
   const { log, newest, play } = scripted(t);
   const edge = newest().open().welcome();

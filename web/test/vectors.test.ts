@@ -82,7 +82,7 @@ test("every client message encodes to its frame", () => {
 test("every server frame decodes to its message, even a byte at a time", () => {
   const names = { Turn: "bytes", Chunk: "bytes", Welcome: "welcome", Snapshot: "header" };
   const frames = new FrameSplitter(SERVER_FRAME_MAX);
-  each(vectors.server_messages, ({ frame, message }) => {
+  each([...vectors.server_messages, ...vectors.optional_server_messages], ({ frame, message }) => {
     for (const byte of bytes(frame)) {
       assert.equal(frames.take(), null);
       frames.push(Uint8Array.of(byte));

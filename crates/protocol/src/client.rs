@@ -57,6 +57,12 @@ pub enum ClientMessage<'a> {
         /// The ticket from the client's pass.
         ticket: &'a str,
     },
+    /// Says that the client's world came from a snapshot, and asks for `Withdrawn` if that snapshot
+    /// loses its backing, or has lost it.
+    Loaded {
+        /// The snapshot's turn.
+        turn: TurnNumber,
+    },
 }
 
 /// Where a client's stream of turns should begin.
@@ -186,6 +192,12 @@ pub enum ServerMessage<'a> {
         why: CloseReason,
         /// The same, for people.
         detail: &'a str,
+    },
+    /// The snapshot that the client named in `Loaded` has lost its backing, so the client must start
+    /// again. No other client is sent this.
+    Withdrawn {
+        /// The snapshot's turn.
+        turn: TurnNumber,
     },
 }
 

@@ -31,6 +31,9 @@ pub fn reports_per_turn(period: Duration) -> usize {
     (WINDOW_REPORTS * period.as_micros() as usize).div_ceil(1_000_000).max(512)
 }
 
+/// How many of a match's withdrawn snapshots the room and the edge remember.
+pub const WITHDRAWALS_KEPT: usize = 256;
+
 /// The longest encoded turn. It has space for a full window from each of eight seats, and for
 /// events.
 pub const TURN_BYTES_MAX: usize = 320 * 1024;

@@ -161,7 +161,8 @@ pub enum ToEdge<'a> {
     },
     /// The answer to `FindSnapshot`. With no snapshot, the client starts from the seed.
     Snapshot { feed: FeedId, before: TurnNumber, snapshot: Option<StoredSnapshot> },
-    /// A snapshot of this turn that an answer named is no longer the winner of its vote.
+    /// The snapshot of this turn has lost its backing, for good. A feed is told when that happens,
+    /// or else just after its `Opened`, before any turn.
     SnapshotWithdrawn { feed: FeedId, turn: TurnNumber },
     /// Some of a snapshot's bytes. It is empty if the host no longer has that snapshot.
     SnapshotPart {

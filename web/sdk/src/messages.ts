@@ -43,6 +43,7 @@ export type ClientMessage =
   | { kind: "outcome"; outcome: Uint8Array }
   | { kind: "watch"; primary: number }
   | { kind: "return"; version: number; ticket: string }
+  | { kind: "loaded"; turn: number }
   | Action;
 
 export interface Welcome {
@@ -75,7 +76,7 @@ export type ServerMessage =
   | { kind: "welcome"; welcome: Welcome }
   | { kind: "snapshot"; header: SnapshotHeader }
   | { kind: "refused"; seq: number; why: Refusal }
-  | { kind: "upload_wanted"; turn: number }
+  | { kind: "upload_wanted" | "withdrawn"; turn: number }
   | { kind: "alive" }
   | { kind: "pong"; token: number }
   | { kind: "move"; edges: EdgeAddress[] }
@@ -88,7 +89,7 @@ const ACTIONS = [
 ] as const;
 const SERVER_MESSAGES = [
   ...["turn", "welcome", "snapshot", "chunk", "refused"],
-  ...["upload_wanted", "alive", "pong", "move", "bye"],
+  ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn"],
 ] as const;
 const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
 const CLOSE_REASONS = [
@@ -126,6 +127,8 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     to.u32(5).bytes(message.outcome);
   } else if (message.kind === "watch") {
     to.u32(6).u32(message.primary);
+  } else if (message.kind === "loaded") {
+    to.u32(8).u32(message.turn);
   } else {
     writeAction(to.u32(1), message);
   }
@@ -175,6 +178,7 @@ function readMessage(from: Reader): ServerMessage {
     case "refused":
       return { kind, seq: from.u32(), why: from.oneOf(REFUSALS) };
     case "upload_wanted":
+    case "withdrawn":
       return { kind, turn: from.u32() };
     case "alive":
       return { kind };

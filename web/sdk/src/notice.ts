@@ -16,7 +16,7 @@ export type Notice =
   | { kind: "input_refused"; seq: number; why: Refusal }
   /** This input is in no turn, and never will be. */
   | { kind: "input_lost"; seq: number }
-  /** The snapshot of `turn` was wrong, so the client falls back to an older one or to the seed. */
+  /** The snapshot of `turn` was wrong or has lost its backing, so the client starts again. */
   | { kind: "snapshot_rejected"; turn: number }
   /** The state is over the match's `snapshotBytesMax`, so only its hash was reported. */
   | { kind: "state_too_large"; turn: number }

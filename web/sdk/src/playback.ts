@@ -74,6 +74,11 @@ export class Playback {
   private waitingBytes = 0;
   private hashes: { turn: number; hash: bigint }[] = [];
 
+  /** The turn of the snapshot that the world came from, if it did. */
+  get snapshotTurn(): number | null {
+    return typeof this.origin === "string" ? null : this.origin.claim.turn;
+  }
+
   get turnsWaiting(): number {
     return this.turns.size;
   }

@@ -123,15 +123,22 @@ export class Session {
 
   /** If the world came from a snapshot, starts again from before it. Returns whether it did. */
   distrustSnapshot(): boolean {
-    const { origin } = this.stream.playback;
-    if (typeof origin === "string" || this.stage === "ended") return false;
-    this.reject(origin.claim.turn);
+    const turn = this.stream.playback.snapshotTurn;
+    if (turn === null || this.stage === "ended") return false;
+    this.reject(turn);
     return true;
   }
 
-  private reject(turn: number): void {
-    const older = ++this.rejections < REJECTIONS_MAX;
-    this.stream = new Stream(older ? { kind: "snapshot", before: turn } : FROM_SEED);
+  /** Asks the edge to say if the snapshot that the world came from is withdrawn. */
+  private nameSnapshot(conn: EdgeConnection): void {
+    const turn = this.stream.playback.snapshotTurn;
+    if (turn !== null) conn.connection.send({ kind: "loaded", turn });
+  }
+
+  /** Gives up the snapshot of `turn`, and starts again from one of a turn below `before`. */
+  private reject(turn: number, before = turn): void {
+    const another = ++this.rejections < REJECTIONS_MAX;
+    this.stream = new Stream(another ? { kind: "snapshot", before } : FROM_SEED);
     this.caughtUp = false;
     this.notify({ kind: "snapshot_rejected", turn });
     if (this.stage === "failed") return;
@@ -230,6 +237,7 @@ export class Session {
     this.lastSent = conn.helloSent;
     this.outbox.rewind();
     this.uploads.rewind();
+    this.nameSnapshot(conn);
     this.stream.welcomed(welcome);
   }
 
@@ -252,9 +260,14 @@ export class Session {
         return;
       case "chunk": {
         const bad = this.stream.chunk(message.bytes);
-        if (bad !== null) this.reject(bad);
-        return;
+        return bad === null ? this.nameSnapshot(conn) : this.reject(bad);
       }
+      case "withdrawn":
+        if (message.turn !== this.stream.playback.snapshotTurn) {
+          throw new Malformed("the withdrawal of a snapshot that was not loaded");
+        }
+        // A newer snapshot will do, unless it could skip a turn that holds one of our inputs.
+        return this.reject(message.turn, this.stream.received);
       case "refused":
         return this.outbox.refused(now, message.seq, message.why);
       case "upload_wanted":

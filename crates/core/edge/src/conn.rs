@@ -62,6 +62,9 @@ pub struct Client {
     pub since: Time,
     pub role: Role,
     pub cursor: Cursor,
+    /// The turn of the snapshot that its world came from, if it has asked to be told should that be
+    /// withdrawn.
+    pub loaded: Option<TurnNumber>,
     /// Since when it has been behind its match, if it is. The deadline of its bulk writes counts
     /// from this time.
     pub catching_up_since: Option<Time>,

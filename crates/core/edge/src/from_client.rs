@@ -149,6 +149,10 @@ impl Edge {
                 Ok(ClientMessage::Outcome(outcome)),
                 ConnState::Admitted(Client { role: Role::Player(_), .. }),
             ) => self.on_outcome(id, outcome),
+            (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
+                client.loaded = Some(turn);
+                Ok(())
+            }
             (Ok(ClientMessage::Act(_) | ClientMessage::Outcome(_)), _) => {
                 Err((CloseReason::Malformed, "only players act"))
             }
@@ -245,6 +249,7 @@ impl Edge {
             since: now,
             role,
             cursor: Cursor::Welcome(start),
+            loaded: None,
             catching_up_since: Some(arrived),
             waiting_since: None,
         });

@@ -126,7 +126,7 @@ impl Edge {
                 self.wake_waiters(now, key);
             }
             ToEdge::SnapshotWithdrawn { turn, .. } => {
-                self.feeds[key].snapshot_lookups.withdraw(|it| it.header.claim.turn == turn);
+                self.feeds[key].snapshot_lookups.withdraw(turn);
             }
             ToEdge::SnapshotPart { name, offset, bytes, .. } => {
                 self.on_snapshot_part(now, key, route, name, offset, bytes);
@@ -254,7 +254,7 @@ impl Edge {
                 self.wake_waiters(now, key);
             }
             // The joiners ask again at the next sweep.
-            Added::Failed => self.feeds[key].snapshot_lookups.withdraw(|it| it.name == name),
+            Added::Failed => self.feeds[key].snapshot_lookups.forget(|it| it.name == name),
             Added::Ignored => {}
         }
     }

@@ -5,8 +5,10 @@
 //! An answer names the present winner of a vote, and the leader withdraws it if that changes. An
 //! edge that is cut off from the leader does not hear of that, so answers also grow stale.
 
+use ironfield_protocol::limits::WITHDRAWALS_KEPT;
 use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{Time, TurnNumber};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// An answer is reused for joiners who arrive up to this long after it came.
@@ -43,6 +45,8 @@ pub enum Lookup {
 pub struct SnapshotLookups {
     asked: Vec<(TurnNumber, Time)>,
     answers: Vec<Answer>,
+    /// The turns of the last snapshots that the leader has withdrawn.
+    withdrawn: VecDeque<TurnNumber>,
 }
 
 impl SnapshotLookups {
@@ -75,7 +79,19 @@ impl SnapshotLookups {
     }
 
     /// Forgets the answers that name such a snapshot, so that joiners ask again.
-    pub fn withdraw(&mut self, is_withdrawn: impl Fn(StoredSnapshot) -> bool) {
-        self.answers.retain(|answer| !answer.snapshot.is_some_and(&is_withdrawn));
+    pub fn forget(&mut self, is_useless: impl Fn(StoredSnapshot) -> bool) {
+        self.answers.retain(|answer| !answer.snapshot.is_some_and(&is_useless));
+    }
+
+    pub fn withdraw(&mut self, turn: TurnNumber) {
+        self.forget(|it| it.header.claim.turn == turn);
+        if self.withdrawn.len() == WITHDRAWALS_KEPT {
+            self.withdrawn.pop_front();
+        }
+        self.withdrawn.push_back(turn);
+    }
+
+    pub fn is_withdrawn(&self, turn: TurnNumber) -> bool {
+        self.withdrawn.contains(&turn)
     }
 }

@@ -115,6 +115,10 @@ impl Edge {
             out.extend(std::mem::take(&mut conn.notices));
         }
         let feed = &mut self.feeds[client.feed];
+        if let Some(turn) = client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn))
+        {
+            frame::put(out, &ServerMessage::Withdrawn { turn });
+        }
         let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
         let (is_bulk, before) = (class.is_bulk(), client.cursor);
         let stop = Writer { now, is_bulk, client, feed, pages, snapshots, upstreams, out }.run();
@@ -253,6 +257,9 @@ impl Writer<'_> {
     ) -> Result<Cursor, Stop> {
         if self.out.len() >= self.out_max() {
             return Err(Stop::More);
+        }
+        if self.feed.snapshot_lookups.is_withdrawn(turn) {
+            return Err(Stop::Over(CloseReason::Overloaded, "the snapshot has lost its backing"));
         }
         let lost =
             Stop::Over(CloseReason::Overloaded, "the snapshot left the cache while it was sent");

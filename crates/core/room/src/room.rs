@@ -156,10 +156,14 @@ impl Room {
         while !items.is_empty() {
             match frame::take_value(&mut items)? {
                 Item::Input(input) => self.state.input(input.seat, input.seq),
-                Item::Event(Event::Diverged(flag)) if self.divergences.len() < DIVERGENCES_KEPT => {
-                    self.divergences.push(flag);
+                Item::Event(event) => {
+                    self.state.event(&event);
+                    if let Event::Diverged(flag) = event
+                        && self.divergences.len() < DIVERGENCES_KEPT
+                    {
+                        self.divergences.push(flag);
+                    }
                 }
-                Item::Event(event) => self.state.event(&event),
             }
         }
         self.state.advance(Link(*link), &self.spec);

@@ -36,6 +36,9 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use uploads::Uploads;
 
+/// The most flags for withdrawn snapshots in one turn.
+const WITHDRAWAL_FLAGS_PER_TURN_MAX: usize = 8;
+
 /// When to ask a player for the bytes of a snapshot that has won its vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -57,7 +60,7 @@ pub enum RoomEffect {
     Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
     /// The answer to [`Sequencer::find_snapshot`].
     Found { requester: u64, before: TurnNumber, snapshot: Option<StoredSnapshot> },
-    /// Tell every edge that a snapshot of this turn, which was found earlier, has lost its vote.
+    /// Tell every edge that the snapshot of this turn has lost its backing, for good.
     Withdraw { turn: TurnNumber },
     /// Run [`ReportScan::run`] on another thread, and answer with [`Sequencer::scan_finished`]. A
     /// scan that is not answered is asked for again.
@@ -81,6 +84,8 @@ pub struct Sequencer {
     snapshot_every: TurnNumber,
     /// Whether every snapshot vote is closed. Most ticks then need not look at them.
     all_votes_closed: bool,
+    /// How many of the match's withdrawals of snapshots the edges have been told of.
+    withdrawals_told: usize,
 }
 
 impl Sequencer {
@@ -98,6 +103,7 @@ impl Sequencer {
             first_turn: room.turns(),
             snapshot_every: snapshot_vote::interval(&spec),
             all_votes_closed: false,
+            withdrawals_told: room.state.snapshot_votes.withdrawals,
             spec,
         }
     }
@@ -245,6 +251,7 @@ impl Sequencer {
         }
         if has_turn {
             self.detector.flag(&mut self.record);
+            self.flag_withdrawn_snapshots();
             self.announce_snapshot();
         }
         self.detector.note_uncompared(&mut self.record);
@@ -269,6 +276,13 @@ impl Sequencer {
         }
     }
 
+    fn flag_withdrawn_snapshots(&mut self) {
+        let owed = self.record.state.snapshot_votes.owed_flags();
+        for flag in Vec::from_iter(owed.take(WITHDRAWAL_FLAGS_PER_TURN_MAX)) {
+            self.record.event(Event::Diverged(flag));
+        }
+    }
+
     fn announce_snapshot(&mut self) {
         let state = &self.record.state;
         let due = state.turns > 0 && state.turns.is_multiple_of(self.snapshot_every);
@@ -282,7 +296,7 @@ impl Sequencer {
         while !self.all_votes_closed {
             let state = &self.record.state;
             let electorate = SeatSet::all(self.spec.seats) - state.left;
-            let mut open = state.snapshot_votes.iter().filter(|vote| !vote.closed).peekable();
+            let mut open = state.snapshot_votes.iter().filter(|vote| !vote.is_closed()).peekable();
             self.all_votes_closed = open.peek().is_none();
             let complete = open.find(|vote| {
                 let waited = state.turns - vote.turn.max(self.first_turn);
@@ -299,6 +313,21 @@ impl Sequencer {
     pub fn find_snapshot(&mut self, now: Time, room: &Room, requester: u64, before: TurnNumber) {
         self.uploads.find(now, room, requester, before);
         self.uploads_idle = false;
+    }
+
+    /// The turns of the last snapshots that were withdrawn, of which a new feed must be told.
+    pub fn withdrawn_snapshots(&self) -> impl Iterator<Item = TurnNumber> {
+        self.record.state.snapshot_votes.withdrawn(0)
+    }
+
+    /// Takes the next withdrawal that the edges have not been told of. It need not be saved, so a
+    /// leader that can save nothing still heeds the disputes that it hears.
+    fn next_withdrawal(&mut self) -> Option<RoomEffect> {
+        let votes = &self.record.state.snapshot_votes;
+        let mut untold = votes.withdrawn(self.withdrawals_told);
+        let turn = untold.next()?;
+        self.withdrawals_told = votes.withdrawals - untold.len();
+        Some(RoomEffect::Withdraw { turn })
     }
 
     /// Takes the answer to a [`RoomEffect::Check`].
@@ -340,7 +369,7 @@ impl Sequencer {
         room: &Room,
         upload_len_max: u32,
     ) -> Option<RoomEffect> {
-        let effect = self.detector.poll(now, room);
+        let effect = self.next_withdrawal().or_else(|| self.detector.poll(now, room));
         if effect.is_some() || self.uploads_idle {
             return effect;
         }

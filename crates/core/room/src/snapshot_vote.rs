@@ -4,13 +4,17 @@
 //! its state, and the claims are counted. A snapshot is served only if its claim wins here, and
 //! only as bytes that match the claim.
 //!
-//! Closing a vote makes its result usable, but claims are still counted afterwards. A late dispute
-//! can take a win away again. That costs late joiners some time, and never gives them a wrong
-//! state.
+//! Closing a vote makes its result usable, but claims are still counted afterwards. A seat in play
+//! counts against a claim until it backs it, so no claim wins by being early. A win can still be
+//! lost, to a backer that changes its word or is revoked, or to a seat that was not in play. The
+//! snapshot is then *withdrawn* for good, and whoever has loaded it is told.
 
 use ironfield_protocol::client::SnapshotClaim;
+use ironfield_protocol::limits::WITHDRAWALS_KEPT;
+use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
 
 /// How many votes are kept beyond the spectator delay, for a joiner that must fall back to an older
 /// snapshot.
@@ -43,42 +47,98 @@ pub(crate) fn interval(spec: &MatchSpec) -> TurnNumber {
 pub(crate) struct SnapshotVote {
     pub turn: TurnNumber,
     pub link: Link,
-    pub closed: bool,
+    stage: Stage,
     /// Each seat's first claim, grouped by value.
     claims: Vec<(SnapshotClaim, SeatSet)>,
     /// Each seat's first hash, grouped by value. It may have come in a claim or in a plain report.
     hashes: Vec<(StateHash, SeatSet)>,
+    /// The second hash of one seat that gave two, so that a flag can show the difference.
+    second_hash: Option<(Seat, StateHash)>,
     /// The seats that said two different things. They count against every claim.
     equivocating: SeatSet,
     /// The seats that can back no claim, because no player of its own stands behind their word.
     /// Their dissent still counts, so barring a seat never makes a claim win.
     barred: SeatSet,
+    /// The seats that were in play at this turn. One that has not spoken yet may still dispute.
+    playing: SeatSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    Open,
+    /// No claim has won yet.
+    Closed,
+    Won,
+    /// The winner has lost its backing. The flags since then have shown this many hashes.
+    Withdrawn {
+        hashes_flagged: usize,
+    },
 }
 
 impl SnapshotVote {
+    pub fn is_closed(&self) -> bool {
+        self.stage != Stage::Open
+    }
+
     /// The seats that have made a claim.
     pub fn voters(&self) -> SeatSet {
         everyone(&self.claims)
     }
 
-    /// Whether counting this claim would change anything.
+    /// Whether this claim should be counted. Once a claim has won, a seat can take back its vote only
+    /// with another hash, which is flagged. Otherwise one cheat could make others start again unseen.
     pub fn is_new(&self, seat: Seat, claim: SnapshotClaim) -> bool {
-        !self.voters().contains(seat)
-            || !(self.equivocating | holders(&self.claims, claim)).contains(seat)
+        let has_said_it = match self.stage {
+            Stage::Won => holders(&self.hashes, claim.hash),
+            _ => holders(&self.claims, claim),
+        };
+        !self.voters().contains(seat) || !(self.equivocating | has_said_it).contains(seat)
     }
 
-    /// The winning claim and the seats that back it. A claim wins once the vote is closed, if two
-    /// or more seats back it and fewer dispute it.
-    ///
-    /// Every seat that has spoken of this turn without making the claim disputes it. An equal hash
-    /// is no support: it says nothing of the bytes, and it is all that an honest seat sends when its
-    /// state is too large.
+    /// The winning claim and the seats that back it.
     pub fn winner(&self) -> Option<(SnapshotClaim, SeatSet)> {
-        self.claims.iter().filter(|_| self.closed).find_map(|&(claim, seats)| {
+        if self.stage == Stage::Won { self.leading_claim() } else { None }
+    }
+
+    /// The claim that two or more seats back and fewer dispute, and its backers.
+    ///
+    /// Every seat that was in play or has spoken of this turn disputes a claim, unless it has made
+    /// it. An equal hash is no support: it says nothing of the bytes, and it is all that an honest
+    /// seat sends when its state is too large.
+    fn leading_claim(&self) -> Option<(SnapshotClaim, SeatSet)> {
+        self.claims.iter().find_map(|&(claim, seats)| {
             let backers = seats - self.equivocating - self.barred;
-            let against = (everyone(&self.hashes) - seats) | self.equivocating;
+            let against = ((self.playing | everyone(&self.hashes)) - seats) | self.equivocating;
             (backers.len() >= 2 && backers.len() > against.len()).then_some((claim, backers))
         })
+    }
+
+    fn count_hash(&mut self, seat: Seat, hash: StateHash) {
+        if count(&mut self.hashes, seat, hash) {
+            self.equivocating.insert(seat);
+            self.second_hash.get_or_insert((seat, hash));
+        }
+    }
+
+    /// The flag that tells the clients of a withdrawn snapshot what the seats have said of its turn,
+    /// unless they have been told, or no hashes differ.
+    fn owed_flag(&self) -> Option<Divergence> {
+        let Stage::Withdrawn { hashes_flagged } = self.stage else { return None };
+        let (reporters, second) = (everyone(&self.hashes), self.second_hash);
+        let differs = self.hashes.len() > 1 || second.is_some();
+        if !differs || hashes_flagged >= reporters.len() as usize + second.iter().len() {
+            return None;
+        }
+        let camps = || self.hashes.iter().copied();
+        let firsts = camps().flat_map(|(hash, seats)| seats.iter().map(move |seat| (seat, hash)));
+        let mut hashes: Vec<_> = firsts.collect();
+        hashes.sort_by_key(|&(seat, _)| seat);
+        hashes.extend(second);
+        let unsteady: SeatSet = second.iter().map(|&(seat, _)| seat).collect();
+        let majority =
+            camps().map(|(_, seats)| seats - unsteady).find(|it| 2 * it.len() > reporters.len());
+        let minority = majority.map_or(SeatSet::EMPTY, |seats| reporters - seats);
+        Some(Divergence { turn: self.turn, minority, hashes })
     }
 }
 
@@ -92,17 +152,12 @@ fn holders<T: PartialEq>(tally: &[(T, SeatSet)], value: T) -> SeatSet {
     tally.iter().find(|(held, _)| *held == value).map_or(SeatSet::EMPTY, |(_, seats)| *seats)
 }
 
-/// Counts a seat's first value. A second, different value marks the seat as equivocating.
-fn count<T: PartialEq>(
-    tally: &mut Vec<(T, SeatSet)>,
-    equivocating: &mut SeatSet,
-    seat: Seat,
-    value: T,
-) {
+/// Counts a seat's first value. Returns whether this is a second, different one.
+fn count<T: PartialEq>(tally: &mut Vec<(T, SeatSet)>, seat: Seat, value: T) -> bool {
     let has_spoken = everyone(tally).contains(seat);
     match tally.iter_mut().find(|(held, _)| *held == value) {
         Some((_, seats)) if seats.contains(seat) => {}
-        _ if has_spoken => equivocating.insert(seat),
+        _ if has_spoken => return true,
         Some((_, seats)) => seats.insert(seat),
         None => {
             // There is nearly always one value only, and a `Vec` would otherwise grow to hold four.
@@ -110,6 +165,7 @@ fn count<T: PartialEq>(
             tally.push((value, SeatSet::from_iter([seat])));
         }
     }
+    false
 }
 
 /// The recent votes of one match.
@@ -120,6 +176,10 @@ pub(crate) struct SnapshotVotes {
     /// The turn of the newest vote. Most hash reports are about later turns, and this lets them
     /// skip the search of `all`.
     newest: TurnNumber,
+    /// The turns of the last snapshots that were withdrawn, and how many ever were. They outlast
+    /// their votes, for a client that was away at the time.
+    withdrawn: VecDeque<TurnNumber>,
+    pub withdrawals: usize,
 }
 
 impl SnapshotVotes {
@@ -135,8 +195,43 @@ impl SnapshotVotes {
         self.get(claim.turn).and_then(SnapshotVote::winner).is_some_and(|(won, _)| won == claim)
     }
 
-    fn get_mut(&mut self, turn: TurnNumber) -> Option<&mut SnapshotVote> {
-        self.position(turn).map(|at| &mut self.all[at])
+    /// The turns of the snapshots that have been withdrawn, but for the first `skipped`.
+    pub fn withdrawn(&self, skipped: usize) -> impl ExactSizeIterator<Item = TurnNumber> {
+        let forgotten = self.withdrawals - self.withdrawn.len();
+        self.withdrawn.iter().copied().skip(skipped.saturating_sub(forgotten))
+    }
+
+    /// The flags that are owed for withdrawn snapshots. A run of disagreement has only one flag
+    /// otherwise, which may be older than the snapshot, and so never reach those who loaded it.
+    pub fn owed_flags(&self) -> impl Iterator<Item = Divergence> {
+        let votes = if self.withdrawals == 0 { &[][..] } else { &self.all };
+        votes.iter().rev().filter_map(SnapshotVote::owed_flag)
+    }
+
+    pub fn flagged(&mut self, flag: &Divergence) {
+        self.change(flag.turn, |vote| {
+            if let Stage::Withdrawn { hashes_flagged } = &mut vote.stage {
+                *hashes_flagged = flag.hashes.len().max(*hashes_flagged);
+            }
+        });
+    }
+
+    /// Changes the vote on `turn`, if it is still kept, and counts it again.
+    fn change(&mut self, turn: TurnNumber, change: impl FnOnce(&mut SnapshotVote)) {
+        let Some(vote) = self.position(turn).map(|at| &mut self.all[at]) else { return };
+        change(vote);
+        match (vote.stage, vote.leading_claim()) {
+            (Stage::Closed, Some(_)) => vote.stage = Stage::Won,
+            (Stage::Won, None) => {
+                vote.stage = Stage::Withdrawn { hashes_flagged: 0 };
+                if self.withdrawn.len() == WITHDRAWALS_KEPT {
+                    self.withdrawn.pop_front();
+                }
+                self.withdrawn.push_back(turn);
+                self.withdrawals += 1;
+            }
+            _ => {}
+        }
     }
 
     fn position(&self, turn: TurnNumber) -> Option<usize> {
@@ -147,11 +242,26 @@ impl SnapshotVotes {
     }
 
     /// Opens the vote on the state after `turn`, and forgets the votes that are too old.
-    pub fn open(&mut self, turn: TurnNumber, link: Link, barred: SeatSet, spec: &MatchSpec) {
+    pub fn open(
+        &mut self,
+        turn: TurnNumber,
+        link: Link,
+        playing: SeatSet,
+        barred: SeatSet,
+        spec: &MatchSpec,
+    ) {
         self.newest = turn;
-        let (claims, hashes, equivocating) = Default::default();
-        let vote = SnapshotVote { turn, link, closed: false, claims, hashes, equivocating, barred };
-        self.all.push(vote);
+        self.all.push(SnapshotVote {
+            turn,
+            link,
+            stage: Stage::Open,
+            claims: Vec::new(),
+            hashes: Vec::new(),
+            second_hash: None,
+            equivocating: SeatSet::EMPTY,
+            barred,
+            playing,
+        });
         let mut old =
             self.all.partition_point(|vote| turn.saturating_sub(vote.turn) > young_turns(spec));
         while old > OLD_VOTES_KEPT || self.all.len() > VOTES_MAX as usize {
@@ -163,27 +273,31 @@ impl SnapshotVotes {
     }
 
     pub fn report(&mut self, turn: TurnNumber, seat: Seat, hash: StateHash) {
-        if let Some(vote) = self.get_mut(turn) {
-            count(&mut vote.hashes, &mut vote.equivocating, seat, hash);
-        }
+        self.change(turn, |vote| vote.count_hash(seat, hash));
     }
 
     pub fn vouch(&mut self, seat: Seat, claim: SnapshotClaim) {
-        if let Some(vote) = self.get_mut(claim.turn) {
-            count(&mut vote.hashes, &mut vote.equivocating, seat, claim.hash);
-            count(&mut vote.claims, &mut vote.equivocating, seat, claim);
-        }
+        self.change(claim.turn, |vote| {
+            vote.count_hash(seat, claim.hash);
+            if count(&mut vote.claims, seat, claim) {
+                vote.equivocating.insert(seat);
+            }
+        });
     }
 
     /// Takes the backing of `seat` out of every vote so far, because its passes are revoked. Its
     /// next player has no part in those votes, and may have had one in another seat.
     pub fn bar(&mut self, seat: Seat) {
-        self.all.iter_mut().for_each(|vote| vote.barred.insert(seat));
+        for at in 0..self.all.len() {
+            self.change(self.all[at].turn, |vote| vote.barred.insert(seat));
+        }
     }
 
     pub fn close(&mut self, turn: TurnNumber) {
-        if let Some(vote) = self.get_mut(turn) {
-            vote.closed = true;
-        }
+        self.change(turn, |vote| {
+            if vote.stage == Stage::Open {
+                vote.stage = Stage::Closed;
+            }
+        });
     }
 }

@@ -206,7 +206,7 @@ impl MatchState {
             Event::Paused => (self.phase, self.pause_asked) = (Phase::Paused, SeatSet::EMPTY),
             Event::Resumed => self.phase = Phase::Playing,
             Event::SnapshotDue => self.snapshot_due = true,
-            Event::Diverged(_) => {}
+            Event::Diverged(ref flag) => self.snapshot_votes.flagged(flag),
             Event::Ending { reason } => {
                 (self.phase, self.ending) = (Phase::Ending, Some((self.turns, reason)));
             }
@@ -218,7 +218,7 @@ impl MatchState {
     pub fn advance(&mut self, link: Link, spec: &MatchSpec) {
         if std::mem::take(&mut self.snapshot_due) {
             let barred = self.left | self.results.second_seats(self.left);
-            self.snapshot_votes.open(self.turns, link, barred, spec);
+            self.snapshot_votes.open(self.turns, link, self.playing, barred, spec);
         }
         self.link = link;
         self.turns += 1;

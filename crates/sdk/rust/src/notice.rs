@@ -35,7 +35,8 @@ pub enum Notice {
         /// The sequence number that `send` returned.
         seq: InputSeq,
     },
-    /// A snapshot was wrong, so the client falls back to an older one or to the seed.
+    /// A snapshot was wrong or has lost its backing, so the client starts again from another one or
+    /// from the seed.
     SnapshotRejected {
         /// The turn of that snapshot.
         turn: TurnNumber,

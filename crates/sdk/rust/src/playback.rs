@@ -86,6 +86,14 @@ impl Playback {
         self.played = turn.saturating_add(1);
     }
 
+    /// The turn of the snapshot that the world came from, if it did.
+    pub fn snapshot_turn(&self) -> Option<TurnNumber> {
+        match self.world {
+            World::Loading { turn, .. } | World::Restored { turn, .. } => Some(turn),
+            World::Missing | World::Seeded => None,
+        }
+    }
+
     pub fn push(&mut self, turn: &Turn, has_events: bool, release: Time) {
         self.waiting_bytes += turn.bytes().len() + TURN_OVERHEAD_BYTES;
         let (number, turn) = (turn.number(), SavedTurn::new(turn));

@@ -73,8 +73,15 @@ fn optional_client_messages() -> Vec<Value> {
         ClientMessage::Outcome(&[1, 2, 3]),
         ClientMessage::Watch { primary: NodeId(300) },
         ClientMessage::Return { version: VERSION, ticket: "TICKET" },
+        ClientMessage::Loaded { turn: 600 },
     ];
     messages.map(client_vector).into()
+}
+
+/// The messages that only a client which has asked for them is sent.
+fn optional_server_messages() -> Vec<Value> {
+    let vector = |it| json!({"message": it, "frame": hex_of(|out| frame::put(out, &it))});
+    [ServerMessage::Withdrawn { turn: 600 }].map(vector).into()
 }
 
 fn client_vector(message: ClientMessage) -> Value {
@@ -136,7 +143,7 @@ fn malformed_server_frames() -> Vec<Value> {
         ("ffffffffff", "a length that is no u32"),
         ("c18014", "a length over the limit"),
         ("00", "no tag"),
-        ("010a", "an unknown tag"),
+        ("017f", "an unknown tag"),
         ("020600", "a byte after the message"),
         ("03030500", "bytes that run past the frame"),
         ("06078080808010", "a varint over 32 bits"),
@@ -258,6 +265,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "client_messages": client_messages(),
         "optional_client_messages": optional_client_messages(),
         "server_messages": server_messages(&log[1]),
+        "optional_server_messages": optional_server_messages(),
         "malformed_server_frames": malformed_server_frames(),
         "chain": chain(&log),
         "snapshot": {

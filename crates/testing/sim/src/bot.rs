@@ -32,6 +32,8 @@ pub enum Behaviour {
     BadBytes,
     /// The bot plays truly, but vouches for a false state under that state's hash.
     Forging,
+    /// The bot forges as above, and vouches for the true state once the vote has closed.
+    Recanting,
     /// The bot vouches for a few false bytes under the true hash.
     ForgingBytes,
     /// The bot uploads the true state in a packing of its own, just as another such seat finishes.
@@ -242,7 +244,7 @@ impl Bot {
 
     fn save(&mut self, game: &Game, turn: TurnNumber, world: &mut World) {
         let (hash, mut state) = match self.behaviour {
-            Behaviour::Forging => {
+            Behaviour::Forging | Behaviour::Recanting => {
                 let mut forged = game.clone();
                 forged.corrupt();
                 (forged.hash(), forged.encode())
@@ -254,6 +256,10 @@ impl Bot {
         match (self.behaviour, self.pass.seat) {
             (Behaviour::BadBytes, _) => state[10] ^= 1,
             (Behaviour::Repacking, Some(seat)) => self.repacker.keep(seat, turn, &state),
+            (Behaviour::Recanting, _) => {
+                let truth = ironfield_client::claim(turn, game.hash(), &game.encode());
+                self.late_vouch = Some((world.events.now + TARDY_BY, truth, game.encode()));
+            }
             (Behaviour::Tardy, _) => {
                 return self.late_vouch = Some((world.events.now + TARDY_BY, claim, state));
             }

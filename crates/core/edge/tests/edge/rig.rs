@@ -120,6 +120,8 @@ pub struct Rig {
     pub carrier: SocketKind,
     /// Whether the hosts open a feed for any match, and not only for the usual one.
     pub has_every_match: bool,
+    /// A client whose socket is full after each bulk write.
+    pub fills_up: Option<usize>,
     leader: usize,
     term: u64,
 }
@@ -147,6 +149,7 @@ impl Rig {
             log: Vec::new(),
             carrier: SocketKind::Dedicated,
             has_every_match: false,
+            fills_up: None,
             leader: 0,
             term: 0,
         };
@@ -264,6 +267,9 @@ impl Rig {
                     Task::Write { conn, .. } => {
                         self.clients[conn.0].received.extend_from_slice(&out);
                         self.clients[conn.0].writes.push(self.now);
+                        if self.fills_up == Some(conn.0) && out.len() > 16_384 {
+                            self.edge.blocked(self.now, conn);
+                        }
                     }
                     Task::Close(conn) => self.clients[conn.0].is_closed = true,
                     Task::Job(_) => {}

@@ -106,6 +106,40 @@ fn a_snapshot_that_the_leader_withdraws_is_not_served_to_the_very_next_joiner() 
     assert_eq!([before, after].map(|viewer| rig.clients[viewer].snapshot().len()), [1000, 0]);
 }
 
+fn withdraw(rig: &mut Rig, turn: TurnNumber) {
+    rig.host_says(0, &ToEdge::SnapshotWithdrawn { feed: rig.hosts[0].feed.unwrap(), turn });
+}
+
+#[test]
+fn only_those_who_say_that_they_loaded_a_snapshot_are_told_of_its_withdrawal() {
+    let mut rig = delayed(1000);
+    let [loaded, other, silent, moved] = [(); 4].map(|()| rig.spectator(Start::Turn(900)));
+    rig.says(loaded, &ClientMessage::Loaded { turn: 600 });
+    rig.says(other, &ClientMessage::Loaded { turn: 300 });
+    rig.play(2);
+    withdraw(&mut rig, 600);
+    rig.play(2);
+    rig.says(moved, &ClientMessage::Loaded { turn: 600 });
+    rig.play(2);
+    let is_notice = |it: &&ServerMessage| **it == ServerMessage::Withdrawn { turn: 600 };
+    let told = |viewer: usize| rig.clients[viewer].messages().iter().filter(is_notice).count();
+    assert_eq!([loaded, other, silent, moved].map(told), [1, 0, 0, 1]);
+}
+
+#[test]
+fn a_snapshot_that_is_withdrawn_while_it_is_sent_is_not_finished() {
+    let mut rig = delayed(1000);
+    rig.hosts[0].snapshot = Some((600, vec![1; 400_000]));
+    let viewer = rig.spectator(NEWEST);
+    rig.fills_up = Some(viewer);
+    rig.wait_ms(300);
+    withdraw(&mut rig, 600);
+    rig.edge.unblocked(rig.now, ConnId(viewer));
+    rig.wait_ms(100);
+    assert!((1..400_000).contains(&rig.clients[viewer].snapshot().len()));
+    assert_eq!(rig.clients[viewer].bye(), Some(CloseReason::Overloaded));
+}
+
 #[test]
 fn a_snapshot_that_the_host_has_lost_gives_way_to_the_seed() {
     let mut rig = delayed(1000);

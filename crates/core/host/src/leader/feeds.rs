@@ -6,6 +6,7 @@ use crate::group::history::turns_in_memory;
 use crate::ids::EdgeId;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
+use ironfield_core_room::Sequencer;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{MatchId, Seat, SeatSet, TurnNumber};
@@ -71,6 +72,9 @@ impl Leading<'_> {
         self.cx.out.edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended });
         for seat in SeatSet::all(hosted.room.spec().seats).iter() {
             feed.tell_of_revocation(&hosted.room, seat, self.cx);
+        }
+        for turn in led.sequencer.iter().flat_map(Sequencer::withdrawn_snapshots) {
+            self.cx.out.edge(edge, &ToEdge::SnapshotWithdrawn { feed: id, turn });
         }
         for bytes in missed {
             self.cx.out.edge(edge, &ToEdge::Turn { feed: id, bytes });

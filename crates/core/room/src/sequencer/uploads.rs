@@ -10,7 +10,7 @@ use super::RoomEffect;
 use super::lifecycle::RECONNECT_GRACE;
 use crate::snapshot_vote::{SnapshotVote, SnapshotVotes};
 use crate::{Room, UploadPolicy, snapshot};
-use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
+use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{PackedDigest, Seat, SeatSet, Time, TurnNumber};
 use std::collections::{BTreeMap, VecDeque};
@@ -64,8 +64,6 @@ pub(super) struct Uploads {
     failed: BTreeMap<TurnNumber, SeatSet>,
     /// The snapshots whose bytes passed their check, and which the host still holds.
     checked: BTreeMap<TurnNumber, StoredSnapshot>,
-    /// The claims that edges have been told are winners. They are told again if one ceases to be.
-    announced: Vec<SnapshotClaim>,
     /// The uploads in progress, in the order in which they were asked for.
     under_way: Vec<Upload>,
     requests: VecDeque<Request>,
@@ -109,7 +107,6 @@ impl Uploads {
             stallers: SeatSet::EMPTY,
             failed: BTreeMap::new(),
             checked: BTreeMap::new(),
-            announced: Vec::new(),
             under_way: Vec::new(),
             requests: VecDeque::new(),
             searches: Vec::new(),
@@ -136,7 +133,8 @@ impl Uploads {
             self.requests.push_front(Request { deadline: now, ..request });
         }
         // Requests that want the same snapshot share one search.
-        let newest = room.state.snapshot_votes.iter().rev().find(|b| b.turn < before && b.closed);
+        let newest =
+            room.state.snapshot_votes.iter().rev().find(|b| b.turn < before && b.is_closed());
         if let Some(before) = newest.map(|vote| vote.turn + 1)
             && !self.searches.contains(&before)
             && self.searches.len() < SEARCHES_MAX
@@ -216,8 +214,7 @@ impl Uploads {
     /// Whether polls will find nothing to do until the next call to `find`.
     pub fn is_idle(&self) -> bool {
         let unwanted = self.requests.is_empty() && self.searches.is_empty();
-        let is_settled = self.under_way.is_empty() && self.announced.is_empty();
-        unwanted && is_settled && self.policy == UploadPolicy::OnDemand
+        unwanted && self.under_way.is_empty() && self.policy == UploadPolicy::OnDemand
     }
 
     /// `unsaved` is the votes as they will be once every record so far is saved. A claim must win
@@ -228,15 +225,7 @@ impl Uploads {
             self.failed.entry(upload.header.claim.turn).or_default().insert(upload.seat);
         }
         let check = self.under_way.iter_mut().find_map(Upload::check);
-        check
-            .or_else(|| self.withdraw(unsaved))
-            .or_else(|| self.ask(now, room))
-            .or_else(|| self.answer(now, room, unsaved))
-    }
-
-    fn withdraw(&mut self, unsaved: &SnapshotVotes) -> Option<RoomEffect> {
-        let at = self.announced.iter().position(|&claim| !unsaved.is_winner(claim))?;
-        Some(RoomEffect::Withdraw { turn: self.announced.swap_remove(at).turn })
+        check.or_else(|| self.ask(now, room)).or_else(|| self.answer(now, room, unsaved))
     }
 
     fn ask(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
@@ -295,8 +284,6 @@ impl Uploads {
         let Request { requester, before, .. } = self.requests.remove(at)?;
         let mut held = winners(room, before).filter_map(|vote| self.stored(vote));
         let snapshot = held.find(|stored| unsaved.is_winner(stored.header.claim));
-        let claim = snapshot.map(|stored| stored.header.claim);
-        self.announced.extend(claim.filter(|claim| !self.announced.contains(claim)));
         Some(RoomEffect::Found { requester, before, snapshot })
     }
 

@@ -87,6 +87,79 @@ fn two_quick_colluders_do_not_beat_two_slower_honest_seats() {
 }
 
 #[test]
+fn seats_in_play_that_have_not_spoken_count_against_a_claim() {
+    for (seats, served) in [(8, vec![]), (4, vec![]), (3, vec![600])] {
+        let mut table = voting(seats);
+        vouch(&mut table, &[0, 1], 666, FORGED);
+        table.run(100);
+        assert_eq!(winners(&table), served, "two seats of {seats}");
+    }
+}
+
+#[test]
+fn a_joiner_gets_the_last_win_while_half_the_seats_are_silent_and_a_late_vouch_still_counts() {
+    let mut table = uploading(4);
+    upload(&mut table, STATE);
+    for turn in (1200..=6000).step_by(600) {
+        table.run_through(turn);
+        vouch(&mut table, &[0, 1], TRUE, STATE);
+    }
+    table.run(100);
+    table.find_snapshot(NEWEST);
+    assert_eq!(table.found, [Some(600), Some(600)]);
+    vouch(&mut table, &[2], TRUE, STATE);
+    table.run(1);
+    assert_eq!(winners(&table).last(), Some(&6000));
+}
+
+/// Two forgers have a majority of the seats in play, since one honest seat has been dropped. They
+/// have lied for a while, so one flag already covers the snapshot's turn.
+fn forgery_served() -> Table {
+    let mut table = Table::playing(spec(4));
+    table.vanish(3);
+    for turn in (500..600).step_by(10) {
+        table.run_through(turn);
+        [666, 666, TRUE, TRUE]
+            .into_iter()
+            .zip(0..)
+            .for_each(|(h, seat)| table.report(seat, turn, h));
+    }
+    table.run_through(600);
+    vouch(&mut table, &[0, 1], 666, FORGED);
+    vouch(&mut table, &[2], TRUE, STATE);
+    table.run(40);
+    table.find_snapshot(NEWEST);
+    upload(&mut table, FORGED);
+    assert_eq!((&table.found[..], table.flagged()), (&[Some(600)][..], vec![500]));
+    table
+}
+
+#[test]
+fn the_turn_of_a_snapshot_that_is_outvoted_is_flagged_even_within_a_run_of_disagreement() {
+    let mut table = forgery_served();
+    table.join(3);
+    table.report(3, 590, TRUE);
+    table.run(20);
+    vouch(&mut table, &[3], TRUE, STATE);
+    table.run(20);
+    table.fail_over();
+    table.run(20);
+    let flags = table.flags().into_iter().filter(|(_, flag)| flag.turn == 600);
+    let shown: Vec<_> = flags.map(|(_, flag)| (flag.hashes.len(), flag.minority.len())).collect();
+    assert_eq!(shown, [(4, 0)]);
+}
+
+#[test]
+fn the_next_leader_tells_of_a_snapshot_that_has_lost_a_backer() {
+    let mut table = forgery_served();
+    table.order(Order::Remove(Seat(0))).unwrap();
+    table.fail_over();
+    table.run(2);
+    assert_eq!(table.flagged(), [500, 600]);
+    assert!(table.sequencer.withdrawn_snapshots().eq([600]));
+}
+
+#[test]
 fn the_true_hash_does_not_carry_a_forged_digest() {
     let mut table = voting(5);
     vouch(&mut table, &[0, 1], TRUE, FORGED);
@@ -191,6 +264,17 @@ fn a_seat_that_says_two_things_backs_neither_even_after_the_count() {
     assert_eq!(table.withdrawn, [600]);
     table.find_snapshot(NEWEST);
     assert_eq!(table.found, [Some(600), None]);
+}
+
+#[test]
+fn a_backer_cannot_have_a_snapshot_withdrawn_without_being_flagged() {
+    let mut table = uploading(2);
+    vouch(&mut table, &[1], TRUE, FORGED);
+    table.run(1);
+    assert_eq!(winners(&table), [600]);
+    vouch(&mut table, &[1], 666, FORGED);
+    table.run(1);
+    assert_eq!((table.flagged(), &table.withdrawn), (vec![600], &vec![600]));
 }
 
 /// A leader that has lost its majority saves nothing, but may answer edges for seconds.

@@ -82,18 +82,20 @@ impl Session {
 
     /// If the world came from a snapshot, starts again from before it. Returns whether it did.
     pub(super) fn distrust_snapshot(&mut self, now: Time) -> bool {
-        let (World::Loading { turn, .. } | World::Restored { turn, .. }) = self.playback.world
-        else {
-            return false;
-        };
+        let Some(turn) = self.playback.snapshot_turn() else { return false };
         self.reject_snapshot(now, turn);
         true
     }
 
     pub(super) fn reject_snapshot(&mut self, now: Time, turn: TurnNumber) {
+        self.start_again(now, turn, turn);
+    }
+
+    /// Gives up the snapshot of `turn`, and starts again from one of a turn below `before`.
+    pub(super) fn start_again(&mut self, now: Time, turn: TurnNumber, before: TurnNumber) {
         self.rejections += 1;
         let start = if self.rejections < REJECTIONS_MAX {
-            Start::Snapshot { before: turn }
+            Start::Snapshot { before }
         } else {
             Start::Turn(0)
         };

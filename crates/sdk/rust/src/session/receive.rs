@@ -6,7 +6,9 @@ use crate::output::ConnId;
 use crate::trace::Trace;
 use crate::upload::{CHUNK_TOKEN, Uploads};
 use crate::{Failure, Notice, SavedTurn};
-use ironfield_protocol::client::{CloseReason, ServerMessage, SnapshotHeader, Start, Welcome};
+use ironfield_protocol::client::{
+    ClientMessage, CloseReason, ServerMessage, SnapshotHeader, Start, Welcome,
+};
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
@@ -94,6 +96,12 @@ impl Session {
                 self.outbox.refused(now, seq, why, &mut self.out);
             }
             ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
+            ServerMessage::Withdrawn { turn }
+                if welcomed && self.playback.snapshot_turn() == Some(turn) =>
+            {
+                // A newer snapshot will do, unless it could skip a turn that holds one of our inputs.
+                self.start_again(now, turn, self.received_turns());
+            }
             ServerMessage::Pong { token: CHUNK_TOKEN } => {
                 self.uploads.answered(now, self.route.round_trip(), self.jitter.mean);
             }
@@ -144,6 +152,7 @@ impl Session {
         (self.spec, self.seat, self.head) = (Some(spec), seat, self.head.max(head));
         self.outbox.rewind(now);
         self.uploads = Uploads::default();
+        self.name_snapshot(now);
         if let Position::Undecided { start, download } = &mut self.position {
             (*download, self.playback.goal) = (None, head);
             // A match that has no turns yet waits for `Ready`, so the game must begin without one.
@@ -152,6 +161,13 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Asks the edge to say if the snapshot that the world came from is withdrawn.
+    fn name_snapshot(&mut self, now: Time) {
+        if let (Some(turn), Some(conn)) = (self.playback.snapshot_turn(), self.route.current()) {
+            self.out.send(now, conn.id, ClientMessage::Loaded { turn });
+        }
     }
 
     fn begin_from_seed(&mut self) {
@@ -189,6 +205,7 @@ impl Session {
         if digest == claim.digest {
             self.position = Position::Flowing { next: claim.turn + 1, link };
             self.playback.restore(claim, state);
+            self.name_snapshot(now);
         } else {
             self.reject_snapshot(now, claim.turn);
         }

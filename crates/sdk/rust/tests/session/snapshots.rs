@@ -39,7 +39,8 @@ fn a_joiner_plays_on_from_a_snapshot() {
     rig.settle();
     rig.turn(0, &[], &[flag(&rig, 90)]);
     assert_eq!((rig.played[0], &rig.world), (81, &Some(rig.world_after(100))));
-    assert!(rig.notices.contains(&Notice::CaughtUp) && rig.conns[0].messages().len() == 1);
+    assert!(rig.notices.contains(&Notice::CaughtUp));
+    assert_eq!(rig.conns[0].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
     assert!(matches!(rig.traces[2], Trace::Snapshot { hash, .. } if hash == Some(world.hash())));
 }
 
@@ -81,6 +82,19 @@ fn a_snapshot_is_given_up_if_its_own_turn_is_disputed_however_late_and_even_in_a
         (0..).map(Seat).zip([forged.hash(), forged.hash(), true_hash, true_hash]).collect();
     rig.turn(0, &[], &[Event::Diverged(Divergence { turn: 80, minority: SeatSet::EMPTY, hashes })]);
     assert!(rig.notices.contains(&Notice::SnapshotRejected { turn: 80 }));
+}
+
+#[test]
+fn a_snapshot_is_named_on_each_connection_and_given_up_when_it_is_withdrawn() {
+    let mut rig = spectator();
+    let world = rig.world_after(80);
+    serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
+    rig.hang_up(0);
+    rig.welcome(1);
+    assert_eq!(rig.conns[1].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
+    rig.say(1, ServerMessage::Withdrawn { turn: 80 });
+    assert!(rig.notices.contains(&Notice::SnapshotRejected { turn: 80 }));
+    assert_eq!(rig.conns[2].start(), Start::Snapshot { before: 100 });
 }
 
 #[test]

@@ -7,7 +7,9 @@ use super::snapshots::{Served, Vouch};
 use super::{Verdict, Violation, require};
 use ironfield_demo_game::World as Game;
 use ironfield_protocol::turn::{Event, Turn};
-use ironfield_protocol::{InputSeq, Link, MatchId, MatchSpec, Seat, StateHash, Time, TurnNumber};
+use ironfield_protocol::{
+    InputSeq, Link, MatchId, MatchSpec, Seat, SeatSet, StateHash, Time, TurnNumber,
+};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -60,6 +62,9 @@ pub struct MatchModel {
     pub lost: Vec<(Time, Seat, InputSeq)>,
     pub reports: Vec<Report>,
     pub vouches: Vec<Vouch>,
+    /// The seats in play after the newest turn, and after each turn that asked for a snapshot.
+    playing: SeatSet,
+    pub electorates: BTreeMap<TurnNumber, SeatSet>,
     /// Each snapshot that a client received.
     pub served: Vec<Served>,
     /// Each turn that was flagged as divergent, and the turn that carried the flag.
@@ -87,6 +92,8 @@ impl MatchModel {
             lost: Vec::new(),
             reports: Vec::new(),
             vouches: Vec::new(),
+            playing: SeatSet::EMPTY,
+            electorates: BTreeMap::new(),
             served: Vec::new(),
             flags: Vec::new(),
             watched: Vec::new(),
@@ -166,6 +173,10 @@ impl MatchModel {
             match event {
                 Event::Diverged(flag) => self.flags.push((flag.turn, turn.number())),
                 Event::Ended { .. } => self.complete = true,
+                Event::Started { present } => self.playing = present,
+                Event::Joined { seat } => self.playing.insert(seat),
+                Event::Left { seat } | Event::Dropped { seat } => self.playing.remove(seat),
+                Event::SnapshotDue => _ = self.electorates.insert(turn.number(), self.playing),
                 _ => {}
             }
         }

@@ -13,6 +13,10 @@ use std::time::Duration;
 /// How long an edge whose path to the leader has failed may go on serving a withdrawn snapshot.
 const WITHDRAWN_WITHIN: Duration = Duration::from_secs(3);
 
+/// How long a client may go on playing from a snapshot that has lost its backing. It is told ahead
+/// of the next turn, unless it is between connections or its edge is cut off from the leader.
+const TOLD_WITHIN: Duration = Duration::from_secs(5);
+
 /// A claim, and the pass of the player who made it.
 pub struct Vouch {
     pub seat: Seat,
@@ -55,6 +59,27 @@ pub fn check_attested(model: &MatchModel, served: Served) -> Verdict {
     })
 }
 
+/// Checks that a client which has been given a turn that closed at `closed` may still be playing
+/// from this snapshot: it stood a while before then, or its vote may have been forgotten.
+pub fn check_still_backed(model: &MatchModel, served: Served, closed: Time) -> Verdict {
+    let (Served { turn, digest, .. }, by) = (served, closed - TOLD_WITHIN);
+    let kept_until = model.closed(turn + 4 * model.spec.snapshot_every_turns);
+    let is_past = |time: Time| time < by.min(kept_until - TOLD_WITHIN);
+    let has_recanted = |vouch: &Vouch| {
+        let others = model.reports.iter().filter(|it| (it.seat, it.turn) == (vouch.seat, turn));
+        let mut heard =
+            others.filter(|it| it.hash != vouch.claim.hash).map(|it| model.heard_by(it));
+        heard.any(|by| by.is_some_and(|by| is_past(model.closed(by))))
+    };
+    let stands = |it: &&Vouch| {
+        !is_past(model.orders.revoked_at(it.seat, it.generation)) && !has_recanted(it)
+    };
+    let backers: SeatSet = vouches(model, turn, digest).filter(stands).map(|it| it.seat).collect();
+    require("P15", backers.len() >= 2, || {
+        format!("the withdrawn snapshot of turn {turn} is in use")
+    })
+}
+
 pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
     tally.add("snapshots served", model.served.len() as u64);
     for &served in &model.served {
@@ -70,6 +95,7 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
             !backers.contains(report.seat) || forged_hash.is_some_and(|hash| hash != report.hash)
         });
         let rivals: SeatSet = against.map(|report| report.seat).collect();
+        let rivals = rivals | (model.electorates[&turn] - backers);
         let what = || format!("the snapshot of turn {turn} was served against {rivals:?}");
         require("P16", rivals.len() < backers.len(), what)?;
         tally.add("forgeries served before they were disputed", forged_hash.is_some().into());
