@@ -128,6 +128,8 @@ pub enum ToHost<'a> {
     },
     /// This edge has players. If all the heartbeats of its node stop, the host says `Suspects`.
     Heartbeat,
+    /// Asks whether the feed has missed a withdrawal of a snapshot, and is answered by `Confirmed`.
+    Confirm { feed: FeedId },
 }
 
 /// A message from a host to an edge.
@@ -187,10 +189,14 @@ pub enum ToEdge<'a> {
     /// The group is gone for good, and all its matches with it.
     Disbanded { group: GroupId },
     /// The seat's passes of generations below this one are revoked, and that is saved. A feed is
-    /// told when it happens, or else just after its `Opened`, before any turn.
+    /// told when it happens, or else just after its `Opened`, before any turn. A follower that
+    /// relays the feed tells it too, ahead of the turns that were saved later.
     Revoked { feed: FeedId, seat: Seat, below: PassGeneration },
     /// The edges of that node have gone silent, so their players are probably missing turns.
     Suspects { node: NodeId },
+    /// The answer to `Confirm`. The host has saved an entry since that came, so it was still the
+    /// leader, and the feed has been told of every withdrawal until then.
+    Confirmed { feed: FeedId },
 }
 
 /// Why a host closed a feed.

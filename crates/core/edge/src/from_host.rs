@@ -50,6 +50,13 @@ impl Edge {
                 self.upstreams.entry(host).and_modify(|upstream| upstream.pong(now, connected));
                 return Ok(());
             }
+            // A follower that relays a feed's turns tells of its revocations too.
+            ToEdge::Revoked { feed, seat, below } => {
+                if let Some(key) = self.feeds.of_id(feed) {
+                    self.revoke_below(now, key, seat, below);
+                }
+                return Ok(());
+            }
             ToEdge::Relayed { feed, bytes } => {
                 self.on_relayed(now, host, feed, Turn::parse(bytes)?);
                 return Ok(());
@@ -59,7 +66,7 @@ impl Edge {
             | ToEdge::Closed { feed, .. }
             | ToEdge::Attached { feed, .. }
             | ToEdge::Displaced { feed, .. }
-            | ToEdge::Revoked { feed, .. }
+            | ToEdge::Confirmed { feed }
             | ToEdge::Page { feed, .. }
             | ToEdge::Snapshot { feed, .. }
             | ToEdge::SnapshotWithdrawn { feed, .. }
@@ -109,7 +116,6 @@ impl Edge {
                     self.disconnect(now, id, CloseReason::Displaced, "");
                 }
             }
-            ToEdge::Revoked { seat, below, .. } => self.revoke_below(now, key, seat, below),
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
                 self.upstream(route).fetches.answered(Fetch::Page { feed, from });
@@ -125,6 +131,10 @@ impl Edge {
                 self.feeds[key].snapshot_lookups.answer(now, before, snapshot);
                 self.wake_waiters(now, key);
             }
+            ToEdge::Confirmed { .. } => {
+                self.feeds[key].snapshot_lookups.confirmed();
+                self.wake_waiters(now, key);
+            }
             ToEdge::SnapshotWithdrawn { turn, .. } => {
                 self.feeds[key].snapshot_lookups.withdraw(turn);
             }
@@ -135,6 +145,7 @@ impl Edge {
             | ToEdge::Disbanded { .. }
             | ToEdge::Suspects { .. }
             | ToEdge::Pong { .. }
+            | ToEdge::Revoked { .. }
             | ToEdge::Relayed { .. } => {
                 unreachable!("these are about no feed of this host's")
             }

@@ -2,8 +2,8 @@
 //!
 //! The leader alone decides who holds a seat, and ignores whatever comes with a revoked pass. The
 //! edge's part is to stop sending such a connection turns, and to keep it from displacing the
-//! seat's new player here. It learns of a revocation from the leader, or from a newer ticket: one
-//! is signed only after the revocation of those before it is saved.
+//! seat's new player here. It learns of a revocation from the leader, from a follower that relays
+//! turns, or from a newer ticket: one is signed only after the revocation of those before it is saved.
 
 use crate::Edge;
 use crate::feed::FeedKey;

@@ -3,7 +3,8 @@
 //! one feed share queries. Otherwise a crowd would send one query each.
 //!
 //! An answer names the present winner of a vote, and the leader withdraws it if that changes. An
-//! edge that is cut off from the leader does not hear of that, so answers also grow stale.
+//! edge that is cut off from the leader does not hear of that, so a joiner is sent a snapshot only once
+//! the leader has answered a `Confirm` that left after the joiner came. Joiners share those too.
 
 use ironfield_protocol::limits::WITHDRAWALS_KEPT;
 use ironfield_protocol::upstream::StoredSnapshot;
@@ -21,6 +22,9 @@ const NEAR_TURNS: TurnNumber = 30;
 /// How long a query may go unanswered before it is repeated. A host normally answers within about a
 /// second, which leaves time for the second answer before the joiner is sent to another edge.
 const ASK_AGAIN_AFTER: Duration = crate::upstream::ANSWER_TIMEOUT;
+
+/// The least time between two `Confirm`s of one feed. Each costs its group a sync.
+const CONFIRM_SPACING: Duration = Duration::from_millis(50);
 
 /// The most unanswered queries, and the most cached answers, of one feed.
 const ASKED_MAX: usize = 4;
@@ -47,6 +51,9 @@ pub struct SnapshotLookups {
     answers: Vec<Answer>,
     /// The turns of the last snapshots that the leader has withdrawn.
     withdrawn: VecDeque<TurnNumber>,
+    /// When the last `Confirm` that has been answered was sent, and when the unanswered one was.
+    confirmed_at: Option<Time>,
+    confirming_since: Option<Time>,
 }
 
 impl SnapshotLookups {
@@ -76,6 +83,25 @@ impl SnapshotLookups {
             self.answers.remove(0);
         }
         self.answers.push(Answer { before, snapshot, at: now });
+    }
+
+    /// Whether the edge has heard of every withdrawal from before `since`.
+    pub fn is_confirmed(&self, since: Time) -> bool {
+        self.confirmed_at >= Some(since)
+    }
+
+    /// Returns whether the caller must send the leader a `Confirm`.
+    pub fn begin_confirming(&mut self, now: Time) -> bool {
+        let is_due = self.confirming_since.is_none()
+            && self.confirmed_at.is_none_or(|at| now - at >= CONFIRM_SPACING);
+        if is_due {
+            self.confirming_since = Some(now);
+        }
+        is_due
+    }
+
+    pub fn confirmed(&mut self) {
+        self.confirmed_at = self.confirming_since.take().or(self.confirmed_at);
     }
 
     /// Forgets the answers that name such a snapshot, so that joiners ask again.

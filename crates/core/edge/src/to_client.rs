@@ -235,6 +235,13 @@ impl Writer<'_> {
         };
         let StoredSnapshot { header, name } = snapshot;
         match self.snapshots.want(self.now, snapshot) {
+            CacheStatus::Whole if !self.feed.snapshot_lookups.is_confirmed(since) => {
+                if self.feed.snapshot_lookups.begin_confirming(self.now) {
+                    let confirm = ToHost::Confirm { feed: route.id };
+                    self.upstreams.entry(route.host).and_modify(|it| it.send_now(&confirm));
+                }
+                Err(Stop::Waiting)
+            }
             CacheStatus::Whole => {
                 frame::put(self.out, &ServerMessage::Snapshot(header));
                 Ok(Cursor::Chunk { turn: header.claim.turn, name, offset: 0 })

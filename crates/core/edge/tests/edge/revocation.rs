@@ -54,3 +54,19 @@ fn an_old_pass_cannot_displace_the_substitute_at_an_edge_that_no_leader_has_told
     };
     assert_eq!(rig.hosts[0].count(is_new), 2);
 }
+
+#[test]
+fn a_revocation_from_a_follower_stops_the_turns_that_it_relays() {
+    let mut rig = Rig::new();
+    let (thief, other_seat) = (player(&mut rig, 0), rig.player(1, 0));
+    rig.play(1);
+    rig.hosts[0].silent = true;
+    rig.save_empty(1);
+    let (feed, bytes) = (rig.hosts[0].feed.unwrap(), &rig.log[1].clone());
+    rig.host_says(1, &ToEdge::Revoked { feed, seat: Seat(0), below: PassGeneration(1) });
+    rig.host_says(1, &ToEdge::Relayed { feed, bytes });
+    let standby = fetching_standby(&mut rig, 0);
+    let got = |client: usize| (rig.clients[client].turns(), rig.clients[client].bye());
+    let expected = [(vec![0], REFUSED), (vec![], REFUSED), (vec![0, 1], None)];
+    assert_eq!([thief, standby, other_seat].map(got), expected);
+}

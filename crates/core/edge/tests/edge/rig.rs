@@ -323,6 +323,7 @@ impl Rig {
                 let snapshot = snapshot.filter(|(turn, _)| *turn < before).map(stored);
                 ToEdge::Snapshot { feed, before, snapshot }
             }
+            ToHost::Confirm { feed } => ToEdge::Confirmed { feed },
             ToHost::FetchSnapshot { feed, name, offset } => {
                 let host = &mut self.hosts[host];
                 host.parts_left = host.parts_left.map(|left| left - 1);

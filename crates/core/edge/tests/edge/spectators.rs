@@ -54,8 +54,8 @@ fn a_crowd_costs_the_host_what_one_spectator_does() {
         }
         rig.hosts[0].count(|message| *message != ToHost::Ping)
     };
-    // Open, FindSnapshot, three parts, and the four pages before the feed opened.
-    assert_eq!((asked(1), asked(50)), (9, 9));
+    // Open, FindSnapshot, three parts, Confirm, and the four pages before the feed opened.
+    assert_eq!((asked(1), asked(50)), (10, 10));
 }
 
 #[test]
@@ -103,6 +103,19 @@ fn a_snapshot_that_the_leader_withdraws_is_not_served_to_the_very_next_joiner() 
     rig.host_says(0, &ToEdge::SnapshotWithdrawn { feed: rig.hosts[0].feed.unwrap(), turn: 600 });
     let after = rig.spectator(NEWEST);
     rig.wait_ms(100);
+    assert_eq!([before, after].map(|viewer| rig.clients[viewer].snapshot().len()), [1000, 0]);
+}
+
+#[test]
+fn an_edge_that_cannot_hear_of_a_withdrawal_serves_no_new_joiner_from_its_cache() {
+    let mut rig = delayed(1000);
+    rig.hosts[0].snapshot = Some((600, vec![1; 1000]));
+    let before = rig.spectator(NEWEST);
+    rig.wait_ms(100);
+    // A leader that has been deposed still answers pings.
+    rig.hosts[0].ignores = Some(|message| *message != ToHost::Ping);
+    let after = rig.spectator(NEWEST);
+    rig.wait_ms(1000);
     assert_eq!([before, after].map(|viewer| rig.clients[viewer].snapshot().len()), [1000, 0]);
 }
 

@@ -3,7 +3,8 @@
 //! Only a [`Group`](crate::group::Group) relays, so a recovering replica sends nothing: P19 (stale
 //! nodes wait). It relays only what it has applied, so every turn is saved: P1 (saved before seen).
 //! A follower learns that a turn is saved from the leader's next append or heartbeat, so a relayed
-//! turn is up to 120 ms late.
+//! turn is up to 120 ms late. Such an edge cannot hear of revoked passes from the leader, so
+//! those are relayed too.
 
 use crate::context::Context;
 use crate::feeds::FEEDS_PER_ROOM_MAX;
@@ -11,10 +12,11 @@ use crate::group::command::Slot;
 use crate::group::history::turns_in_memory;
 use crate::group::state::{SavedTurn, State};
 use crate::ids::EdgeId;
-use ironfield_protocol::limits::TURN_BYTES_MAX;
+use ironfield_core_room::Room;
+use ironfield_protocol::limits::{SEATS_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, RELAY_LEASE, ToEdge};
-use ironfield_protocol::{MatchId, Time, TurnNumber};
+use ironfield_protocol::{MatchId, PassGeneration, Seat, Time, TurnNumber};
 use std::collections::BTreeMap;
 
 /// An edge's request to be relayed one room's turns, starting with the turn `from`.
@@ -28,6 +30,20 @@ pub struct RelayRequest {
 struct Lease {
     request: RelayRequest,
     until: Time,
+    /// For each seat, the generation below which the edge has been told that passes are revoked.
+    told: [PassGeneration; SEATS_MAX as usize],
+}
+
+impl Lease {
+    fn tell_of_revocations(&mut self, room: &Room, cx: &mut Context) {
+        let RelayRequest { edge, feed, .. } = self.request;
+        for (seat, told) in (0..room.spec().seats).map(Seat).zip(&mut self.told) {
+            let below = room.pass_generation(seat);
+            if std::mem::replace(told, below) < below && cx.feeds.is_open(edge) {
+                cx.out.edge(edge, &ToEdge::Revoked { feed, seat, below });
+            }
+        }
+    }
 }
 
 /// The relay requests that one replica is serving, by room.
@@ -50,10 +66,22 @@ impl Relays {
         } else if leases.len() < FEEDS_PER_ROOM_MAX
             && let Some(missed) = turns_in_memory(&hosted.history, request.from, TURN_BYTES_MAX)
         {
+            let RelayRequest { edge, feed, .. } = request;
+            let mut lease = Lease { request, until, told: Default::default() };
+            lease.tell_of_revocations(&hosted.room, cx);
             for bytes in missed {
-                cx.out.edge(request.edge, &ToEdge::Relayed { feed: request.feed, bytes });
+                cx.out.edge(edge, &ToEdge::Relayed { feed, bytes });
             }
-            leases.push(Lease { request, until });
+            leases.push(lease);
+        }
+    }
+
+    /// Tells the edges of the passes that have been revoked since the last call. An order has an
+    /// entry of its own, so a call before each entry comes ahead of every later turn.
+    pub fn tell_of_revocations(&mut self, state: &State, cx: &mut Context) {
+        for (&slot, leases) in &mut self.leases {
+            let Some(hosted) = state.get(slot) else { continue };
+            leases.iter_mut().for_each(|lease| lease.tell_of_revocations(&hosted.room, cx));
         }
     }
 

@@ -70,6 +70,7 @@ impl Host {
                 | ToHost::Forward { feed, .. }
                 | ToHost::Outcome { feed, .. }
                 | ToHost::Close { feed }
+                | ToHost::Confirm { feed }
                 | ToHost::Attach { feed, .. }
                 | ToHost::Detach { feed, .. }
                 | ToHost::Fetch { feed, .. }
@@ -98,8 +99,8 @@ impl Host {
     /// and the edge has been told or soon will be, so its messages are ignored.
     fn on_feed(&mut self, edge: EdgeId, feed: FeedId, message: ToHost) {
         let Some((group, slot)) = self.cx.feeds.find(edge, feed) else { return };
-        if matches!(message, ToHost::Attach { .. }) {
-            // The player's welcome waits for an entry to commit. Waking the group proposes one now,
+        if matches!(message, ToHost::Attach { .. } | ToHost::Confirm { .. }) {
+            // The answer waits for an entry to commit. Waking the group proposes one now,
             // instead of with the next turn.
             self.replicas.wake(group);
         }

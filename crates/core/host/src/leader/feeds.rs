@@ -139,6 +139,9 @@ impl Leading<'_> {
                     sequencer.find_snapshot(now, &hosted.room, name, before);
                 }
             }
+            ToHost::Confirm { .. } => {
+                self.tell_once_confirmed(feed, slot, ToEdge::Confirmed { feed: id });
+            }
             ToHost::FetchSnapshot { name, offset, .. } => {
                 let packed = self.cx.snapshots.get((hosted.id, name));
                 let rest =

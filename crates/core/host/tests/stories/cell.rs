@@ -66,6 +66,8 @@ pub struct Cell {
     pub turns: Vec<(Time, Vec<u8>)>,
     /// Each relayed turn, and when it came.
     pub relayed: Vec<(Time, Vec<u8>)>,
+    /// For each revocation that came by relay, how many turns had been relayed before it.
+    pub relayed_before_revocations: Vec<usize>,
     /// The turns of each page.
     pub pages: Vec<Vec<Vec<u8>>>,
     /// For each feed that was opened, how many old turns came with it.
@@ -361,6 +363,9 @@ impl Cell {
                 self.first_seqs.push(first_seq);
             }
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
+            ToEdge::Revoked { feed: FeedId(0), .. } => {
+                self.relayed_before_revocations.push(self.relayed.len());
+            }
             ToEdge::Revoked { feed, .. } => self.revoked.push(feed),
             ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),
             _ => {}

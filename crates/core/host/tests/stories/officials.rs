@@ -140,3 +140,20 @@ fn edges_hear_of_a_revocation_only_once_it_is_saved() {
     cell.next_reply().unwrap();
     assert!(cell.revoked.contains(&FEED));
 }
+
+#[test]
+fn a_follower_tells_of_a_revocation_once_and_ahead_of_the_later_turns_that_it_relays() {
+    for is_relaying_already in [true, false] {
+        let (mut cell, room, [leader, follower, _]) = playing();
+        let from = cell.turns.len();
+        if is_relaying_already {
+            cell.ask_for_relay(follower, room, from);
+        }
+        let Ok(Reply::Status(status)) = cell.call(leader, reissue(room)) else { panic!("refused") };
+        cell.run_ms(500);
+        cell.ask_for_relay(follower, room, from);
+        cell.run_ms(500);
+        let [relayed] = cell.relayed_before_revocations[..] else { panic!("not told once") };
+        assert!(from + relayed <= status.room.turns as usize && relayed < cell.relayed.len());
+    }
+}

@@ -10,9 +10,6 @@ use ironfield_protocol::{Digest, PassGeneration, Seat, SeatSet, Time, TurnNumber
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// How long an edge whose path to the leader has failed may go on serving a withdrawn snapshot.
-const WITHDRAWN_WITHIN: Duration = Duration::from_secs(3);
-
 /// How long a client may go on playing from a snapshot that has lost its backing. It is told ahead
 /// of the next turn, unless it is between connections or its edge is cut off from the leader.
 const TOLD_WITHIN: Duration = Duration::from_secs(5);
@@ -34,9 +31,9 @@ pub struct Served {
 }
 
 impl Served {
-    /// Whether the servers must have known, when this was asked for, of what happened at `time`.
-    fn comes_well_after(self, time: Time) -> bool {
-        self.asked_at - time > WITHDRAWN_WITHIN
+    /// Whether this was asked for after `time`, so the servers must heed what had happened by then.
+    fn comes_after(self, time: Time) -> bool {
+        self.asked_at > time
     }
 }
 
@@ -47,8 +44,7 @@ fn vouches(model: &MatchModel, turn: TurnNumber, digest: Digest) -> impl Iterato
 
 /// Checks a snapshot at the moment when a client has received it.
 pub fn check_attested(model: &MatchModel, served: Served) -> Verdict {
-    let stands =
-        |it: &&Vouch| !served.comes_well_after(model.orders.revoked_at(it.seat, it.generation));
+    let stands = |it: &&Vouch| !served.comes_after(model.orders.revoked_at(it.seat, it.generation));
     let standing: Vec<_> = vouches(model, served.turn, served.digest).filter(stands).collect();
     let seats: SeatSet = standing.iter().map(|it| it.seat).collect();
     // An official names a substitute by its generation, so two seats' substitutes may be one player.
@@ -85,7 +81,7 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
     for &served in &model.served {
         let Served { turn, digest, .. } = served;
         let backers: SeatSet = vouches(model, turn, digest).map(|it| it.seat).collect();
-        let in_time = |by| by <= turn + PROMPT_TURNS || served.comes_well_after(model.closed(by));
+        let in_time = |by| by <= turn + PROMPT_TURNS || served.comes_after(model.closed(by));
         let reports = model.reports.iter().filter(|report| report.turn == turn);
         let heard = reports.filter(|report| model.heard_by(report).is_some_and(in_time));
         let mut hashes = vouches(model, turn, digest).map(|it| it.claim.hash);
