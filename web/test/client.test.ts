@@ -34,7 +34,9 @@ test("a new edge is asked for the next turn, and gets what was not saved, in ord
   assert.equal(second.url, "b");
   assert.deepEqual(
     second.heard(),
-    framed(from(1), report, input(6, 11), input(7, 12), { kind: "ready" }),
+    framed(from(1), { kind: "want_receipts" }, report, input(6, 11), input(7, 12), {
+      kind: "ready",
+    }),
   );
   second.turns(log.turns[0]!, log.add(items.input(0, 7, [12])), log.add(items.ended));
   assert.deepEqual(play("input_saved", "input_lost", "ended"), [
@@ -65,7 +67,7 @@ test("a report or outcome that may have died with its connection is sent on ever
   }
 });
 
-test("every report of a long catch-up is sent again, until a later input is saved", (t) => {
+test("every report of a long catch-up is sent again, until its receipt", (t) => {
   const { client, log, newest, play, wait } = scripted(t);
   const first = newest().open().welcome();
   for (let turns = 0; turns < 3000; turns++) first.turns(log.add());
@@ -76,10 +78,27 @@ test("every report of a long catch-up is sent again, until a later input is save
   const second = newest().open().welcome({ head: 3000 });
   assert.ok(second.heard().includes(oldest));
 
-  second.turns(log.add(items.input(0, client.send(Uint8Array.of(7)), [7])));
-  second.reset();
+  second.say(new Writer().u32(11).u32(1)).reset();
   wait(100);
-  assert.ok(!newest().open().welcome({ head: 3001 }).heard().includes(oldest));
+  const heard = newest().open().welcome({ head: 3000 }).heard();
+  const next = framed({ kind: "report", turn: 10, hash: 11n })[0]!;
+  assert.deepEqual([heard.includes(oldest), heard.includes(next)], [false, true]);
+});
+
+test("reports beyond the window wait for a receipt, and no input overtakes them", (t) => {
+  const { client, newest, play } = scripted(t);
+  const edge = newest().open().welcome();
+  play();
+  edge.heard();
+  const turns = Array.from({ length: 9000 }, (_, turn) => turn);
+  for (const turn of turns) client.report(turn, 7n);
+  const seq = client.send(Uint8Array.of(1));
+  client.finish();
+  const reports = framed(...turns.map((turn) => ({ kind: "report", turn, hash: 7n }) as const));
+  assert.deepEqual(edge.heard().slice(1), reports.slice(0, 8192));
+  edge.say(new Writer().u32(11).u32(1000));
+  const rest = [...reports.slice(8192), ...framed(input(seq, 1), { kind: "finish" })];
+  assert.deepEqual(edge.heard(), rest);
 });
 
 test("silence starts a race of the other edges, and a false alarm costs no turn", (t) => {
@@ -181,6 +200,7 @@ test("a player vouches when it is due, and uploads only what it still has", (t) 
   assert.deepEqual(
     edge.heard(),
     framed(
+      { kind: "want_receipts" },
       { kind: "vouch", claim: claimOf(0, 1n, state) },
       { kind: "cannot_upload", turn: 77 },
       { kind: "upload", turn: 0, packedLen: bytes.length, offset: 0, bytes },

@@ -63,6 +63,8 @@ pub enum ClientMessage<'a> {
         /// The snapshot's turn.
         turn: TurnNumber,
     },
+    /// Asks for a `Receipt` whenever more of this player's reports and vouches are saved.
+    WantReceipts,
 }
 
 /// Where a client's stream of turns should begin.
@@ -198,6 +200,11 @@ pub enum ServerMessage<'a> {
     Withdrawn {
         /// The snapshot's turn.
         turn: TurnNumber,
+    },
+    /// Says which reports need never be sent again. It comes only after `WantReceipts`.
+    Receipt {
+        /// How many of the reports and vouches since this connection's `Hello` are saved.
+        reports: u64,
     },
 }
 

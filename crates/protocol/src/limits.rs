@@ -19,9 +19,9 @@ pub const WINDOW_INPUTS: usize = 256;
 /// The most payload bytes that those inputs may hold together.
 pub const WINDOW_BYTES: usize = 32 * 1024;
 
-/// The most hash reports that a seat may have on their way. The SDK, the edge and the room each
-/// keep up to this many. A player that catches up sends them in a burst, and two hours of a match
-/// at the default settings make 7,200.
+/// The most hash reports that a seat may have sent and not had a receipt for. The SDK holds any more
+/// back, and the edge leaves them unread. A player that catches up sends reports in a burst, and two
+/// hours of a match at the default settings make 7,200.
 pub const WINDOW_REPORTS: usize = 8192;
 
 /// How many of them the room saves with each turn of this period. The seat's inputs wait for the

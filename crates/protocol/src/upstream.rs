@@ -197,6 +197,8 @@ pub enum ToEdge<'a> {
     /// The answer to `Confirm`. The host has saved an entry since that came, so it was still the
     /// leader, and the feed has been told of every withdrawal until then.
     Confirmed { feed: FeedId },
+    /// The first `reports` reports and vouches since this connection's `Attach` are saved.
+    Receipt { feed: FeedId, seat: Seat, conn: u64, reports: u64 },
 }
 
 /// Why a host closed a feed.

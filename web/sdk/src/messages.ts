@@ -44,6 +44,7 @@ export type ClientMessage =
   | { kind: "watch"; primary: number }
   | { kind: "return"; version: number; ticket: string }
   | { kind: "loaded"; turn: number }
+  | { kind: "want_receipts" }
   | Action;
 
 export interface Welcome {
@@ -77,6 +78,7 @@ export type ServerMessage =
   | { kind: "snapshot"; header: SnapshotHeader }
   | { kind: "refused"; seq: number; why: Refusal }
   | { kind: "upload_wanted" | "withdrawn"; turn: number }
+  | { kind: "receipt"; reports: number }
   | { kind: "alive" }
   | { kind: "pong"; token: number }
   | { kind: "move"; edges: EdgeAddress[] }
@@ -89,7 +91,7 @@ const ACTIONS = [
 ] as const;
 const SERVER_MESSAGES = [
   ...["turn", "welcome", "snapshot", "chunk", "refused"],
-  ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn"],
+  ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn", "receipt"],
 ] as const;
 const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
 const CLOSE_REASONS = [
@@ -129,6 +131,8 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     to.u32(6).u32(message.primary);
   } else if (message.kind === "loaded") {
     to.u32(8).u32(message.turn);
+  } else if (message.kind === "want_receipts") {
+    to.u32(9);
   } else {
     writeAction(to.u32(1), message);
   }
@@ -180,6 +184,8 @@ function readMessage(from: Reader): ServerMessage {
     case "upload_wanted":
     case "withdrawn":
       return { kind, turn: from.u32() };
+    case "receipt":
+      return { kind, reports: Number(from.u64()) };
     case "alive":
       return { kind };
     case "pong":

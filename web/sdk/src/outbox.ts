@@ -1,7 +1,7 @@
 // The messages that a player has to send, each kept until it can no longer need resending.
 //
 // There are three kinds: inputs, hash reports, and intents such as "I am ready". A new connection
-// is sent the recent reports, every unsaved input in order and all intents. The room ignores
+// is sent every report that has no receipt, every unsaved input in order and all intents. The room ignores
 // duplicates.
 
 import { INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS } from "./limits.js";
@@ -12,21 +12,6 @@ import type { Input } from "./turn.js";
 
 /** The outbox holds this many send windows of inputs: one in flight, and the rest waiting. */
 const BACKLOG_WINDOWS = 4;
-/**
- * A report is never acknowledged. It is resent after a reconnect until turns have kept arriving for
- * this long after it was sent, by which time the room must have saved it.
- */
-const REPORT_RESEND_WINDOW_MS = 3000;
-/**
- * A gap between turns that counts as a stall, being longer than any period. Turns that arrive after
- * a stall may have been made before a report was sent, so they do not show that it was saved.
- */
-const STALL_MS = 1500;
-/**
- * Beyond this many, a report is also forgotten once an input that was sent after it is saved. A
- * client whose connections never last the resend window would otherwise resend ever more.
- */
-const REPORTS_RECENT = 256;
 const RETRY_REFUSED_MS = 200;
 
 export type Send = (message: ClientMessage) => void;
@@ -42,16 +27,6 @@ interface Pending {
 
 type Report = Action & { kind: "report" | "vouch" };
 
-interface QueuedReport {
-  action: Report;
-  due: number;
-  sentAt: number | null;
-  /** The number that the next input had when this was last sent. */
-  nextSeq: number;
-  /** Whether the standby has been sent a copy too. */
-  isHedged: boolean;
-}
-
 /** A standing statement by the player, which is sent again on every new connection. */
 type Intent = "ready" | "want_pause" | "outcome" | "finish" | "leave";
 
@@ -64,9 +39,14 @@ export class Outbox {
    */
   private savedAhead: { turn: number; length: number }[] = [];
   private retryAt: number | null = null;
-  private lastTurnAt = 0;
-  private flowingSince = 0;
-  private reports: QueuedReport[] = [];
+  /** The reports that have no receipt, and how many of them the current connection has been sent. */
+  private readonly reports: Report[] = [];
+  private reportsSent = 0;
+  /** How many of the sent reports the standby has been sent too. */
+  private reportsHedged = 0;
+  private reportsDue = Infinity;
+  /** How many reports the current connection has given a receipt for, once it has been asked to. */
+  private receipted: number | null = null;
   private readonly intents = new Map<Intent, { action: ClientMessage; sent: boolean }>();
 
   constructor(private readonly notify: Notify) {}
@@ -102,8 +82,8 @@ export class Outbox {
 
   /** Queues a report. It is sent with the next input, which saves a packet, or else at `due`. */
   pushReport(action: Report, due: number): void {
-    this.reports.push({ action, due, sentAt: null, nextSeq: Infinity, isHedged: false });
-    if (this.reports.length > WINDOW_REPORTS) this.reports.shift();
+    this.reports.push(action);
+    this.reportsDue = Math.min(this.reportsDue, due);
   }
 
   setIntent(action: ClientMessage & { kind: Intent }): void {
@@ -125,8 +105,7 @@ export class Outbox {
   rewind(): void {
     [this.retryAt, this.savedAhead] = [null, []];
     for (const input of this.inputs) input.state = "unsent";
-    for (const report of this.reports)
-      [report.due, report.sentAt, report.isHedged] = [0, null, false];
+    [this.reportsSent, this.reportsHedged, this.reportsDue, this.receipted] = [0, 0, 0, null];
     for (const intent of this.intents.values()) intent.sent = false;
   }
 
@@ -135,14 +114,14 @@ export class Outbox {
     this.savedAhead = this.savedAhead.filter((input) => input.turn > turn);
   }
 
-  /** Notes the arrival of a live turn, which shows that the connection reaches the room. */
-  turnArrived(now: number): void {
-    if (now - this.lastTurnAt > STALL_MS) this.flowingSince = now;
-    this.lastTurnAt = now;
-    if (now < this.flowingSince + REPORT_RESEND_WINDOW_MS) return;
-    this.reports = this.reports.filter(
-      ({ sentAt }) => now < (sentAt ?? now) + REPORT_RESEND_WINDOW_MS,
-    );
+  /** Notes that the first `reports` of the current connection are saved. */
+  takeReceipt(reports: number): void {
+    if (this.receipted === null) return;
+    const count = Math.max(Math.min(reports - this.receipted, this.reportsSent), 0);
+    this.receipted += count;
+    this.reports.splice(0, count);
+    this.reportsSent -= count;
+    this.reportsHedged = Math.max(this.reportsHedged - count, 0);
   }
 
   /**
@@ -156,8 +135,6 @@ export class Outbox {
       this.savedAhead.push({ turn, length: payload.length });
       const saved = seq === landed.seq && equalBytes(payload, landed.payload);
       this.notify({ kind: saved ? "input_saved" : "input_lost", seq });
-      while (saved && this.reports.length > REPORTS_RECENT && this.reports[0]!.nextSeq <= seq)
-        this.reports.shift();
     }
   }
 
@@ -182,16 +159,18 @@ export class Outbox {
     if (this.retryAt !== null && now >= this.retryAt) this.takeBackRefused();
     // Reports that are due go first. A connection that soon breaks might otherwise deliver only the
     // inputs, again and again, and a divergence would be flagged late.
-    if (this.reports.some(({ sentAt, due }) => sentAt === null && now >= due))
-      this.flushReports(now, send);
-    const sentInput = this.retryAt === null && this.flushInputs(now, send);
+    if (now >= this.reportsDue) this.flushReports(send);
+    // Reports beyond the window wait for a receipt. Inputs then wait too, because a saved input
+    // shows that the reports before it have arrived.
+    const reportsHeld = this.reports.length > WINDOW_REPORTS;
+    const sentInput = this.retryAt === null && !reportsHeld && this.flushInputs(now, send);
     const intents = [...this.intents.values()].filter(({ sent }) => !sent);
     if (!sentInput && intents.length === 0) return;
-    this.flushReports(now, send);
-    const inputsHeld = this.inputs.at(-1)?.state === "unsent";
+    this.flushReports(send);
+    const isHolding = reportsHeld || this.inputs.at(-1)?.state === "unsent";
     for (const intent of intents) {
-      // `finish` and `leave` may end the seat's play, so they must not overtake an input.
-      if (inputsHeld && (intent.action.kind === "finish" || intent.action.kind === "leave"))
+      // `finish` and `leave` may end the seat's play, so they must not overtake anything.
+      if (isHolding && (intent.action.kind === "finish" || intent.action.kind === "leave"))
         continue;
       send(intent.action);
       intent.sent = true;
@@ -199,17 +178,16 @@ export class Outbox {
   }
 
   /**
-   * Sends the standby a copy of each input that only the first connection has. The recent reports
+   * Sends the standby a copy of each input that only the first connection has. The unsaved reports
    * go first, or a player whose inputs all took this path could diverge without being flagged.
    */
   hedgeInputs(send: Send): void {
     if (this.oldestUnhedgedSentAt === Infinity) return;
-    for (const report of this.reports) {
-      if (report.sentAt === null || report.isHedged) continue;
-      const { turn, hash } = report.action.kind === "vouch" ? report.action.claim : report.action;
+    for (const report of this.reports.slice(this.reportsHedged, this.reportsSent)) {
+      const { turn, hash } = report.kind === "vouch" ? report.claim : report;
       send({ kind: "report", turn, hash });
-      report.isHedged = true;
     }
+    this.reportsHedged = this.reportsSent;
     for (const input of this.inputs.filter((input) => input.unhedgedSince !== null)) {
       send({ kind: "input", seq: input.seq, payload: input.payload });
       input.unhedgedSince = null;
@@ -226,11 +204,15 @@ export class Outbox {
     for (const input of this.inputs.slice(lastSent + 1)) input.state = "unsent";
   }
 
-  private flushReports(now: number, send: Send): void {
-    for (const report of this.reports.filter(({ sentAt }) => sentAt === null)) {
-      send(report.action);
-      [report.sentAt, report.nextSeq] = [now, this.nextSeq];
+  private flushReports(send: Send): void {
+    const unsent = this.reports.slice(this.reportsSent, WINDOW_REPORTS);
+    if (unsent.length > 0 && this.receipted === null) {
+      this.receipted = 0;
+      send({ kind: "want_receipts" });
     }
+    unsent.forEach((report) => send(report));
+    this.reportsSent += unsent.length;
+    this.reportsDue = this.reportsSent < this.reports.length ? 0 : Infinity;
   }
 
   private flushInputs(now: number, send: Send): boolean {

@@ -249,8 +249,6 @@ export class Session {
         this.readTurn(turn, spec);
         this.outbox.primaryDelivered(turn.number);
         if (turn.number < this.head) return;
-        // Only the connection that carries the reports can show that it leads to the room.
-        this.outbox.turnArrived(now);
         // The primary is timed only while joining, which may be slow. The standby is pinged.
         const roundTripMs = this.standby.ready?.roundTripMs ?? conn.roundTripMs ?? 0;
         return this.hedge.primaryDelivered(now, periodMs(spec), roundTripMs);
@@ -268,6 +266,8 @@ export class Session {
         }
         // A newer snapshot will do, unless it could skip a turn that holds one of our inputs.
         return this.reject(message.turn, this.stream.received);
+      case "receipt":
+        return this.outbox.takeReceipt(message.reports);
       case "refused":
         return this.outbox.refused(now, message.seq, message.why);
       case "upload_wanted":

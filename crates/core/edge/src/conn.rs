@@ -90,6 +90,9 @@ pub struct Player {
     /// How much more of a snapshot it may upload without being charged for the bytes.
     pub upload_bytes: usize,
     pub unsaved: Unsaved,
+    /// How many of its reports and vouches are saved, and whether it has asked to be told.
+    pub reports_saved: u64,
+    pub wants_receipts: bool,
     /// The player's account of how the game ended. No turn acknowledges it, so it is sent to every
     /// new leader.
     pub outcome: Option<Box<[u8]>>,
@@ -137,6 +140,16 @@ impl Conn {
         match &mut self.state {
             ConnState::Admitted(client) => Some(client),
             _ => None,
+        }
+    }
+
+    /// Whether it is a player whose window of reports is full, and which is left unread for that.
+    pub fn awaits_receipt(&self) -> bool {
+        match &self.state {
+            ConnState::Admitted(Client { role: Role::Player(player), .. }) => {
+                player.unsaved.is_full()
+            }
+            _ => false,
         }
     }
 

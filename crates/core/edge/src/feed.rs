@@ -6,7 +6,6 @@ use crate::ring::Ring;
 use crate::scheduler::TURN_WAIT_MAX;
 use crate::snapshot_lookups::SnapshotLookups;
 use crate::unsaved::FeedProgress;
-use crate::upstream::SILENT_AFTER;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::limits::SEATS_MAX;
@@ -94,10 +93,6 @@ pub struct Feed {
     last_turn_at: Option<Time>,
     /// When a follower last relayed a turn that the leader had not delivered.
     relayed_at: Option<Time>,
-    /// Since when turns have come from the leader without a stall.
-    flowing_since: Time,
-    /// The round trip to the leader when its last turn came.
-    pub round_trip: Duration,
     /// How many times the match has been seen to pause or resume.
     pause_changes: u32,
     /// Whether a new turn has arrived and the match has not paused since. Old turns do not count,
@@ -139,8 +134,6 @@ impl Feed {
             saved_inputs: [None; SEATS],
             last_turn_at: None,
             relayed_at: None,
-            flowing_since: Time::ZERO,
-            round_trip: Duration::ZERO,
             pause_changes: 0,
             running: false,
             lateness: Duration::ZERO,
@@ -158,11 +151,7 @@ impl Feed {
     /// Starts to load the fields that a player's action reads.
     pub fn prefetch(&self) {
         prefetch::value(&self.state);
-        prefetch::value(&self.spec);
         prefetch::value(&self.saved_inputs);
-        prefetch::value(&self.last_turn_at);
-        prefetch::value(&self.flowing_since);
-        prefetch::value(&self.round_trip);
         prefetch::value(&self.pause_changes);
     }
 
@@ -244,16 +233,7 @@ impl Feed {
 
     /// Returns what the feed's turns have shown about which of a seat's actions are saved.
     pub fn seen(&self, seat: Seat) -> FeedProgress {
-        let Feed { flowing_since, pause_changes, .. } = *self;
-        let last_turn_at = self.last_turn_at.unwrap_or_default();
-        FeedProgress {
-            input: self.saved_inputs[seat.index()],
-            period: self.period(),
-            last_turn_at,
-            flowing_since,
-            hidden_delay: self.period() + self.round_trip,
-            pause_changes,
-        }
+        FeedProgress { input: self.saved_inputs[seat.index()], pause_changes: self.pause_changes }
     }
 
     /// Adds a turn from the leader, which must be the next one that the ring expects.
@@ -281,11 +261,6 @@ impl Feed {
         }
         self.ring.push(turn.bytes());
         self.head = self.head.max(self.ring.next());
-        // A turn this late may have been held up on its way, so it says nothing of what is saved
-        // now.
-        if gap.is_none_or(|gap| gap > self.period() + SILENT_AFTER) {
-            self.flowing_since = now;
-        }
         // While turns are relayed, the ring keeps more of them, because there is no leader to fetch
         // a page from.
         if now - self.state_since < BACKLOG_KEPT_FOR || self.is_relayed(now) {
@@ -298,10 +273,9 @@ impl Feed {
         }
     }
 
-    /// Adds a turn from a follower. Such a turn does not show that the leader is receiving this
-    /// edge's messages, so it restarts `flowing_since`.
+    /// Adds a turn from a follower.
     pub fn push_relayed(&mut self, now: Time, turn: Turn) {
-        (self.relayed_at, self.flowing_since) = (Some(now), now);
+        self.relayed_at = Some(now);
         self.push(now, turn);
     }
 

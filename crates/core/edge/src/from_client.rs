@@ -2,7 +2,7 @@
 
 use crate::capacity::{Claim, Kind, Verdict};
 use crate::conn::{Client, ConnState, Cursor, Player, Role};
-use crate::feed::{Feed, FeedKey, FeedState};
+use crate::feed::{Feed, FeedKey, FeedState, Route};
 use crate::meter::Meter;
 use crate::scheduler::{Class, Work};
 use crate::standby::Intent;
@@ -153,9 +153,17 @@ impl Edge {
                 client.loaded = Some(turn);
                 Ok(())
             }
-            (Ok(ClientMessage::Act(_) | ClientMessage::Outcome(_)), _) => {
-                Err((CloseReason::Malformed, "only players act"))
+            (
+                Ok(ClientMessage::WantReceipts),
+                ConnState::Admitted(Client { role: Role::Player(player), .. }),
+            ) => {
+                player.wants_receipts = true;
+                Ok(())
             }
+            (
+                Ok(ClientMessage::Act(_) | ClientMessage::Outcome(_) | ClientMessage::WantReceipts),
+                _,
+            ) => Err((CloseReason::Malformed, "only players act")),
             (Ok(_), _) => Err((CloseReason::Malformed, "only a standby sends that message")),
         }
     }
@@ -166,10 +174,17 @@ impl Edge {
         let feed = &self.feeds[client.feed];
         let player = client.role.player().expect("only players act");
         let seat = player.seat;
-        match (player.unsaved.take(now, feed.seen(seat), action), action) {
+        let is_crowded = |route: Route| self.upstreams[&route.host].is_crowded();
+        if player.unsaved.has_burst() && feed.route().is_some_and(is_crowded) {
+            player.unsaved.hold();
+        }
+        // An upload is not kept, and may overtake anything.
+        let is_held = player.unsaved.is_held()
+            && !matches!(action, Action::Upload { .. } | Action::CannotUpload { .. });
+        match (player.unsaved.take(feed.seen(seat), action), action) {
             (Ok(true), _) => {
                 self.counts.inputs_taken += u64::from(matches!(action, Action::Input { .. }));
-                if let Some(route) = feed.route() {
+                if let Some(route) = feed.route().filter(|_| !is_held) {
                     self.upstream(route).send(&ToHost::Act { feed: route.id, seat, action });
                 }
             }
@@ -234,6 +249,8 @@ impl Edge {
                     has_claimed_seat: false,
                     upload_bytes: 0,
                     unsaved,
+                    reports_saved: 0,
+                    wants_receipts: false,
                     outcome: None,
                 }))
             }

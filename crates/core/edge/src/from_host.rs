@@ -1,6 +1,6 @@
 //! Handles the messages that hosts send to an edge.
 
-use crate::conn::{Client, Cursor};
+use crate::conn::{Client, Cursor, Player};
 use crate::feed::{Feed, FeedKey, FeedState, Route};
 use crate::fetch_queue::Fetch;
 use crate::scheduler::{Class, Work};
@@ -67,6 +67,7 @@ impl Edge {
             | ToEdge::Attached { feed, .. }
             | ToEdge::Displaced { feed, .. }
             | ToEdge::Confirmed { feed }
+            | ToEdge::Receipt { feed, .. }
             | ToEdge::Page { feed, .. }
             | ToEdge::Snapshot { feed, .. }
             | ToEdge::SnapshotWithdrawn { feed, .. }
@@ -100,9 +101,11 @@ impl Edge {
             _ if self.feeds[key].state != FeedState::Open(route) => {
                 return Err(Malformed::BadMessage);
             }
-            ToEdge::Turn { bytes, .. } => {
-                self.feeds[key].round_trip = self.upstream(route).round_trip(now);
-                self.on_turn(now, key, Turn::parse(bytes)?)?;
+            ToEdge::Turn { bytes, .. } => self.on_turn(now, key, Turn::parse(bytes)?)?,
+            ToEdge::Receipt { seat, conn, reports, .. } => {
+                if let Some((id, _)) = self.seated(key, seat, conn) {
+                    self.on_receipt(now, id, reports);
+                }
             }
             ToEdge::Attached { seat, conn, epoch, first_seq, .. } => {
                 if let Some((id, client)) = self.seated(key, seat, conn) {
@@ -228,6 +231,21 @@ impl Edge {
             for &conn in feed.views.values() {
                 self.scheduler.push(Class::Spectator, Work::Write(conn), since);
             }
+        }
+    }
+
+    fn on_receipt(&mut self, now: Time, id: ConnId, reports: u64) {
+        let conn = self.conns.get_mut(id).expect("it holds a seat");
+        let was_unread = conn.awaits_receipt();
+        let player = conn.client().and_then(|client| client.role.player());
+        let player = player.expect("only players are seated");
+        player.reports_saved += player.unsaved.take_receipt(reports) as u64;
+        // It goes with the next write, which is usually the turn that has just come.
+        if let Player { wants_receipts: true, reports_saved: reports, .. } = *player {
+            conn.notify(&ServerMessage::Receipt { reports });
+        }
+        if was_unread && conn.is_readable {
+            self.readable(now, id);
         }
     }
 

@@ -113,7 +113,7 @@ impl Edge {
         self.upstream(route).send_now(&ToHost::Open { feed: route.id, match_id, from, urgency });
         self.counts.feeds_opened += 1;
         players.into_iter().flatten().for_each(|conn| self.attach(now, conn));
-        standbys.into_iter().flatten().for_each(|conn| self.forward_again(now, conn));
+        standbys.into_iter().flatten().for_each(|conn| self.forward_again(conn));
     }
 
     /// Asks the leader for a player's seat, and resends every action of the player that is not
@@ -143,12 +143,24 @@ impl Edge {
         if let Some(outcome) = &player.outcome {
             upstream.send(&ToHost::Outcome { feed: route.id, seat, outcome });
         }
-        if upstream.is_crowded() {
-            player.unsaved.shed_old_reports();
+        player.unsaved.rewind();
+        self.release_held_actions(conn);
+    }
+
+    /// Sends the leader the actions of a player that were held back, unless they are a burst and the
+    /// upstream connection is crowded. The sweep then tries again.
+    pub(crate) fn release_held_actions(&mut self, conn: ConnId) {
+        let Some(client) = self.conns.client(conn) else { return };
+        let feed = &self.feeds[client.feed];
+        let (Some(player), Some(route)) = (client.role.player(), feed.route()) else { return };
+        let upstream =
+            self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection");
+        if !(player.unsaved.has_burst() && upstream.is_crowded()) {
+            let seat = player.seat;
+            player.unsaved.release(feed.seen(seat), |action| {
+                upstream.send(&ToHost::Act { feed: route.id, seat, action });
+            });
         }
-        player.unsaved.resend(now, feed.seen(seat), |action| {
-            upstream.send(&ToHost::Act { feed: route.id, seat, action });
-        });
     }
 
     pub(crate) fn close_feed(&mut self, now: Time, key: FeedKey) {

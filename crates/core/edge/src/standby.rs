@@ -87,6 +87,8 @@ struct Active {
     renewed_at: Time,
     /// The inputs and reports that are not saved yet. They are forwarded again if the leader changes.
     unsaved: Unsaved,
+    /// Whether a copy has found those full, after which no more are forwarded.
+    has_lost_a_copy: bool,
 }
 
 /// The turns that an active standby is sent.
@@ -191,7 +193,11 @@ impl Edge {
                 // The first connection has a copy too, so this one is dropped and never refused.
                 let Some(active) = &mut standby.active else { return Ok(()) };
                 let (key, seat) = (active.feed, active.seat);
-                if active.unsaved.take(now, self.feeds[key].seen(seat), copy) == Ok(true) {
+                let seen = self.feeds[key].seen(seat);
+                active.unsaved.forget_reports_before_saved_inputs(seen);
+                // An input must not be saved without a report that went before it.
+                active.has_lost_a_copy |= active.unsaved.is_full();
+                if !active.has_lost_a_copy && active.unsaved.take(seen, copy) == Ok(true) {
                     self.forward(key, seat, copy);
                 }
             }
@@ -241,8 +247,15 @@ impl Edge {
         let feed = self.feed_for(now, match_id, start);
         self.check_generation(now, feed, seat, generation)?;
         self.feeds[feed].standbys[seat.index()] = Some(id);
-        let active =
-            Active { feed, seat, wanted, since: now, renewed_at: now, unsaved: Unsaved::default() };
+        let active = Active {
+            feed,
+            seat,
+            wanted,
+            since: now,
+            renewed_at: now,
+            unsaved: Unsaved::default(),
+            has_lost_a_copy: false,
+        };
         self.conns.standby(id).expect("it was one just now").active = Some(Box::new(active));
         if is_new_feed {
             self.open_feed(now, feed);
@@ -261,13 +274,13 @@ impl Edge {
 
     /// Forwards a standby's unsaved inputs again, to a leader at which its feed has just been
     /// opened.
-    pub(crate) fn forward_again(&mut self, now: Time, id: ConnId) {
+    pub(crate) fn forward_again(&mut self, id: ConnId) {
         let Some(mut active) = self.conns.standby(id).and_then(|it| it.active.take()) else {
             return;
         };
         let Active { feed, seat, unsaved, .. } = &mut *active;
-        unsaved
-            .resend(now, self.feeds[*feed].seen(*seat), |input| self.forward(*feed, *seat, input));
+        unsaved.rewind();
+        unsaved.release(self.feeds[*feed].seen(*seat), |copy| self.forward(*feed, *seat, copy));
         self.conns.standby(id).expect("it was one just now").active = Some(active);
     }
 

@@ -162,6 +162,7 @@ impl Edge {
         if self.conns.get(id).is_some_and(|conn| conn.is_readable) {
             self.readable(now, id);
         }
+        self.visit_player(now, id);
         let Some(conn) = self.conns.get(id) else { return Ok(()) };
         let client = match &conn.state {
             ConnState::Admitted(client) => client,
@@ -207,6 +208,18 @@ impl Edge {
             None => self.schedule(now, id),
         }
         self.check_progress(now, id)
+    }
+
+    /// Attends to a player whose burst of reports is being held back or left unread.
+    fn visit_player(&mut self, now: Time, id: ConnId) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        if conn.awaits_receipt() {
+            // Its silence is the edge's doing.
+            conn.heard_at = now;
+        }
+        if conn.client().and_then(|it| it.role.player()).is_some_and(|it| it.unsaved.is_held()) {
+            self.release_held_actions(id);
+        }
     }
 
     /// Fails if a client has waited too long for something that the edge owes it. A client whose

@@ -160,5 +160,7 @@ impl Edge {
 }
 
 fn may_read(now: Time, conn: &Conn) -> bool {
-    !conn.meter.is_over_limit(now) && conn.notices.len() < NOTICES_BYTES_MAX
+    !conn.meter.is_over_limit(now)
+        && conn.notices.len() < NOTICES_BYTES_MAX
+        && !conn.awaits_receipt()
 }

@@ -1,50 +1,31 @@
 //! Keeps the actions of one player that may not be saved yet, and that a failing leader could
 //! therefore lose. They are all sent again to the next leader, so the player notices nothing.
+//!
+//! An input is kept until a turn holds it, and a report or a vouch until the leader's receipt.
 
-use crate::upstream::SILENT_AFTER;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::{Action, Refusal, SnapshotClaim};
-use ironfield_protocol::limits::{
-    INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS, reports_per_turn,
-};
-use ironfield_protocol::{InputSeq, PassGeneration, StateHash, Time, TurnNumber};
+use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS};
+use ironfield_protocol::{InputSeq, PassGeneration, StateHash, TurnNumber};
 use std::collections::VecDeque;
-use std::time::Duration;
 
-/// How long after it was forwarded a report or a vouch is taken to be saved. No turn acknowledges
-/// either. But if the leader's turns have kept coming for this long without a stall, it has saved
-/// them too: a leader stops closing turns when it cannot save them, so slow saves show as stalls.
-/// A report that an unsaved input follows is kept in any case, until that input is saved.
-const REPORT_SAVED_WITHIN: Duration = Duration::from_secs(1);
-
-// A delay that is too short to count as a stall must not make a report look saved.
-const _: () = assert!(SILENT_AFTER.as_millis() < REPORT_SAVED_WITHIN.as_millis());
-
-/// The capacity for reports that a player keeps. What a burst adds beyond it, up to 200 KB, is freed.
-const REPORTS_CAPACITY_KEPT: usize = 128;
+/// More unsaved reports than this are a burst. A burst waits while the upstream connection is
+/// crowded, and its memory is freed afterwards.
+const BURST_REPORTS: usize = 128;
 
 /// What a feed's turns have shown so far, from which the edge tells which actions are saved.
 #[derive(Clone, Copy, Default)]
 pub struct FeedProgress {
     /// The seat's newest saved input.
     pub input: Option<InputSeq>,
-    pub period: Duration,
-    pub last_turn_at: Time,
-    /// Since when turns have come from the leader without a stall.
-    pub flowing_since: Time,
-    /// How much older than the saves allow its turns may be, without any stall to show for it. That
-    /// is a period and the round trip to the leader.
-    pub hidden_delay: Duration,
     /// How many times the match has paused or resumed. Either one cancels all earlier requests to
     /// do so.
     pub pause_changes: u32,
 }
 
-impl FeedProgress {
-    /// When the room will come to a report that is sent `now`, behind this many others.
-    fn reached_at(&self, now: Time, ahead: usize) -> Time {
-        now + self.period * (ahead / reports_per_turn(self.period)) as u32
-    }
+enum Report {
+    Hash(TurnNumber, StateHash),
+    Vouch(Box<SnapshotClaim>),
 }
 
 #[derive(Default)]
@@ -57,10 +38,14 @@ pub struct Unsaved {
     /// The generation of the player's pass, which limits its input numbers.
     generation: PassGeneration,
 
-    /// Each report, with the time at which the room should have come to it, and the number of
-    /// the last input before it.
-    reports: VecDeque<(Time, InputSeq, TurnNumber, StateHash)>,
-    vouch: Option<(Time, SnapshotClaim)>,
+    reports: VecDeque<Report>,
+    /// How many of those came before the newest input.
+    reports_before_input: usize,
+    /// How many reports the present leader has given a receipt for.
+    receipted: u64,
+    /// If actions are being held back, how many of `reports` the leader has been sent. Nothing may
+    /// overtake the rest, because a saved input shows that every report before it is saved.
+    held_from: Option<usize>,
 
     ready: bool,
     /// The player's last request to pause or resume, and `FeedProgress::pause_changes` when it was
@@ -75,19 +60,14 @@ impl Unsaved {
         Unsaved { generation, ..Unsaved::default() }
     }
 
-    /// Keeps `action`, and returns whether it should be forwarded to the leader. A refused input is
-    /// not kept, so that copy of it can never reach a turn.
-    pub fn take(&mut self, now: Time, seen: FeedProgress, action: Action) -> Result<bool, Refusal> {
+    /// Keeps `action`, and returns whether it is news for the leader. A refused input is not kept, so
+    /// that copy of it can never reach a turn.
+    pub fn take(&mut self, seen: FeedProgress, action: Action) -> Result<bool, Refusal> {
         self.forget(seen);
         match action {
             Action::Input { seq, payload } => return self.take_input(seq, payload),
-            Action::Report { turn, hash } => self.keep_report(now, seen, turn, hash),
-            Action::Vouch(claim) => {
-                // Only the newest snapshot is worth a vote, but a vouch is also a report.
-                if let Some((_, older)) = self.vouch.replace((now, claim)) {
-                    self.keep_report(now, seen, older.turn, older.hash);
-                }
-            }
+            Action::Report { turn, hash } => self.reports.push_back(Report::Hash(turn, hash)),
+            Action::Vouch(claim) => self.reports.push_back(Report::Vouch(Box::new(claim))),
             Action::Ready => self.ready = true,
             Action::WantPause(wants_pause) => self.pause = Some((wants_pause, seen.pause_changes)),
             Action::Finish => self.finish = true,
@@ -105,12 +85,13 @@ impl Unsaved {
         prefetch::end_of_ring(self.reports.as_slices());
     }
 
-    fn keep_report(&mut self, now: Time, seen: FeedProgress, turn: TurnNumber, hash: StateHash) {
-        if self.reports.len() == WINDOW_REPORTS {
-            self.reports.pop_front();
-        }
-        let after = self.newest_taken.max(self.newest_saved).unwrap_or(0);
-        self.reports.push_back((seen.reached_at(now, self.reports.len()), after, turn, hash));
+    /// Whether it has a whole window of reports. The player is then left unread.
+    pub fn is_full(&self) -> bool {
+        self.reports.len() >= WINDOW_REPORTS
+    }
+
+    pub fn has_burst(&self) -> bool {
+        self.reports.len() > BURST_REPORTS
     }
 
     fn take_input(&mut self, seq: InputSeq, payload: &[u8]) -> Result<bool, Refusal> {
@@ -134,7 +115,7 @@ impl Unsaved {
         {
             return Err(Refusal::WindowFull);
         }
-        self.newest_taken = Some(seq);
+        (self.newest_taken, self.reports_before_input) = (Some(seq), self.reports.len());
         self.inputs.push_back((seq, payload.len() as u16));
         self.payloads.extend_from_slice(payload);
         Ok(true)
@@ -155,42 +136,63 @@ impl Unsaved {
         if let Some(seq) = seen.input {
             self.saved(seq);
         }
-        let wait = REPORT_SAVED_WITHIN + seen.hidden_delay;
-        let is_saved = |sent: Time| seen.last_turn_at - sent.max(seen.flowing_since) > wait;
-        let is_in_doubt = |after| !self.inputs.is_empty() && self.newest_saved <= Some(after);
-        while self
-            .reports
-            .front()
-            .is_some_and(|&(sent, after, ..)| is_saved(sent) && !is_in_doubt(after))
-        {
-            self.reports.pop_front();
-        }
-        if self.reports.len() <= REPORTS_CAPACITY_KEPT / 2 {
-            self.reports.shrink_to(REPORTS_CAPACITY_KEPT);
-        }
-        self.vouch.take_if(|(sent, _)| is_saved(*sent));
         self.pause.take_if(|(_, changes)| *changes != seen.pause_changes);
     }
 
-    /// Forgets all but the newest reports, for when there is no room to resend a whole burst.
-    pub fn shed_old_reports(&mut self) {
-        self.reports.drain(..self.reports.len().saturating_sub(REPORTS_CAPACITY_KEPT));
+    /// Takes the leader's receipt for the first `reports` that it was sent, and returns how many of
+    /// them had none yet.
+    pub fn take_receipt(&mut self, reports: u64) -> usize {
+        let sent = self.held_from.unwrap_or(self.reports.len());
+        let count = sent.min(reports.saturating_sub(self.receipted) as usize);
+        self.receipted += count as u64;
+        self.held_from = self.held_from.map(|sent| sent - count);
+        self.forget_reports(count);
+        count
     }
 
-    /// Passes every action that is still kept to `send`, with the inputs in their order and `Leave`
-    /// last. Reports come before inputs, so that no input is saved ahead of a report before it.
-    pub fn resend(&mut self, now: Time, seen: FeedProgress, mut send: impl FnMut(Action)) {
+    /// Forgets the reports that a saved input followed. This is for a standby, which gets no receipts.
+    pub fn forget_reports_before_saved_inputs(&mut self, seen: FeedProgress) {
+        self.forget(seen);
+        if self.inputs.is_empty() {
+            self.forget_reports(self.reports_before_input);
+        }
+    }
+
+    fn forget_reports(&mut self, count: usize) {
+        self.reports.drain(..count);
+        self.reports_before_input = self.reports_before_input.saturating_sub(count);
+        if self.reports.len() <= BURST_REPORTS / 2 {
+            self.reports.shrink_to(BURST_REPORTS);
+        }
+    }
+
+    /// Holds back every action from now on, until `release`.
+    pub fn hold(&mut self) {
+        self.held_from.get_or_insert(self.reports.len());
+    }
+
+    /// Holds back everything that is kept, for a new leader.
+    pub fn rewind(&mut self) {
+        (self.held_from, self.receipted) = (Some(0), 0);
+    }
+
+    pub fn is_held(&self) -> bool {
+        self.held_from.is_some()
+    }
+
+    /// Passes what was held back to `send`, with the inputs in their order and `Leave` last. Reports
+    /// come before inputs, so that no input is saved ahead of a report before it.
+    pub fn release(&mut self, seen: FeedProgress, mut send: impl FnMut(Action)) {
+        let Some(sent) = self.held_from.take() else { return };
         self.forget(seen);
         if self.ready {
             send(Action::Ready);
         }
-        for (ahead, (reached_at, _, turn, hash)) in self.reports.iter_mut().enumerate() {
-            *reached_at = seen.reached_at(now, ahead);
-            send(Action::Report { turn: *turn, hash: *hash });
-        }
-        if let Some((sent, claim)) = &mut self.vouch {
-            *sent = now;
-            send(Action::Vouch(*claim));
+        for report in self.reports.range(sent..) {
+            send(match *report {
+                Report::Hash(turn, hash) => Action::Report { turn, hash },
+                Report::Vouch(ref claim) => Action::Vouch(**claim),
+            });
         }
         let mut payloads = &self.payloads[..];
         for &(seq, len) in &self.inputs {
@@ -209,61 +211,55 @@ impl Unsaved {
 mod tests {
     use super::*;
 
-    #[test]
-    fn the_memory_of_a_burst_of_reports_is_freed_once_they_are_saved() {
-        let (mut unsaved, mut seen) = (Unsaved::default(), FeedProgress::default());
-        let report = Action::Report { turn: 0, hash: 7.into() };
-        for _ in 0..WINDOW_REPORTS {
-            unsaved.take(Time::ZERO, seen, report).unwrap();
-        }
-        seen.last_turn_at = Time::ZERO + 2 * REPORT_SAVED_WITHIN;
-        unsaved.take(seen.last_turn_at, seen, report).unwrap();
-        assert!(unsaved.reports.capacity() <= REPORTS_CAPACITY_KEPT);
+    fn report(turn: TurnNumber) -> Action<'static> {
+        Action::Report { turn, hash: 7.into() }
     }
 
-    #[test]
-    fn a_burst_of_reports_is_kept_for_as_long_as_the_room_needs_to_save_it() {
-        let period = Duration::from_millis(250);
-        let (mut unsaved, mut seen) =
-            (Unsaved::default(), FeedProgress { period, ..FeedProgress::default() });
-        for turn in 0..4 * reports_per_turn(period) as TurnNumber {
-            unsaved.take(Time::ZERO, seen, Action::Report { turn, hash: 7.into() }).unwrap();
-        }
-        seen.last_turn_at = Time::ZERO + REPORT_SAVED_WITHIN + period * 3 / 2;
-        let mut resent = 0;
-        unsaved.resend(seen.last_turn_at, seen, |_| resent += 1);
-        assert_eq!(resent, 2 * reports_per_turn(period));
-    }
-
-    #[test]
-    fn a_report_is_kept_while_the_input_after_it_is_unsaved_and_is_resent_ahead_of_it() {
-        let period = Duration::from_millis(100);
-        let (mut unsaved, mut seen) =
-            (Unsaved::default(), FeedProgress { period, ..FeedProgress::default() });
-        let report = |turn| Action::Report { turn, hash: 7.into() };
-        let input = |seq| Action::Input { seq, payload: b"" };
-        for action in [report(10), input(1), report(20), input(2)] {
-            unsaved.take(Time::ZERO, seen, action).unwrap();
-        }
-        (seen.input, seen.last_turn_at) = (Some(1), Time::ZERO + 2 * REPORT_SAVED_WITHIN);
-        let mut expected = [report(20), input(2)].into_iter();
-        unsaved.resend(seen.last_turn_at, seen, |it| assert_eq!(Some(it), expected.next()));
+    fn assert_resends(unsaved: &mut Unsaved, seen: FeedProgress, expected: &[Action]) {
+        let mut expected = expected.iter();
+        unsaved.rewind();
+        unsaved.release(seen, |it| assert_eq!(Some(&it), expected.next()));
         assert_eq!(expected.next(), None);
     }
 
     #[test]
-    fn a_vouch_that_a_newer_one_replaces_is_still_resent_as_a_report() {
-        let (mut unsaved, seen, mut resent) = (Unsaved::default(), FeedProgress::default(), vec![]);
-        for turn in [20, 40] {
-            let claim = SnapshotClaim { turn, hash: 7.into(), digest: Default::default(), len: 1 };
-            unsaved.take(Time::ZERO, seen, Action::Vouch(claim)).unwrap();
+    fn the_memory_of_a_burst_of_reports_is_freed_once_they_are_saved() {
+        let (mut unsaved, seen) = (Unsaved::default(), FeedProgress::default());
+        for _ in 0..WINDOW_REPORTS {
+            unsaved.take(seen, report(0)).unwrap();
         }
-        unsaved.resend(Time::ZERO, seen, |action| match action {
-            Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. }) => {
-                resent.push(turn)
-            }
-            _ => {}
+        unsaved.take_receipt(WINDOW_REPORTS as u64);
+        assert!(unsaved.reports.capacity() <= BURST_REPORTS);
+    }
+
+    #[test]
+    fn a_report_is_kept_while_the_input_after_it_is_unsaved_and_is_resent_ahead_of_it() {
+        let (mut unsaved, mut seen) = (Unsaved::default(), FeedProgress::default());
+        let input = |seq| Action::Input { seq, payload: b"" };
+        for action in [report(10), input(1), report(20), input(2), report(30)] {
+            unsaved.take(seen, action).unwrap();
+        }
+        seen.input = Some(1);
+        unsaved.take_receipt(1);
+        unsaved.forget_reports_before_saved_inputs(seen);
+        assert_resends(&mut unsaved, seen, &[report(20), report(30), input(2)]);
+        seen.input = Some(2);
+        unsaved.forget_reports_before_saved_inputs(seen);
+        assert_resends(&mut unsaved, seen, &[report(30)]);
+    }
+
+    #[test]
+    fn a_vouch_that_a_newer_one_follows_is_still_resent() {
+        let (mut unsaved, seen) = (Unsaved::default(), FeedProgress::default());
+        let vouches = [20, 40].map(|turn| {
+            Action::Vouch(SnapshotClaim {
+                turn,
+                hash: 7.into(),
+                digest: Default::default(),
+                len: 1,
+            })
         });
-        assert_eq!(resent, [20, 40]);
+        vouches.into_iter().for_each(|vouch| _ = unsaved.take(seen, vouch));
+        assert_resends(&mut unsaved, seen, &vouches);
     }
 }

@@ -29,8 +29,9 @@ pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A round trip of this length is slow. It is all the lateness that P10 (keeps the rate) allows.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(250);
 
-/// A batch of this length has room for about thirty full windows of reports. One for every seat could
-/// overflow the connection, which would then be dialled again and sent the same.
+/// A connection is crowded when the host may have this much left to read, which is about thirty full
+/// windows of reports. One for every seat could overflow the connection, which would then be dialled
+/// again and sent the same.
 const CROWDED_BYTES: usize = 4 << 20;
 
 pub struct Upstream {
@@ -46,7 +47,10 @@ pub struct Upstream {
     flushed_at: Time,
     pinged_at: Time,
     awaits_pong: bool,
-    last_round_trip: Duration,
+    /// How many bytes have been flushed since the last ping that was answered, and how many of those
+    /// went before the one that is not.
+    unread_bytes: usize,
+    bytes_before_ping: usize,
     /// When the first of an unbroken run of slowly answered pings was sent.
     slow_since: Option<Time>,
     heartbeat_at: Time,
@@ -67,7 +71,8 @@ impl Upstream {
             flushed_at: now,
             pinged_at: now,
             awaits_pong: true,
-            last_round_trip: Duration::ZERO,
+            unread_bytes: 0,
+            bytes_before_ping: 0,
             slow_since: None,
             heartbeat_at: now,
             cut_off_since: None,
@@ -87,9 +92,9 @@ impl Upstream {
         self.urgent = true;
     }
 
-    /// Whether the batch is so long that it should be given nothing that can be spared.
+    /// Whether the host has so much left to read that it should be sent nothing that can wait.
     pub fn is_crowded(&self) -> bool {
-        self.out.len() >= CROWDED_BYTES
+        self.unread_bytes + self.out.len() >= CROWDED_BYTES
     }
 
     /// Sends a heartbeat with the next batch, if one is due.
@@ -109,6 +114,7 @@ impl Upstream {
         let interval = if is_spare { SPARE_PING_EVERY } else { PING_EVERY };
         if !self.awaits_pong && now - self.pinged_at >= interval {
             (self.pinged_at, self.awaits_pong) = (now, true);
+            self.bytes_before_ping = self.unread_bytes + self.out.len();
             self.send(&ToHost::Ping);
         }
     }
@@ -119,6 +125,7 @@ impl Upstream {
             return false;
         }
         (self.urgent, self.flushed_at) = (false, now);
+        self.unread_bytes += self.out.len();
         out.clear();
         out.append(&mut self.out);
         self.out.shrink_to(64 * 1024);
@@ -127,7 +134,9 @@ impl Upstream {
 
     pub fn pong(&mut self, now: Time, connected: bool) {
         self.slow_since = self.slow_since(now).filter(|_| self.is_pong_late(now));
-        (self.awaits_pong, self.last_round_trip) = (false, now - self.pinged_at);
+        self.awaits_pong = false;
+        self.unread_bytes =
+            self.unread_bytes.saturating_sub(std::mem::take(&mut self.bytes_before_ping));
         self.cut_off_since = if connected { None } else { self.cut_off_since.or(Some(now)) };
     }
 
@@ -137,12 +146,6 @@ impl Upstream {
     pub fn failing_since(&self, now: Time) -> Option<Time> {
         let silent = self.awaits_pong && now - self.pinged_at >= SILENT_AFTER;
         self.cut_off_since.or(silent.then_some(self.pinged_at))
-    }
-
-    /// How long the last ping took to be answered, or the present one has taken, if that is longer.
-    pub fn round_trip(&self, now: Time) -> Duration {
-        let so_far = if self.awaits_pong { now - self.pinged_at } else { Duration::ZERO };
-        self.last_round_trip.max(so_far)
     }
 
     /// Since when no ping has been answered promptly, if the last was not.

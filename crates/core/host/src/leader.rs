@@ -7,6 +7,7 @@ mod handover;
 mod maintenance;
 mod officials;
 pub mod pages;
+mod receipts;
 mod room_effects;
 pub mod state;
 mod subscribers;
@@ -53,6 +54,7 @@ impl Leader {
             unsaved: VecDeque::new(),
             waiters: Waiters::default(),
             revocations: VecDeque::new(),
+            receipts: VecDeque::new(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
             handover: None,
@@ -189,26 +191,31 @@ impl Leading<'_> {
         }
 
         let mut records = Vec::with_capacity(64 * self.state.len());
+        let mut receipts = Vec::new();
         let mut load_by_rate = [Load::default(); u64::BITS as usize];
         for (slot, hosted) in self.state.rooms() {
             let turn_hz = hosted.room.spec().turn_hz;
             if due_rates & 1 << turn_hz != 0
                 && !hosted.room.is_ended()
-                && let Some(sequencer) =
-                    self.leader.led(slot).and_then(|led| led.sequencer.as_mut())
+                && let Some(led) = self.leader.led(slot)
+                && let Some(sequencer) = &mut led.sequencer
             {
                 command::put_record(&mut records, slot, |out| sequencer.close(now, unix_s, out));
+                led.collect_receipts(&mut receipts);
                 self.perform_room_effects(slot);
                 let load = &mut load_by_rate[usize::from(turn_hz)];
                 load.rooms += 1;
                 load.seats += u32::from(hosted.room.spec().seats);
             }
         }
-        if !records.is_empty() {
+        // A receipt needs an entry even if it is only for repeats, whose first copies may be unsaved.
+        if !records.is_empty() || !receipts.is_empty() {
             // The sequencers have already moved on to the next turn, so these records must not be
             // dropped.
             let index = self.consensus.propose(&Command::Records(&records), self.cx);
-            self.leader.unsaved.push_back((index.expect("a leader that may propose"), now));
+            let index = index.expect("a leader that may propose");
+            self.leader.unsaved.push_back((index, now));
+            self.leader.receipts.extend(receipts.into_iter().map(|receipt| (index, receipt)));
         }
         for (&turn_hz, pace) in &mut self.leader.paces {
             let load = load_by_rate[usize::from(turn_hz)];
@@ -250,6 +257,7 @@ impl Leading<'_> {
             _ => {}
         }
         self.announce_revocations(index);
+        self.send_receipts(index);
         self.answer_waiters(index, outcome);
     }
 }

@@ -18,7 +18,7 @@ mod uploads;
 pub use report_scan::{ReportScan, ScanResult};
 
 use crate::record::{LeagueNote, Note};
-use crate::{Room, snapshot_vote};
+use crate::{Room, SEATS, snapshot_vote};
 use divergence::DivergenceDetector;
 use inputs::Inputs;
 use ironfield_prefetch::Depth;
@@ -75,6 +75,10 @@ pub struct Sequencer {
     inputs: Inputs,
     lifecycle: Lifecycle,
     detector: DivergenceDetector,
+    /// How many reports and vouches each seat's present connection has sent.
+    reports_received: [u64; SEATS],
+    /// The seats that have sent one since their last receipt.
+    owed_receipts: SeatSet,
     uploads: Box<Uploads>,
     /// Whether nobody has asked for a recent snapshot. Most polls then need not touch `uploads`.
     uploads_idle: bool,
@@ -98,6 +102,8 @@ impl Sequencer {
             inputs: Inputs::new(&spec, &room.state),
             lifecycle: Lifecycle::new(&room.state, now),
             detector: DivergenceDetector::new(room),
+            reports_received: [0; SEATS],
+            owed_receipts: SeatSet::EMPTY,
             uploads: Box::new(Uploads::new(policy, now)),
             uploads_idle: false,
             first_turn: room.turns(),
@@ -119,6 +125,8 @@ impl Sequencer {
         self.detach(now, seat);
         self.lifecycle.attach(seat);
         self.uploads.attach(seat);
+        self.detector.attach(seat);
+        self.reports_received[seat.index()] = 0;
         let first_seq = self.inputs.first_seq(seat, &self.record.state);
         self.inputs.restart(seat, &self.record.state);
         // A match that has ended takes no inputs, and gets no more records.
@@ -148,7 +156,10 @@ impl Sequencer {
     /// to use.
     pub fn act_by_standby(&mut self, seat: Seat, action: Action) {
         let state = &self.record.state;
-        if !state.playing.contains(seat) || state.phase == Phase::Ended {
+        if !state.playing.contains(seat)
+            || state.phase == Phase::Ended
+            || !self.detector.admits_copy(seat)
+        {
             return;
         }
         match action {
@@ -176,6 +187,10 @@ impl Sequencer {
         let state = &self.record.state;
         if !self.lifecycle.attached().contains(seat) || state.phase == Phase::Ended {
             return;
+        }
+        if matches!(action, Action::Report { .. } | Action::Vouch(_)) {
+            self.reports_received[seat.index()] += 1;
+            self.owed_receipts.insert(seat);
         }
         match action {
             Action::Input { seq, payload } => {
@@ -264,6 +279,14 @@ impl Sequencer {
             }
         });
         true
+    }
+
+    /// Takes the next receipt that is due after [`Sequencer::close`]: a seat, and how many reports and
+    /// vouches it has sent since it was attached. Send it once every record so far is saved.
+    pub fn next_receipt(&mut self) -> Option<(Seat, u64)> {
+        let seat = self.owed_receipts.iter().find(|&seat| !self.detector.has_backlog(seat))?;
+        self.owed_receipts.remove(seat);
+        Some((seat, self.reports_received[seat.index()]))
     }
 
     /// Dates the start or the end of play, in a match that has just left phase `before`.

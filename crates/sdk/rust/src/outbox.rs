@@ -1,7 +1,7 @@
 //! The messages that a player has to send, each kept until it can no longer need resending.
 //!
 //! There are three kinds: inputs, hash reports, and intents such as "I am ready". A new connection
-//! is sent the recent reports, every unsaved input in order and all intents. The room ignores
+//! is sent every report that has no receipt, every unsaved input in order and all intents. The room ignores
 //! duplicates.
 
 use crate::output::{ConnId, Output};
@@ -17,16 +17,6 @@ use std::time::Duration;
 /// The outbox holds four send windows of inputs: one in flight, and three waiting.
 const BACKLOG_INPUTS: usize = 4 * WINDOW_INPUTS;
 const BACKLOG_BYTES: usize = 4 * WINDOW_BYTES;
-
-/// A report is never acknowledged. It is resent after a reconnect until turns have kept arriving
-/// for this long after it was sent, by which time the room must have saved it.
-const REPORT_RESEND_WINDOW: Duration = Duration::from_secs(3);
-/// A turn that is this late counts as a stall. Turns that arrive after a stall may have been made
-/// before a report was sent, so they do not show that it was saved.
-const STALL: Duration = Duration::from_millis(500);
-/// Beyond this many, a report is also forgotten once an input that was sent after it is saved. A
-/// client whose connections never last the resend window would otherwise resend ever more.
-const REPORTS_RECENT: usize = 256;
 
 const RETRY_REFUSED: Duration = Duration::from_millis(200);
 
@@ -74,14 +64,14 @@ pub(crate) struct Outbox {
     /// edge may not have that turn yet, and until then still counts the input against the window.
     saved_ahead: VecDeque<(TurnNumber, usize)>,
     retry_at: Time,
-    /// The reports, each with the time at which it was last sent, and `next_seq` at that time.
-    reports: VecDeque<(Report, Time, InputSeq)>,
+    /// The reports that have no receipt, and how many of them the current connection has been sent.
+    reports: VecDeque<Report>,
     reports_sent: usize,
     /// How many of the sent reports the standby has been sent too.
     reports_hedged: usize,
     reports_due: Time,
-    last_turn_at: Time,
-    flowing_since: Time,
+    /// How many reports the current connection has given a receipt for, once it has been asked to.
+    receipted: Option<u64>,
     pub intents: Intents,
     intents_sent: Intents,
     outcome: Box<[u8]>,
@@ -101,8 +91,7 @@ impl Outbox {
             reports_sent: 0,
             reports_hedged: 0,
             reports_due: Time::NEVER,
-            last_turn_at: Time::ZERO,
-            flowing_since: Time::ZERO,
+            receipted: None,
             intents: Intents::default(),
             intents_sent: Intents::default(),
             outcome: Box::default(),
@@ -145,11 +134,7 @@ impl Outbox {
 
     /// Queues a report. It is sent with the next input, which saves a packet, or else at `due`.
     pub fn push_report(&mut self, report: Report, due: Time) {
-        self.forget_saved_reports();
-        if self.reports.len() == WINDOW_REPORTS {
-            self.pop_report();
-        }
-        self.reports.push_back((report, Time::NEVER, 0));
+        self.reports.push_back(report);
         self.reports_due = self.reports_due.min(due);
     }
 
@@ -166,7 +151,7 @@ impl Outbox {
 
     /// Marks everything as unsent, for a new connection.
     pub fn rewind(&mut self, now: Time) {
-        self.forget_saved_reports();
+        self.receipted = None;
         (self.inputs_sent, self.bytes_sent, self.retry_at) = (0, 0, Time::NEVER);
         (self.reports_sent, self.reports_hedged, self.reports_due) = (0, 0, now);
         self.intents_sent = Intents::default();
@@ -178,39 +163,20 @@ impl Outbox {
         while self.saved_ahead.pop_front_if(|&mut (saved_in, _)| saved_in <= turn).is_some() {}
     }
 
-    /// Notes the arrival of a live turn, which shows that the connection reaches the room.
-    pub fn turn_arrived(&mut self, now: Time, period: Duration) {
-        if now - self.last_turn_at > period + STALL {
-            self.forget_saved_reports();
-            self.flowing_since = now;
-            if self.reports_sent > 0 && self.reports[0].1 + REPORT_RESEND_WINDOW <= now {
-                cov_mark::hit!(client_keeps_a_report_after_a_stalled_turn);
-            }
-        }
-        self.last_turn_at = now;
+    /// Notes that the first `reports` of the current connection are saved.
+    pub fn take_receipt(&mut self, reports: u64) {
+        let Some(receipted) = &mut self.receipted else { return };
+        let count = reports.saturating_sub(*receipted).min(self.reports_sent as u64);
+        *receipted += count;
+        self.reports.drain(..count as usize);
+        self.reports_sent -= count as usize;
+        self.reports_hedged = self.reports_hedged.saturating_sub(count as usize);
     }
 
-    fn forget_saved_reports(&mut self) {
-        while self.reports_sent > 0
-            && self.reports[0].1.max(self.flowing_since) + REPORT_RESEND_WINDOW <= self.last_turn_at
-        {
-            self.pop_report();
-        }
-    }
-
-    fn forget_reports_before(&mut self, saved: InputSeq) {
-        while self.reports.len() > REPORTS_RECENT
-            && self.reports_sent > 0
-            && self.reports[0].2 <= saved
-        {
-            self.pop_report();
-        }
-    }
-
-    fn pop_report(&mut self) {
-        self.reports.pop_front();
-        self.reports_sent = self.reports_sent.saturating_sub(1);
-        self.reports_hedged = self.reports_hedged.saturating_sub(1);
+    /// Whether some reports cannot be sent until a receipt comes. Inputs then wait too, because a
+    /// saved input shows that the reports before it have arrived.
+    fn has_too_many_reports(&self) -> bool {
+        self.reports.len() > WINDOW_REPORTS
     }
 
     /// Notes that a turn holds this input from our seat. Inputs are saved in order, so any earlier
@@ -223,7 +189,6 @@ impl Outbox {
             if seq == landed.seq && *payload == *landed.payload {
                 out.trace(now, || Trace::Acked { seq, payload: payload.into() });
                 out.notify(Notice::InputSaved { seq });
-                self.forget_reports_before(seq);
             } else {
                 out.notify(Notice::InputLost { seq });
             }
@@ -261,7 +226,8 @@ impl Outbox {
     }
 
     pub fn deadline(&self) -> Time {
-        self.reports_due.min(self.retry_at)
+        let is_window_full = self.reports_sent == WINDOW_REPORTS;
+        if is_window_full { self.retry_at } else { self.reports_due.min(self.retry_at) }
     }
 
     pub fn flush(&mut self, now: Time, conn: ConnId, out: &mut Output) {
@@ -273,7 +239,7 @@ impl Outbox {
         if now >= self.reports_due {
             self.flush_reports(now, conn, out);
         }
-        let sent_input = self.flush_inputs(now, conn, out);
+        let sent_input = !self.has_too_many_reports() && self.flush_inputs(now, conn, out);
         if sent_input || self.intents != self.intents_sent {
             self.flush_reports(now, conn, out);
             self.flush_intents(now, conn, out);
@@ -285,13 +251,13 @@ impl Outbox {
         self.inputs.iter().find_map(|input| input.unhedged_since)
     }
 
-    /// Sends the standby a copy of each input that only the first connection has. The recent reports
+    /// Sends the standby a copy of each input that only the first connection has. The unsaved reports
     /// go first, or a player whose inputs all took this path could diverge without being flagged.
     pub fn hedge_inputs(&mut self, now: Time, standby: ConnId, out: &mut Output) {
         if self.oldest_unhedged_sent_at().is_none() {
             return;
         }
-        for (report, ..) in self.reports.range(self.reports_hedged..self.reports_sent) {
+        for report in self.reports.range(self.reports_hedged..self.reports_sent) {
             let (turn, hash) = report.turn_and_hash();
             out.send_on_standby(standby, ClientMessage::Act(Action::Report { turn, hash }));
         }
@@ -336,7 +302,12 @@ impl Outbox {
     }
 
     fn flush_reports(&mut self, now: Time, conn: ConnId, out: &mut Output) {
-        for (report, sent_at, next_seq) in self.reports.range_mut(self.reports_sent..) {
+        let until = self.reports.len().min(WINDOW_REPORTS);
+        if self.reports_sent < until && self.receipted.is_none() {
+            self.receipted = Some(0);
+            out.send(now, conn, ClientMessage::WantReceipts);
+        }
+        for report in self.reports.range(self.reports_sent..until) {
             let (turn, hash) = report.turn_and_hash();
             let action = match report {
                 Report::Hash(..) => Action::Report { turn, hash },
@@ -344,12 +315,13 @@ impl Outbox {
             };
             out.trace(now, || Trace::Reported { turn, hash });
             out.act(now, conn, action);
-            (*sent_at, *next_seq) = (now, self.next_seq);
         }
-        (self.reports_sent, self.reports_due) = (self.reports.len(), Time::NEVER);
+        self.reports_sent = until;
+        self.reports_due = if self.has_too_many_reports() { now } else { Time::NEVER };
     }
 
     fn flush_intents(&mut self, now: Time, conn: ConnId, out: &mut Output) {
+        let holds_nothing = self.inputs_sent == self.inputs.len() && !self.has_too_many_reports();
         let (intents, sent) = (self.intents, &mut self.intents_sent);
         if intents.ready && !std::mem::replace(&mut sent.ready, true) {
             out.act(now, conn, Action::Ready);
@@ -360,8 +332,8 @@ impl Outbox {
         if intents.has_outcome && !std::mem::replace(&mut sent.has_outcome, true) {
             out.send(now, conn, ClientMessage::Outcome(&self.outcome));
         }
-        // `Finish` and `Leave` may end the seat's play, so they must not overtake an input.
-        if self.inputs_sent == self.inputs.len() {
+        // `Finish` and `Leave` may end the seat's play, so they must not overtake anything.
+        if holds_nothing {
             if intents.finish && !std::mem::replace(&mut sent.finish, true) {
                 out.act(now, conn, Action::Finish);
             }

@@ -74,6 +74,7 @@ fn optional_client_messages() -> Vec<Value> {
         ClientMessage::Watch { primary: NodeId(300) },
         ClientMessage::Return { version: VERSION, ticket: "TICKET" },
         ClientMessage::Loaded { turn: 600 },
+        ClientMessage::WantReceipts,
     ];
     messages.map(client_vector).into()
 }
@@ -81,7 +82,9 @@ fn optional_client_messages() -> Vec<Value> {
 /// The messages that only a client which has asked for them is sent.
 fn optional_server_messages() -> Vec<Value> {
     let vector = |it| json!({"message": it, "frame": hex_of(|out| frame::put(out, &it))});
-    [ServerMessage::Withdrawn { turn: 600 }].map(vector).into()
+    [ServerMessage::Withdrawn { turn: 600 }, ServerMessage::Receipt { reports: 300 }]
+        .map(vector)
+        .into()
 }
 
 fn client_vector(message: ClientMessage) -> Value {

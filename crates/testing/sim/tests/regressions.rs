@@ -117,7 +117,6 @@ fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
 
 #[test]
 fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it() {
-    cov_mark::check!(client_keeps_a_report_after_a_stalled_turn);
     sweep(3, 20, |cell, step| {
         cell.matches[0].spec.hash_every_turns = 1;
         cell.matches[0].players[1] = Behaviour::Equivocating;

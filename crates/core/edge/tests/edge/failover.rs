@@ -9,6 +9,12 @@ fn playing() -> (Rig, usize) {
     (rig, player)
 }
 
+/// Has `host` say that it has saved so many reports of the first player.
+fn give_receipt(rig: &mut Rig, host: usize, reports: u64) {
+    let feed = rig.hosts[host].feed.unwrap();
+    rig.host_says(host, &ToEdge::Receipt { feed, seat: Seat(0), conn: 0, reports });
+}
+
 #[test]
 fn the_next_leader_gets_the_epoch_and_all_that_no_turn_has_shown() {
     let (mut rig, player) = playing();
@@ -16,6 +22,7 @@ fn the_next_leader_gets_the_epoch_and_all_that_no_turn_has_shown() {
     rig.acts(player, Action::Ready);
     rig.acts(player, report(1));
     rig.play(20);
+    give_receipt(&mut rig, 0, 1);
     (1..=2).for_each(|seq| rig.acts(player, input(seq)));
     rig.acts(player, report(20));
     rig.save_input(0, 1);
@@ -46,22 +53,39 @@ fn one_hello_asks_for_its_seat_only_once() {
 }
 
 #[test]
-fn a_report_is_kept_for_longer_if_the_leader_is_far_away() {
-    for (turns_for_each_pong, is_resent) in [(1, false), (4, true)] {
+fn a_report_is_kept_until_its_receipt_which_reaches_only_a_player_that_asked() {
+    for has_asked in [false, true] {
         let (mut rig, player) = playing();
-        let report = Action::Report { turn: 1, hash: 9.into() };
-        rig.hosts[0].ignores = Some(|message| matches!(message, ToHost::Ping));
-        rig.acts(player, report);
-        for turn in 1..=14 {
-            rig.play(1);
-            if turn % turns_for_each_pong == 0 {
-                rig.host_says(0, &ToEdge::Pong { connected: true });
-            }
+        if has_asked {
+            rig.says(player, &ClientMessage::WantReceipts);
         }
+        let reports = [0, 1, 2].map(|turn| Action::Report { turn, hash: 9.into() });
+        reports.into_iter().for_each(|report| rig.acts(player, report));
+        rig.play(100);
+        give_receipt(&mut rig, 0, 1);
         rig.elect(1);
         rig.wait_ms(20);
-        assert_eq!(rig.hosts[1].actions().contains(&report), is_resent);
+        assert_eq!(rig.hosts[1].actions(), reports[1..]);
+        give_receipt(&mut rig, 1, 2);
+        rig.play(1);
+        let receipts = rig.clients[player].pick(|message| match message {
+            ServerMessage::Receipt { reports } => Some(reports),
+            _ => None,
+        });
+        assert_eq!(receipts, if has_asked { vec![1, 3] } else { vec![] });
     }
+}
+
+#[test]
+fn a_player_with_a_full_window_of_reports_is_left_unread_and_is_not_timed_out() {
+    let (mut rig, player) = playing();
+    (0..limits::WINDOW_REPORTS as u32)
+        .for_each(|turn| rig.acts(player, Action::Report { turn, hash: 9.into() }));
+    rig.play(200);
+    assert!(!rig.is_read(player) && rig.clients[player].bye().is_none());
+    give_receipt(&mut rig, 0, 100);
+    rig.wait_ms(5);
+    assert_eq!(rig.clients[player].reads, [rig.now]);
 }
 
 #[test]
@@ -90,6 +114,18 @@ fn a_crowd_of_catch_ups_does_not_flood_the_next_leader() {
     rig.wait_ms(20);
     let resent = rig.hosts[1].actions().len();
     assert!((4500 * 40..4500 * 80).contains(&resent), "{resent} reports were resent");
+    rig.wait_ms(500);
+    assert_eq!(rig.hosts[1].actions().len(), 4500 * MATCHES as usize, "the rest follow");
+}
+
+#[test]
+fn a_burst_of_more_than_a_window_loses_no_report_at_a_change_of_leader() {
+    let (mut rig, player) = playing();
+    let reports = || (0..9000).map(|turn| Action::Report { turn, hash: 9.into() });
+    reports().for_each(|report| rig.acts(player, report));
+    rig.elect(1);
+    rig.wait_ms(20);
+    assert!(rig.hosts[1].actions().into_iter().eq(reports()));
 }
 
 #[test]

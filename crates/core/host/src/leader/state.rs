@@ -4,6 +4,7 @@ use crate::cell::Cell;
 use crate::context::Context;
 use crate::group::command::Slot;
 use crate::group::state::State;
+use crate::leader::receipts::Receipt;
 use crate::leader::subscribers::Subscribers;
 use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
@@ -31,6 +32,8 @@ pub struct Leader {
     pub(super) waiters: Waiters,
     /// The entries that revoke a seat's passes and are not yet saved.
     pub(super) revocations: VecDeque<(u64, Slot, Seat)>,
+    /// The receipts for hash reports, each with the entry that must be saved before it is sent.
+    pub(super) receipts: VecDeque<(u64, Receipt)>,
     /// The ids that were given out for matches not yet created, and until when each holds a place.
     pub(super) reserved: BTreeMap<MatchId, Time>,
     pub(super) maintenance: Maintenance,

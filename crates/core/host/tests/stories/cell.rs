@@ -68,6 +68,8 @@ pub struct Cell {
     pub relayed: Vec<(Time, Vec<u8>)>,
     /// For each revocation that came by relay, how many turns had been relayed before it.
     pub relayed_before_revocations: Vec<usize>,
+    pub receipts: Vec<u64>,
+    pub confirmations: usize,
     /// The turns of each page.
     pub pages: Vec<Vec<Vec<u8>>>,
     /// For each feed that was opened, how many old turns came with it.
@@ -362,6 +364,8 @@ impl Cell {
                 self.attached.push(feed);
                 self.first_seqs.push(first_seq);
             }
+            ToEdge::Receipt { reports, .. } => self.receipts.push(reports),
+            ToEdge::Confirmed { .. } => self.confirmations += 1,
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
             ToEdge::Revoked { feed: FeedId(0), .. } => {
                 self.relayed_before_revocations.push(self.relayed.len());

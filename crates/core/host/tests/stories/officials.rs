@@ -142,6 +142,21 @@ fn edges_hear_of_a_revocation_only_once_it_is_saved() {
 }
 
 #[test]
+fn a_leader_gives_receipts_and_confirms_only_while_it_can_save_even_in_a_pause() {
+    let (mut cell, room, [leader, followers @ ..]) = playing();
+    cell.call(leader, Call::Officiate(room, Order::Pause { limit_s: 60 })).unwrap();
+    for is_cut_off in [false, false, true] {
+        cell.cut_off.extend(followers.into_iter().filter(|_| is_cut_off));
+        let action = Action::Report { turn: 0, hash: 7.into() };
+        cell.tell(leader, &ToHost::Act { feed: FEED, seat: SEAT, action });
+        cell.run_ms(150);
+        cell.tell(leader, &ToHost::Confirm { feed: FEED });
+        cell.run_ms(150);
+    }
+    assert_eq!((&cell.receipts[..], cell.confirmations), (&[1, 2][..], 2));
+}
+
+#[test]
 fn a_follower_tells_of_a_revocation_once_and_ahead_of_the_later_turns_that_it_relays() {
     for is_relaying_already in [true, false] {
         let (mut cell, room, [leader, follower, _]) = playing();

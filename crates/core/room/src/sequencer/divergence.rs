@@ -78,6 +78,9 @@ pub(super) struct DivergenceDetector {
 struct Reporter {
     queued: VecDeque<(TurnNumber, StateHash)>,
     early: Vec<(TurnNumber, StateHash)>,
+    /// Whether a copy from the seat's standby has found the queue full. No later copy is taken, of an
+    /// input either, until the seat has a new connection.
+    has_lost_a_copy: bool,
     /// How many late reports the seat has had saved. A late report cannot always be told from a
     /// repeat, so a seat may have only one for each turn of the match, plus a full queue. Otherwise
     /// it could fill the disk.
@@ -122,12 +125,29 @@ impl DivergenceDetector {
         detector
     }
 
-    /// Queues a report, in a match that now has `turns` turns.
+    /// Notes that the seat has a new connection. What the earlier ones left waiting is kept, unless
+    /// reconnecting has piled up so much that most must be repeats. None of it has had a receipt.
+    pub fn attach(&mut self, seat: Seat) {
+        let reporter = &mut self.reporters[seat.index()];
+        reporter.queued.truncate(2 * WINDOW_REPORTS);
+        reporter.has_lost_a_copy = false;
+    }
+
+    /// Whether a copy that has come through the seat's standby may be taken. The connection that
+    /// holds the seat has sent it too.
+    pub fn admits_copy(&mut self, seat: Seat) -> bool {
+        let reporter = &mut self.reporters[seat.index()];
+        reporter.has_lost_a_copy |= reporter.queued.len() >= WINDOW_REPORTS;
+        !reporter.has_lost_a_copy
+    }
+
+    /// Queues a report, in a match that now has `turns` turns. The queue needs no limit here, since
+    /// an edge stops reading a player that has a window of reports without a receipt.
     pub fn receive(&mut self, seat: Seat, turn: TurnNumber, hash: StateHash, turns: TurnNumber) {
         let reporter = &mut self.reporters[seat.index()];
-        if turn < turns && reporter.queued.len() < WINDOW_REPORTS {
+        if turn < turns {
             reporter.queued.push_back((turn, hash));
-        } else if turn >= turns && turn - turns < self.window && reporter.early.len() < EARLY_MAX {
+        } else if turn - turns < self.window && reporter.early.len() < EARLY_MAX {
             reporter.early.push((turn, hash));
         }
         self.reporting.insert(seat);
@@ -152,10 +172,12 @@ impl DivergenceDetector {
         for seat in self.reporting.iter() {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
-            for _ in 0..queued.len().min(self.reports_per_turn) {
-                if let Some((turn, hash)) = self.reporters[seat.index()].queued.pop_front() {
-                    self.record_report(seat, turn, hash, record);
-                }
+            // A repeat takes no space in the record, so it is not counted.
+            let before = self.appended;
+            while ((self.appended - before) as usize) < self.reports_per_turn
+                && let Some((turn, hash)) = self.reporters[seat.index()].queued.pop_front()
+            {
+                self.record_report(seat, turn, hash, record);
             }
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
             if queued.is_empty() && early.is_empty() {

@@ -374,3 +374,13 @@ fn a_full_window_of_reports_holds_an_input_back_for_a_second_at_most() {
         assert!(is_saved, "at {turn_hz} turns a second");
     }
 }
+
+#[test]
+fn a_report_behind_more_than_a_window_of_others_is_compared() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(20);
+    (0..WINDOW_REPORTS).for_each(|_| table.report(1, 20, TRUE));
+    table.report(1, 10, WRONG);
+    table.run(40);
+    assert_eq!(table.flagged(), [10]);
+}

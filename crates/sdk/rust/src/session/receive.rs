@@ -96,6 +96,7 @@ impl Session {
                 self.outbox.refused(now, seq, why, &mut self.out);
             }
             ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
+            ServerMessage::Receipt { reports } if welcomed => self.outbox.take_receipt(reports),
             ServerMessage::Withdrawn { turn }
                 if welcomed && self.playback.snapshot_turn() == Some(turn) =>
             {
@@ -223,12 +224,10 @@ impl Session {
         if self.route.is_current(conn) {
             self.outbox.primary_delivered(turn.number());
         }
-        // Only the connection that carries the reports can show that it leads to the room.
         if let Some(spec) = &self.spec
             && self.route.is_current(conn)
             && turn.number() >= self.head
         {
-            self.outbox.turn_arrived(now, spec.period());
             // The primary is timed only while joining, which may be slow. The standby is pinged.
             let round_trip = self.standby.round_trip().unwrap_or(self.route.round_trip());
             self.hedge.primary_delivered(now, spec.period(), round_trip);

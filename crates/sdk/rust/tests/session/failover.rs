@@ -6,6 +6,7 @@ use ironfield_protocol::turn::Event;
 #[test]
 fn a_silent_edge_is_replaced_and_all_that_was_unsaved_is_sent_again() {
     let mut rig = Rig::playing(100);
+    rig.say(0, ServerMessage::Receipt { reports: 7 });
     let seqs = [b"a", b"b", b"c"].map(|payload| rig.send(payload));
     rig.turn(0, &[(seqs[0], b"a")], &[]);
     rig.session.want_pause(rig.now, true);
@@ -26,7 +27,7 @@ fn a_silent_edge_is_replaced_and_all_that_was_unsaved_is_sent_again() {
 }
 
 #[test]
-fn every_report_of_a_long_catch_up_is_sent_again_until_a_later_input_is_saved() {
+fn every_report_of_a_long_catch_up_is_sent_again_until_its_receipt() {
     let mut rig = Rig::playing(1);
     for _ in 0..3000 {
         rig.close(&[], &[]);
@@ -38,11 +39,28 @@ fn every_report_of_a_long_catch_up_is_sent_again_until_a_later_input_is_saved() 
     rig.welcome(1);
     assert!(rig.conns[1].reported_turns().into_iter().eq((0..=3000).step_by(10)));
 
-    let later = rig.send(b"b");
-    rig.turn(1, &[(later, b"b")], &[]);
+    rig.live(1, 50);
+    rig.say(1, ServerMessage::Receipt { reports: 45 });
     rig.hang_up(1);
     rig.welcome(2);
-    assert_eq!(rig.conns[2].reported_turns().len(), 256);
+    assert!(rig.conns[2].reported_turns().into_iter().eq((450..=3050).step_by(10)));
+}
+
+#[test]
+fn reports_beyond_the_window_wait_for_a_receipt_and_no_input_overtakes_them() {
+    let mut rig = Rig::playing(0);
+    (0..9000).for_each(|turn| rig.session.report(rig.now, turn, 7.into()));
+    let seq = rig.send(b"a");
+    rig.wait(300);
+    assert_eq!(rig.conns[0].input_seqs(), []);
+    for _ in 0..5 {
+        rig.say(0, ServerMessage::Alive);
+        rig.wait(100);
+    }
+    assert_eq!(rig.conns[0].reported_turns().len(), 8192);
+    rig.say(0, ServerMessage::Receipt { reports: 1000 });
+    assert!(rig.conns[0].reported_turns().into_iter().eq(0..9000));
+    assert_eq!(rig.conns[0].actions().last(), Some(&Action::Input { seq, payload: b"a" }));
 }
 
 #[test]
