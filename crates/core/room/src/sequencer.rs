@@ -9,6 +9,7 @@ mod divergence;
 mod inputs;
 mod lifecycle;
 mod orders;
+mod owed_flags;
 mod record_builder;
 mod report_scan;
 mod scan_schedule;

@@ -7,6 +7,7 @@
 //! reports on disk, on another thread: see `report_scan`.
 
 use super::RoomEffect;
+use super::owed_flags::{FLAGS_AHEAD_MAX, FLAGS_PER_TURN_MAX, OwedFlags};
 use super::record_builder::RecordBuilder;
 use super::report_scan::{ReportScan, ScanResult, Spans};
 use super::scan_schedule::ScanSchedule;
@@ -23,10 +24,6 @@ use std::collections::{BTreeSet, VecDeque};
 /// How many turns a flag waits for more reports, so that it can name the minority. Even with hashes
 /// 20 turns apart, a state that went wrong is then flagged within 32 turns.
 const FLAG_WAIT_TURNS: TurnNumber = 12;
-
-/// The most flags in one turn. At under 100 bytes each, they fit in what `TURN_BYTES_MAX` leaves
-/// for events.
-const FLAGS_PER_TURN_MAX: usize = 64;
 
 /// How many of a seat's reports about turns that do not exist yet are held until their turn comes.
 /// Such a report can only be a guess.
@@ -55,7 +52,11 @@ pub(super) struct DivergenceDetector {
     /// only within each seat's `read_ahead`, and the rest must be read from disk.
     complete_from: TurnNumber,
     /// The turns at which a divergence has been found but not yet flagged.
-    owed: BTreeSet<TurnNumber>,
+    owed: OwedFlags,
+    /// The turns of the late reports that wait for the next scan, and how many the present scan has.
+    /// Each may turn out to need a flag.
+    unjudged: BTreeSet<TurnNumber>,
+    being_judged: usize,
     /// The turns with late reports that wait for the next scan.
     uncompared: Spans,
     uncompared_saved: Option<TurnNumber>,
@@ -100,7 +101,9 @@ impl DivergenceDetector {
             reporting: SeatSet::EMPTY,
             reports: ReportsByTurn::new(),
             complete_from: room.report_log.complete_from(),
-            owed: BTreeSet::new(),
+            owed: OwedFlags::default(),
+            unjudged: BTreeSet::new(),
+            being_judged: 0,
             uncompared: Spans::default(),
             uncompared_saved: room.report_log.uncompared,
             scans: ScanSchedule::new(room.spec().period()),
@@ -169,12 +172,18 @@ impl DivergenceDetector {
     /// Saves and compares the reports received since the last tick.
     pub fn record_reports(&mut self, record: &mut RecordBuilder) {
         let turns = record.state.turns;
+        // While too many flags may be owed, the seats share half of what one turn can flag.
+        let has_turns = matches!(record.state.phase, Phase::Playing | Phase::Ending);
+        let seats = self.reporting.len().max(1) as usize;
+        let share = if has_turns { FLAGS_PER_TURN_MAX / 2 / seats } else { 0 };
         for seat in self.reporting.iter() {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
             // A repeat takes no space in the record, so it is not counted.
             let before = self.appended;
-            while ((self.appended - before) as usize) < self.reports_per_turn
+            while let recorded = (self.appended - before) as usize
+                && recorded < self.reports_per_turn
+                && (recorded < share || self.flags_ahead() < FLAGS_AHEAD_MAX)
                 && let Some((turn, hash)) = self.reporters[seat.index()].queued.pop_front()
             {
                 self.record_report(seat, turn, hash, record);
@@ -190,6 +199,11 @@ impl DivergenceDetector {
         {
             self.prune(turns);
         }
+    }
+
+    /// How many flags are owed, or may be once the late reports so far are compared.
+    fn flags_ahead(&self) -> usize {
+        self.owed.len() + self.unjudged.len() + self.being_judged
     }
 
     fn record_report(
@@ -221,6 +235,7 @@ impl DivergenceDetector {
             reporter.recent_late.insert((turn, hash));
             reporter.newest_late = Some(turn);
             self.uncompared.insert(turn..=turn);
+            self.unjudged.insert(turn);
         } else {
             self.compare(turn..=turn);
         }
@@ -263,10 +278,7 @@ impl DivergenceDetector {
                 || state.phase == Phase::Ended
                 || self.reports[turn].reporters.covers(awaited)
         };
-        // Newest first, so that a seat that lies about the whole past holds up no fresh flag.
-        let ready = self.owed.iter().rev().copied().filter(is_ready).take(FLAGS_PER_TURN_MAX);
-        for turn in ready.collect::<Vec<_>>().into_iter().rev() {
-            self.owed.remove(&turn);
+        for turn in self.owed.take(self.complete_from, is_ready) {
             let reported = self.reports.entry(turn).or_default();
             let entry = ReportEntry::Flagged { turn, suspects: reported.suspects() };
             reported.add(entry);
@@ -279,7 +291,7 @@ impl DivergenceDetector {
     /// Saves the turn from which the next leader would have to compare reports.
     pub fn note_uncompared(&mut self, record: &mut RecordBuilder) {
         let late = [self.uncompared.first(), self.scans.first_uncompared()];
-        let oldest = late.into_iter().flatten().chain(self.owed.first().copied()).min();
+        let oldest = late.into_iter().flatten().chain(self.owed.first()).min();
         if oldest != self.uncompared_saved {
             self.uncompared_saved = oldest;
             record.note(Note::Uncompared(oldest));
@@ -295,7 +307,9 @@ impl DivergenceDetector {
             expired.uncompared.iter().for_each(|span| self.uncompared.insert(span));
             self.prune(self.pruned_at.max(room.turns()));
         }
-        if self.scans.may_begin(now) {
+        // The allowance of late reports limits how often a seat can cause a scan in this way.
+        let is_piling_up = self.unjudged.len() >= FLAGS_AHEAD_MAX / 2;
+        if self.scans.may_begin(now) || (is_piling_up && self.scans.is_idle()) {
             let request = self.next_request(room);
             self.scans.begin(now, request);
         }
@@ -313,6 +327,7 @@ impl DivergenceDetector {
             Some((seat, first..=turn.saturating_add(READ_AHEAD_REPORTS * hash_every)))
         });
         self.scans_begun += 1;
+        self.being_judged += std::mem::take(&mut self.unjudged).len();
         ReportScan {
             serial: self.scans_begun,
             hash_every,
@@ -326,6 +341,7 @@ impl DivergenceDetector {
         let Some(request) = self.scans.finish(answer.serial) else {
             return self.scans.ask_again(now);
         };
+        self.being_judged = 0;
         for (turn, mut reported) in answer.reports {
             let held = self.reports.entry(turn).or_default();
             reported.merge(turn, held);
@@ -341,6 +357,7 @@ impl DivergenceDetector {
         let meanwhile = std::mem::replace(&mut self.uncompared, answer.uncompared);
         for span in meanwhile.iter() {
             if span.clone().all(|turn| self.knows_around(turn)) {
+                self.unjudged.extract_if(span.clone(), |_| true).for_each(drop);
                 self.compare(span);
             } else {
                 self.uncompared.insert(span);
@@ -359,7 +376,7 @@ impl DivergenceDetector {
         let read_ahead = || self.reporters.iter().filter_map(|seat| seat.read_ahead.as_ref());
         self.reports.retain(|turn, _| {
             *turn >= self.complete_from
-                || self.owed.contains(turn)
+                || self.owed.contains(*turn)
                 || read_ahead().any(|range| range.contains(turn))
         });
         self.len_after_pruning = self.reports.len();

@@ -6,6 +6,7 @@
 //! of its result does not depend on the match's age. Every replica has the same compacted reports,
 //! so a request and its result may also be sent between hosts.
 
+use super::owed_flags::FLAGS_AHEAD_MAX;
 use super::turn_reports::{self, ReportsByTurn, Turns};
 use crate::record;
 use ironfield_protocol::frame::Malformed;
@@ -16,10 +17,6 @@ use std::collections::BTreeSet;
 /// The length of a span. It is more than the longest hash interval, so a turn's neighbours are at
 /// most one span away.
 const SPAN_TURNS: TurnNumber = 64;
-
-/// The most flags that one scan finds. This many fit in the turns before the next scan, which finds
-/// the older ones.
-const OWED_MAX: usize = 1280;
 
 /// A set of turns, rounded out to spans so that it stays small whatever a seat sends.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,7 +97,7 @@ impl ReportScan {
         let (mut owed, mut uncompared) = (BTreeSet::new(), Spans::default());
         // Newest first, so that a seat that lies about the whole past holds up no fresher flag.
         for span in self.uncompared.iter().rev() {
-            if owed.len() < OWED_MAX {
+            if owed.len() < FLAGS_AHEAD_MAX {
                 owed.extend(turn_reports::owed_flags(&reports, span, self.hash_every));
             } else {
                 uncompared.insert(span);

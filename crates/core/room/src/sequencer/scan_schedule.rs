@@ -71,7 +71,8 @@ impl ScanSchedule {
 
     /// Begins a scan, which the next poll asks for.
     pub fn begin(&mut self, now: Time, request: ReportScan) {
-        self.next_due = self.next_due.max(now) + self.spacing;
+        // A scan that begins early must not put the next one off by more than the spacing.
+        self.next_due = self.next_due.clamp(now, now + BURST * self.spacing) + self.spacing;
         let (request, until) = (Arc::new(request), now + TIMEOUT);
         self.state = ScanState::Asked { request, again: now, until, failures: 0 };
     }

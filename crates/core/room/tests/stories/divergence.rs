@@ -1,7 +1,7 @@
 use crate::table::{COMPACT_EVERY_TICKS, TRUE, Table, seats, spec};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::limits::WINDOW_REPORTS;
-use ironfield_protocol::turn::Event;
+use ironfield_protocol::turn::{Divergence, Event};
 use ironfield_protocol::{MatchSpec, Seat, frame};
 
 const WRONG: u64 = 666;
@@ -329,6 +329,20 @@ fn more_old_lies_than_one_scan_takes_are_all_flagged() {
     assert_eq!(table.flagged().len(), 1950);
 }
 
+#[test]
+fn lies_that_pile_up_beyond_one_scan_while_the_disk_is_silent_are_all_flagged() {
+    let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(2) });
+    table.reporting.insert(Seat(0));
+    table.run_through(20_000);
+    table.disk_answers = false;
+    (1..19_000).step_by(2).for_each(|turn| table.report(1, turn, WRONG));
+    table.run(30);
+    table.disk_answers = true;
+    table.fail_over();
+    table.run(40);
+    assert_eq!(table.flagged().len(), 9500);
+}
+
 /// The reports behind such bytes would never be compared, against P17 (divergence flagged).
 #[test]
 fn stored_reports_that_cannot_be_read_are_not_passed_over() {
@@ -383,4 +397,33 @@ fn a_report_behind_more_than_a_window_of_others_is_compared() {
     table.report(1, 10, WRONG);
     table.run(40);
     assert_eq!(table.flagged(), [10]);
+}
+
+/// Each lie begins a run of disagreement, and so needs a flag of its own.
+#[test]
+fn a_burst_of_lies_is_flagged_within_forty_turns_of_being_saved() {
+    for (turn_hz, turns) in [(10, 7800), (1, 50_000)] {
+        let mut table = Table::playing(MatchSpec { turn_hz, hash_every_turns: 1, ..spec(2) });
+        table.reporting.insert(Seat(0));
+        table.run_through(turns);
+        // An input after each window of reports shows when those were saved.
+        let mut saved_in = Vec::new();
+        for (from, seq) in (0..turns).step_by(WINDOW_REPORTS).zip(1..) {
+            for turn in from..turns.min(from + WINDOW_REPORTS as u32) {
+                table.report(1, turn, if turn % 2 == 1 { WRONG } else { TRUE });
+            }
+            table.act(1, Action::Input { seq, payload: b"zzzz" });
+            table.run(1);
+            while !table.turns.last().unwrap().windows(4).any(|it| it == b"zzzz") {
+                table.run(1);
+            }
+            saved_in.push(table.room.turns() - 1);
+        }
+        table.run(40);
+        let is_in_time = |(at, flag): &(u32, Divergence)| {
+            *at <= saved_in[flag.turn as usize / WINDOW_REPORTS] + 40
+        };
+        assert_eq!(table.flags().into_iter().filter(is_in_time).count() as u32, turns / 2);
+        assert!(table.turns.iter().all(|turn| turn.len() < 46_000));
+    }
 }
