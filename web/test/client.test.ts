@@ -131,6 +131,35 @@ test("a turn off the chain never reaches the game, and fails the client in the e
   assert.equal(client.playedTurns, 1);
 });
 
+test("a fork is not blamed on a snapshot that later turns have followed", (t) => {
+  const { log, newest, play, wait } = scripted(t, null);
+  const links = Array.from({ length: 10 }, () => (log.add(), log.link));
+  const [fork, state] = [new Log(), counting.save({ turns: 5n })];
+  for (let turn = 0; turn <= 10; turn++) fork.add(...(turn === 8 ? [items.paused] : []));
+  const edge = newest().open().welcome({ seat: null, head: 10 });
+  edge.snapshot(claimOf(4, 5n, state), links[4]!, state).turns(...log.turns.slice(5));
+  edge.reset();
+  for (let attempt = 0; attempt < 4; attempt++) {
+    wait(1500);
+    newest().open().welcome({ seat: null, head: 11 }).turns(fork.turns[10]!);
+  }
+  const told = play("failed", "snapshot_rejected");
+  assert.deepEqual(told, [{ kind: "failed", failure: new Failure("broken_chain") }]);
+});
+
+test("a match that has ended short of the client's turn is a fork", (t) => {
+  const { log, newest, play } = scripted(t);
+  newest().open().welcome().turns(log.add(), log.add()).bye(0);
+  const told = play("failed", "ended");
+  assert.deepEqual(told, [{ kind: "failed", failure: new Failure("broken_chain") }]);
+});
+
+test("an outcome is refused once it can no longer be sent", (t) => {
+  const { client, log, newest } = scripted(t);
+  newest().open().welcome().turns(log.add(items.ended));
+  assert.throws(() => client.finishWith(Uint8Array.of(1)), new SendError("over"));
+});
+
 test("bad snapshots give way to older ones, and then to the seed", (t) => {
   const { log, newest, play, runner, wait } = scripted(t, null);
   const links = Array.from({ length: 40 }, () => (log.add(), log.link));

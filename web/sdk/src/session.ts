@@ -207,7 +207,8 @@ export class Session {
       this.standby.learn(message.edges);
       this.route.moved(conn, message.edges);
     } else if (message.kind === "bye") {
-      if (message.why === "ended" && welcomed) this.stop("complete");
+      // The last turn ends the session, so this one has had turns that the match has lost.
+      if (message.why === "ended" && welcomed) this.fail("broken_chain");
       else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);
     } else if (welcomed && this.spec) {
       this.readWelcomed(conn, message, this.spec);
@@ -301,7 +302,10 @@ export class Session {
       this.accept(turn, spec);
     } else if (verdict === "broken") {
       if (++this.chainBreaks < CHAIN_BREAKS_MAX) throw new Malformed("a turn off the chain");
-      if (!this.distrustSnapshot()) this.fail("broken_chain");
+      // Once a turn has followed from a snapshot's link, the snapshot is not to blame.
+      const last = this.stream.received - 1;
+      if (this.stream.playback.snapshotTurn === last) this.reject(last);
+      else this.fail("broken_chain");
     }
   }
 

@@ -64,7 +64,8 @@ pub enum Failure {
     /// An edge closed the connection for a reason that retrying will not fix.
     #[error(transparent)]
     Closed(CloseReason),
-    /// Several connections in a row sent a turn that does not continue the hash chain.
+    /// The match no longer has turns that this client was given. Several connections in a row sent a
+    /// turn that does not continue the hash chain, or the match has ended without such a turn.
     #[error("no edge has sent a turn {turn} that follows from the turns before it")]
     BrokenChain {
         /// The number of the turn that was expected.

@@ -111,7 +111,10 @@ impl Session {
                 self.standby.learn(&edges);
                 self.route.moved(now, conn, edges, &mut self.out);
             }
-            ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => self.complete(),
+            // The last turn ends the session, so this one has had turns that the match has lost.
+            ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => {
+                self.fail(Failure::BrokenChain { turn: self.received_turns() });
+            }
             ServerMessage::Bye { why, .. } => {
                 if self.route.closed_by_edge(now, conn, why, &mut self.out) {
                     self.fail(Failure::Closed(why));
@@ -248,8 +251,12 @@ impl Session {
         }
         if turn.number() > next || !turn.follows(link) {
             self.chain_breaks += 1;
-            if self.chain_breaks >= CHAIN_BREAKS_MAX && !self.distrust_snapshot(now) {
-                self.fail(Failure::BrokenChain { turn: next });
+            if self.chain_breaks >= CHAIN_BREAKS_MAX {
+                // Once a turn has followed from a snapshot's link, the snapshot is not to blame.
+                match self.playback.snapshot_turn().filter(|turn| turn + 1 == next) {
+                    Some(turn) => self.reject_snapshot(now, turn),
+                    None => self.fail(Failure::BrokenChain { turn: next }),
+                }
             }
             return Err(ProtocolViolation);
         }

@@ -1,5 +1,5 @@
 use crate::rig::{Rig, SEAT};
-use ironfield_client::{Notice, Trace, claim};
+use ironfield_client::{Failure, Notice, Trace, claim};
 use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Start};
 use ironfield_protocol::turn::{Divergence, Event};
 use ironfield_protocol::{Seat, SeatSet, StateHash};
@@ -95,6 +95,22 @@ fn a_snapshot_is_named_on_each_connection_and_given_up_when_it_is_withdrawn() {
     rig.say(1, ServerMessage::Withdrawn { turn: 80 });
     assert!(rig.notices.contains(&Notice::SnapshotRejected { turn: 80 }));
     assert_eq!(rig.conns[2].start(), Start::Snapshot { before: 100 });
+}
+
+#[test]
+fn a_fork_is_not_blamed_on_a_snapshot_that_later_turns_have_followed() {
+    let mut rig = spectator();
+    let world = rig.world_after(80);
+    serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
+    rig.hang_up(0);
+    rig.log.truncate(98);
+    (0..3).for_each(|_| _ = rig.close(&[], &[]));
+    for _ in 0..4 {
+        rig.wait(100);
+        rig.welcome(rig.newest());
+        rig.deliver(rig.newest(), 100);
+    }
+    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::BrokenChain { turn: 100 })));
 }
 
 #[test]

@@ -45,6 +45,13 @@ fn a_gap_or_a_fork_never_reaches_the_game() {
 }
 
 #[test]
+fn a_match_that_has_ended_short_of_the_clients_turn_is_a_fork() {
+    let mut rig = Rig::playing(3);
+    rig.bye(0, ironfield_protocol::client::CloseReason::Ended);
+    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::BrokenChain { turn: 3 })));
+}
+
+#[test]
 fn a_report_rides_on_an_input_but_does_not_wait_long_or_at_the_end() {
     let mut rig = Rig::playing(3);
     assert_eq!(rig.conns[0].reported_turns(), []);
