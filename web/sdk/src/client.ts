@@ -203,6 +203,7 @@ export class Client {
   finishWith(outcome: Uint8Array): void {
     if (this.seat === null) throw new SendError("spectator");
     if (outcome.length > OUTCOME_BYTES_MAX) throw new SendError("too_large");
+    if (this.session.stage !== "receiving") throw new SendError("over");
     this.session.outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) });
     this.finish();
   }
