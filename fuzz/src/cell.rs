@@ -345,7 +345,7 @@ impl Cell {
             Job::DeleteSegment(id) => return segments.remove(&id).and(None),
             Job::CheckSnapshot { token, header, packed } => Done::SnapshotChecked {
                 token,
-                name: ironfield_core_room::check_snapshot(&header, &packed),
+                checked: ironfield_core_room::check_snapshot(&header, &packed),
             },
             Job::AskArchive { room, term, .. } => {
                 Done::ArchiveAnswered { room, term, answer: InArchive::No }

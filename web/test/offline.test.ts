@@ -36,6 +36,17 @@ test("a state of any length packs and unpacks, whether or not it compresses", ()
   }
 });
 
+test("no match in a packed state begins within twelve bytes of its end, as LZ4 requires", () => {
+  for (let tail = 5; tail <= 20; tail++) {
+    // Nothing repeats but the first four bytes, `tail` bytes from the end.
+    const state = Uint8Array.from({ length: 30 + tail }, (_, at) => at);
+    state.copyWithin(30, 0, 4);
+    const packed = pack(state);
+    assert.deepEqual(unpack(claimOf(0, 0n, state), packed), state);
+    assert.ok(tail >= 12 || packed.length === state.length + 2, `${tail} bytes from the end`);
+  }
+});
+
 test("a block that unpacks to more than was claimed is refused", () => {
   assert.equal(unpack(claimOf(0, 0n, new Uint8Array(100)), pack(new Uint8Array(1 << 20))), null);
 });

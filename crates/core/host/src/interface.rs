@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::Urgency;
-use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId, PackedDigest, TurnNumber};
+use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId, TurnNumber};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -262,10 +262,10 @@ pub enum Done {
         id: SegmentId,
         ok: bool,
     },
-    /// `name` is `None` if the bytes are not those that won the vote.
+    /// `checked` is `None` if the bytes are not those that won the vote.
     SnapshotChecked {
         token: u64,
-        name: Option<PackedDigest>,
+        checked: Option<CheckedSnapshot>,
     },
     /// An attempt to archive a match has ended. `ok` is set only if the archive holds it durably;
     /// otherwise the core asks again later.

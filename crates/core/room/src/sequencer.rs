@@ -354,9 +354,15 @@ impl Sequencer {
         Some(RoomEffect::Withdraw { turn })
     }
 
-    /// Takes the answer to a [`RoomEffect::Check`].
-    pub fn snapshot_checked(&mut self, turn: TurnNumber, seat: Seat, name: Option<PackedDigest>) {
-        self.uploads.checked(turn, seat, name);
+    /// Takes the answer to a [`RoomEffect::Check`]: the name and length of the bytes that are kept, if
+    /// it passed.
+    pub fn snapshot_checked(
+        &mut self,
+        turn: TurnNumber,
+        seat: Seat,
+        kept: Option<(PackedDigest, u32)>,
+    ) {
+        self.uploads.checked(turn, seat, kept);
     }
 
     /// Notes that the caller no longer holds the bytes of this name.

@@ -6,8 +6,8 @@ use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Done};
 use crate::leader::pages::block_read;
 use crate::pending::Purpose;
-use ironfield_core_room::Sequencer;
-use ironfield_protocol::{MatchId, PackedDigest, Time};
+use ironfield_core_room::{CheckedSnapshot, Sequencer};
+use ironfield_protocol::{MatchId, Time};
 
 impl Host {
     pub(super) fn on_done(&mut self, done: Done) {
@@ -35,7 +35,7 @@ impl Host {
             }
             Done::Read { token, blocks } => self.on_read(token, blocks),
             Done::ReportsScanned { token, answer } => self.on_reports_scanned(token, answer),
-            Done::SnapshotChecked { token, name } => self.on_snapshot_checked(token, name),
+            Done::SnapshotChecked { token, checked } => self.on_snapshot_checked(token, checked),
             Done::Archived { room, ok } => {
                 cx.pending.finish_archiving(room);
                 if let Some(mut leading) = self.replicas.leading(room.group(), cx).filter(|_| ok) {
@@ -91,12 +91,15 @@ impl Host {
         }
     }
 
-    fn on_snapshot_checked(&mut self, token: u64, name: Option<PackedDigest>) {
+    fn on_snapshot_checked(&mut self, token: u64, checked: Option<CheckedSnapshot>) {
         let Some(Purpose::Check { room, term, seat, turn, packed }) = self.cx.pending.finish(token)
         else {
             return;
         };
-        if let Some(name) = name {
+        let mut kept = None;
+        if let Some(CheckedSnapshot { name, repacked }) = checked {
+            let packed = repacked.map_or(packed, Into::into);
+            kept = Some((name, packed.len() as u32));
             self.cx.stats.snapshots_accepted += 1;
             let bytes = packed.len() + size_of_val(&(room, name));
             for (room, name) in self.cx.snapshots.insert((room, name), packed, bytes) {
@@ -106,7 +109,7 @@ impl Host {
             self.cx.stats.snapshots_rejected += 1;
         }
         self.tell_sequencer(room, Some(term), |sequencer, _| {
-            sequencer.snapshot_checked(turn, seat, name)
+            sequencer.snapshot_checked(turn, seat, kept)
         });
     }
 

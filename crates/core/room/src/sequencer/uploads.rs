@@ -177,10 +177,13 @@ impl Uploads {
         }
     }
 
-    pub fn checked(&mut self, turn: TurnNumber, seat: Seat, name: Option<PackedDigest>) {
+    pub fn checked(&mut self, turn: TurnNumber, seat: Seat, kept: Option<(PackedDigest, u32)>) {
         let upload = self.take(|u| u.is(seat, turn) && matches!(u.stage, UploadStage::Checking));
-        match (upload, name) {
-            (Some(upload), Some(name)) => self.accept(upload, name),
+        match (upload, kept) {
+            (Some(mut upload), Some((name, packed_len))) => {
+                upload.header.packed_len = packed_len;
+                self.accept(upload, name);
+            }
             // The upload timed out while it was being checked.
             (None, Some(_)) => {}
             (_, None) => self.liars.insert(seat),

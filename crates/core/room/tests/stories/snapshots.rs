@@ -377,6 +377,20 @@ fn only_the_exact_bytes_pass_the_check() {
 }
 
 #[test]
+fn a_block_whose_last_match_is_too_near_its_end_is_packed_again() {
+    for (matched, literals, is_proper) in [(4, 8, true), (7, 5, true), (4, 7, false), (9, 4, false)]
+    {
+        let state = vec![1; usize::from(1 + matched + literals)];
+        let sequences = [0x10 | (matched - 4), 1, 1, 0, literals << 4];
+        let packed = [&sequences[..], &vec![1; literals.into()]].concat();
+        let (claim, packed_len) = (claim(0, TRUE, &state), packed.len() as u32);
+        let header = SnapshotHeader { claim, link: Link::default(), packed_len };
+        let served = if is_proper { packed.clone() } else { lz4_flex::block::compress(&state) };
+        assert_eq!(check_snapshot(&header, &packed).unwrap().name, PackedDigest::of(&served));
+    }
+}
+
+#[test]
 fn a_snapshot_that_the_host_has_no_memory_for_is_asked_for_once_it_has() {
     let mut table = voting(2);
     table.upload_len_max = STATE.len() as u32 - 1;

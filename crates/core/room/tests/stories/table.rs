@@ -200,8 +200,9 @@ impl Table {
                 }
                 RoomEffect::Withdraw { turn } => self.withdrawn.push(turn),
                 RoomEffect::Check { seat, header, packed } => {
-                    let name = check_snapshot(&header, &packed);
-                    self.sequencer.snapshot_checked(header.claim.turn, seat, name);
+                    let kept = check_snapshot(&header, &packed)
+                        .map(|it| (it.name, it.repacked.unwrap_or(packed).len() as u32));
+                    self.sequencer.snapshot_checked(header.claim.turn, seat, kept);
                 }
                 RoomEffect::ScanReports(request) if self.disk_answers => self.answer(&request),
                 RoomEffect::ScanReports(request) => self.unanswered = Some(request),

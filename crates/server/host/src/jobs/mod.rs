@@ -131,7 +131,7 @@ impl Jobs {
             Job::CheckSnapshot { token, header, packed } => {
                 answer(&self.spectators, move |_| Done::SnapshotChecked {
                     token,
-                    name: ironfield_core_room::check_snapshot(&header, &packed),
+                    checked: ironfield_core_room::check_snapshot(&header, &packed),
                 })
             }
             Job::Archive(recording) => self.archive(*recording),
