@@ -265,7 +265,7 @@ pub enum Done {
     /// `checked` is `None` if the bytes are not those that won the vote.
     SnapshotChecked {
         token: u64,
-        checked: Option<CheckedSnapshot>,
+        checked: Option<ironfield_core_room::CheckedSnapshot>,
     },
     /// An attempt to archive a match has ended. `ok` is set only if the archive holds it durably;
     /// otherwise the core asks again later.
