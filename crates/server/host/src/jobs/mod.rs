@@ -4,6 +4,7 @@
 //! another's queue. Live turns come first, then players who resume, spectators, replays and repair.
 
 mod budget;
+mod fair_queue;
 mod reader;
 mod replay;
 mod scrub;
@@ -16,13 +17,17 @@ use crate::archive::{ArchiveJob, Archiver, Question, Receipt};
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use budget::Class;
 use crossbeam_channel::Sender;
+use fair_queue::FairQueue;
 use ironfield_core_host::{Done, InArchive, Job, Recording, Refusal, SegmentId};
+use ironfield_protocol::MatchId;
 use ironfield_protocol::upstream::Urgency;
 use ironfield_server_storage::segment::{self, Segments};
 use reader::Reader;
 use std::io;
 use std::path::Path;
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
+use std::time::Instant;
 use writer::Change;
 
 const fn class(name: &'static str, nice: i32, mib_per_second: Option<u64>) -> Class {
@@ -58,6 +63,8 @@ type Task = Box<dyn FnOnce(&mut Reader) + Send>;
 pub struct Jobs {
     players: Sender<Task>,
     late_reports: Sender<Task>,
+    /// The scans that wait for the thread of late reports. Each of its tasks runs one of them.
+    scans: Arc<Mutex<FairQueue<Task>>>,
     spectators: Sender<Task>,
     archive: Sender<Task>,
     downloads: Sender<Task>,
@@ -86,6 +93,7 @@ impl Jobs {
         let jobs = Jobs {
             players: reader(PLAYERS)?,
             late_reports: reader(LATE_REPORTS)?,
+            scans: Arc::default(),
             spectators: reader(SPECTATORS)?,
             archive: reader(ARCHIVE)?,
             downloads: reader(DOWNLOADS)?,
@@ -114,7 +122,7 @@ impl Jobs {
                     blocks: reader.blocks(room, &segments),
                 });
             }
-            Job::ScanReports { token, job } => answer(&self.late_reports, move |reader| {
+            Job::ScanReports { token, job } => self.scan(job.room, move |reader| {
                 let room = job.room;
                 Done::ReportsScanned {
                     token,
@@ -152,6 +160,22 @@ impl Jobs {
             if !reply.is_closed() {
                 reply.send(reader.replay(&recording).ok_or(Refusal::Unavailable)).ok();
             }
+        });
+    }
+
+    fn scan(&self, room: MatchId, scan: impl FnOnce(&mut Reader) -> Done + Send + 'static) {
+        const UNPOISONED: &str = "no thread panics with the queue locked";
+        let task = Box::new(|reader: &mut Reader| {
+            let done = scan(reader);
+            reader.mailbox.post(Message::Done(done));
+        });
+        let scans = self.scans.clone();
+        scans.lock().expect(UNPOISONED).push(room, task);
+        run(&self.late_reports, move |reader| {
+            let next = scans.lock().expect(UNPOISONED).pop();
+            let ((room, task), began) = (next.expect("each scan has a task"), Instant::now());
+            task(reader);
+            scans.lock().expect(UNPOISONED).charge(room, began.elapsed());
         });
     }
 
