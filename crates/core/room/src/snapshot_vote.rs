@@ -126,7 +126,7 @@ impl SnapshotVote {
         let Stage::Withdrawn { hashes_flagged } = self.stage else { return None };
         let (reporters, second) = (everyone(&self.hashes), self.second_hash);
         let differs = self.hashes.len() > 1 || second.is_some();
-        if !differs || hashes_flagged >= reporters.len() as usize + second.iter().len() {
+        if !differs || hashes_flagged >= reporters.len() + second.iter().len() {
             return None;
         }
         let camps = || self.hashes.iter().copied();

@@ -13,6 +13,7 @@ use ironfield_client::{Config, ConnId, Effect, Failure, Notice, Request, Session
 use ironfield_demo_game::{Script, World as Game};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{ClientMessage, CloseReason, SnapshotClaim};
+use ironfield_protocol::limits::WINDOW_REPORTS;
 use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber, frame};
 use std::time::Duration;
 use udp::UdpSockets;
@@ -28,6 +29,8 @@ pub enum Behaviour {
     Diverging,
     /// The bot follows some true hash reports with a false one, about any turn however old.
     Equivocating,
+    /// Now and then the bot sends more than a window of reports at once, with a false one at each end.
+    Bursting,
     /// The bot vouches for the true snapshot, but uploads other bytes.
     BadBytes,
     /// The bot plays truly, but vouches for a false state under that state's hash.
@@ -235,6 +238,11 @@ impl Bot {
                     let every = world.scenario.matches[self.checker.room].spec.hash_every_turns;
                     let turn = world.events.rng.u32(..=turn) / every * every;
                     self.session.report(now, turn, world.events.rng.u64(..).into());
+                }
+                if self.is(Behaviour::Bursting, now) && turn % 100 == 50 {
+                    self.session.report(now, turn - 40, world.events.rng.u64(..).into());
+                    (0..WINDOW_REPORTS).for_each(|_| self.session.report(now, turn, game.hash()));
+                    self.session.report(now, turn - 20, world.events.rng.u64(..).into());
                 }
             }
             Request::Save { turn } => self.save(game, turn, world),

@@ -174,7 +174,7 @@ impl DivergenceDetector {
         let turns = record.state.turns;
         // While too many flags may be owed, the seats share half of what one turn can flag.
         let has_turns = matches!(record.state.phase, Phase::Playing | Phase::Ending);
-        let seats = self.reporting.len().max(1) as usize;
+        let seats = self.reporting.len().max(1);
         let share = if has_turns { FLAGS_PER_TURN_MAX / 2 / seats } else { 0 };
         for seat in self.reporting.iter() {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
