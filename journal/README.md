@@ -159,16 +159,31 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | What went wrong | State | Id |
 |---|---|---|
 | [A burst of lies about the past was not flagged within 40 turns](bug-a-burst-of-lies-was-flagged-late.md) | fixed | M13 |
+| [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
+| [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
+| [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |
+| [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |
+| [A paused match did not end when every seat left](bug-a-paused-match-outlasted-its-players.md) | fixed | M11 |
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
 | [After an accepted loss, some clients that had seen the lost turns reported no fork](bug-some-clients-reported-no-fork.md) | fixed | C11 |
 | [An edge that was cut off from the leader served a withdrawn forgery, and fed a revoked pass](bug-a-cut-off-edge-served-what-was-revoked.md) | fixed | K5, A7 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
 | [Hash reports were dropped in silence, so a divergence was never flagged](bug-bursts-of-reports-were-dropped.md) | fixed | K9, A3 |
 | [Hostile matches could delay an honest match's flag](bug-hostile-matches-delayed-an-honest-flag.md) | fixed | by reading |
+| [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
+| [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
+| [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
+| [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
+| [Four connections with no key held `/readyz` up for 20 s](bug-flood-of-probes-held-readyz-up.md) | fixed | X10 |
+| [One player's `Finish` broke an official's pause](bug-a-finish-broke-an-officials-pause.md) | fixed | M3 |
 | [Six tests on real processes had races of their own](bug-six-tests-had-races.md) | fixed | T7 |
 | [The TypeScript SDK took an outcome that it could never send](bug-typescript-took-an-outcome-too-late.md) | fixed | C10 |
 | [The TypeScript SDK uploaded blocks that the reference LZ4 library refuses](bug-typescript-uploaded-invalid-lz4.md) | fixed | C9 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
+| [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
 | [Two cheats of eight had a forgery served, and those who loaded it were not told](bug-a-minority-had-a-forgery-served.md) | fixed | K2 |
+| [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |
+| [`Finish` overtook its own seat's inputs](bug-finish-overtook-inputs.md) | fixed | K13 |
+| [`pause?limit_s=2` got a 200, and paused the match for an hour](bug-a-query-was-ignored.md) | fixed | K13 |

@@ -155,7 +155,7 @@ impl Room {
         frame::take_value::<TurnNumber>(&mut items)?;
         while !items.is_empty() {
             match frame::take_value(&mut items)? {
-                Item::Input(input) => self.state.input(input.seat, input.seq),
+                Item::Input(input) => self.state.input(&input),
                 Item::Event(event) => {
                     self.state.event(&event);
                     if let Event::Diverged(flag) = event
@@ -262,6 +262,8 @@ impl Room {
                 Some(ImposedPause::Official { .. }) => PauseCause::Official,
                 Some(ImposedPause::Disconnection(_)) => PauseCause::Disconnection,
             }),
+            pause_orders: state.officials.pause_orders,
+            remarks: state.remarks(),
         }
     }
 }

@@ -6,6 +6,7 @@
 //! saved state, which is why some methods also take the `Room`.
 
 mod divergence;
+mod goodbyes;
 mod inputs;
 mod lifecycle;
 mod orders;
@@ -212,7 +213,9 @@ impl Sequencer {
             Action::Ready => self.lifecycle.attendance_mut().ready.insert(seat),
             Action::WantPause(true) => self.lifecycle.attendance_mut().want_pause.insert(seat),
             Action::WantPause(false) => self.lifecycle.attendance_mut().want_pause.remove(seat),
-            Action::Finish => self.lifecycle.attendance_mut().finished.insert(seat),
+            Action::Finish => {
+                self.lifecycle.finish(seat, self.inputs.last_waiting(seat), &mut self.record);
+            }
             Action::Leave => self.lifecycle.leave(seat),
         }
     }
@@ -227,7 +230,7 @@ impl Sequencer {
             && !state.results.outcomes.contains_key(&seat)
         {
             self.record.league_note(LeagueNote::Outcome(seat, Outcome(outcome.to_vec())));
-            self.lifecycle.review_at_next_tick();
+            self.lifecycle.hear_out(seat, self.inputs.last_waiting(seat));
         }
     }
 
@@ -243,6 +246,19 @@ impl Sequencer {
     /// the next record is saved.
     pub fn request_end(&mut self) {
         self.lifecycle.request_end();
+    }
+
+    /// Acts on a match whose turns take `bytes`, which is over the limit of `bytes_max`. It is ended
+    /// by the time that it has half as much again.
+    pub fn limit_size(&mut self, bytes: u64, bytes_max: u64) {
+        let overgrowth = self.record.state.overgrowth(bytes, bytes_max);
+        if let Some(seat) = overgrowth.culprit {
+            self.inputs.restart(seat, &self.record.state);
+            self.lifecycle.attendance_mut().leaving.insert(seat);
+        }
+        if overgrowth.must_end {
+            self.request_end();
+        }
     }
 
     /// Closes a tick: appends one record to `out`, or returns `false` if there is nothing to save.
@@ -276,7 +292,9 @@ impl Sequencer {
         }
         self.record.finish(&self.spec, out, |turn, state| {
             if took_inputs {
-                self.inputs.take(turn, state, |seat| self.detector.has_backlog(seat));
+                let playing = state.playing;
+                let must_wait = |seat| !playing.contains(seat) || self.detector.has_backlog(seat);
+                self.inputs.take(turn, state, must_wait);
             }
         });
         true
