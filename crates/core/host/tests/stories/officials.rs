@@ -145,7 +145,7 @@ fn edges_hear_of_a_revocation_only_once_it_is_saved() {
 #[test]
 fn a_leader_gives_receipts_and_confirms_only_while_it_can_save_even_in_a_pause() {
     let (mut cell, room, [leader, followers @ ..]) = playing();
-    cell.call(leader, Call::Officiate(room, Order::Pause { limit_s: 60 })).unwrap();
+    cell.call(leader, Call::Officiate(room, Order::Pause { limit_s: 60, after: 0 })).unwrap();
     for is_cut_off in [false, false, true] {
         cell.cut_off.extend(followers.into_iter().filter(|_| is_cut_off));
         let action = Action::Report { turn: 0, hash: 7.into() };

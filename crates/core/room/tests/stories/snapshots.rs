@@ -152,7 +152,7 @@ fn the_turn_of_a_snapshot_that_is_outvoted_is_flagged_even_within_a_run_of_disag
 #[test]
 fn the_next_leader_tells_of_a_snapshot_that_has_lost_a_backer() {
     let mut table = forgery_served();
-    table.order(Order::Remove(Seat(0))).unwrap();
+    table.order(Order::Remove(Seat(0), PassGeneration(0))).unwrap();
     table.fail_over();
     table.run(2);
     assert_eq!(table.flagged(), [500, 600]);
