@@ -158,6 +158,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 
 | What went wrong | State | Id |
 |---|---|---|
+| [A burst of lies about the past was not flagged within 40 turns](bug-a-burst-of-lies-was-flagged-late.md) | fixed | M13 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
@@ -172,6 +173,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A segment that vanished under a running host was never noticed](bug-a-vanished-segment-was-never-noticed.md) | fixed | S7, R9 |
 | [An archived file that could not be opened counted as a good copy for ever](bug-an-unopenable-file-counted-as-a-copy.md) | fixed | S6 |
 | [An archived file with another match's contents was served as this match's](bug-another-matchs-file-was-served.md) | fixed | S12 |
+| [After an accepted loss, some clients that had seen the lost turns reported no fork](bug-some-clients-reported-no-fork.md) | fixed | C11 |
+| [An edge that was cut off from the leader served a withdrawn forgery, and fed a revoked pass](bug-a-cut-off-edge-served-what-was-revoked.md) | fixed | K5, A7 |
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
 | [Damage to hash reports alone cost a replay, and ended late flags](bug-lost-reports-cost-a-replay.md) | fixed | K7 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
@@ -179,15 +182,20 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
 | [One 404 from the bucket made the feed's cursor skip results for good](bug-the-feed-skipped-a-missing-batch.md) | fixed | S8 |
 | [One flipped bit on one disk ruined every archived copy of a replay](bug-a-flipped-bit-ruined-every-archived-copy.md) | fixed | S1 |
+| [Hash reports were dropped in silence, so a divergence was never flagged](bug-bursts-of-reports-were-dropped.md) | fixed | K9, A3 |
+| [Hostile matches could delay an honest match's flag](bug-hostile-matches-delayed-an-honest-flag.md) | fixed | by reading |
 | [One player's `Finish` broke an official's pause](bug-a-finish-broke-an-officials-pause.md) | fixed | M3 |
 | [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
 | [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
 | [Rotating the datagram key by the runbook locked games out of UDP](bug-rotation-locked-games-out-of-udp.md) | fixed | L13 |
 | [Six tests on real processes had races of their own](bug-six-tests-had-races.md) | fixed | T7 |
 | [The feed said that it had caught up while the holders of its newest results were down](bug-the-feed-said-caught-up-too-soon.md) | fixed | S18 |
+| [The TypeScript SDK took an outcome that it could never send](bug-typescript-took-an-outcome-too-late.md) | fixed | C10 |
+| [The TypeScript SDK uploaded blocks that the reference LZ4 library refuses](bug-typescript-uploaded-invalid-lz4.md) | fixed | C9 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
+| [Two cheats of eight had a forgery served, and those who loaded it were not told](bug-a-minority-had-a-forgery-served.md) | fixed | K2 |
 | [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |
 | [`Finish` overtook its own seat's inputs](bug-finish-overtook-inputs.md) | fixed | K13 |
 | [`admin remove` took a host that groups counted on](bug-remove-took-a-host-that-groups-counted-on.md) | fixed | R6 |

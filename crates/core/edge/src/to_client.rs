@@ -115,6 +115,10 @@ impl Edge {
             out.extend(std::mem::take(&mut conn.notices));
         }
         let feed = &mut self.feeds[client.feed];
+        if let Some(turn) = client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn))
+        {
+            frame::put(out, &ServerMessage::Withdrawn { turn });
+        }
         let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
         let (is_bulk, before) = (class.is_bulk(), client.cursor);
         let stop = Writer { now, is_bulk, client, feed, pages, snapshots, upstreams, out }.run();
@@ -231,6 +235,13 @@ impl Writer<'_> {
         };
         let StoredSnapshot { header, name } = snapshot;
         match self.snapshots.want(self.now, snapshot) {
+            CacheStatus::Whole if !self.feed.snapshot_lookups.is_confirmed(since) => {
+                if self.feed.snapshot_lookups.begin_confirming(self.now) {
+                    let confirm = ToHost::Confirm { feed: route.id };
+                    self.upstreams.entry(route.host).and_modify(|it| it.send_now(&confirm));
+                }
+                Err(Stop::Waiting)
+            }
             CacheStatus::Whole => {
                 frame::put(self.out, &ServerMessage::Snapshot(header));
                 Ok(Cursor::Chunk { turn: header.claim.turn, name, offset: 0 })
@@ -253,6 +264,9 @@ impl Writer<'_> {
     ) -> Result<Cursor, Stop> {
         if self.out.len() >= self.out_max() {
             return Err(Stop::More);
+        }
+        if self.feed.snapshot_lookups.is_withdrawn(turn) {
+            return Err(Stop::Over(CloseReason::Overloaded, "the snapshot has lost its backing"));
         }
         let lost =
             Stop::Over(CloseReason::Overloaded, "the snapshot left the cache while it was sent");

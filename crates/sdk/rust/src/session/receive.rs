@@ -6,7 +6,9 @@ use crate::output::ConnId;
 use crate::trace::Trace;
 use crate::upload::{CHUNK_TOKEN, Uploads};
 use crate::{Failure, Notice, SavedTurn};
-use ironfield_protocol::client::{CloseReason, ServerMessage, SnapshotHeader, Start, Welcome};
+use ironfield_protocol::client::{
+    ClientMessage, CloseReason, ServerMessage, SnapshotHeader, Start, Welcome,
+};
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
@@ -94,6 +96,13 @@ impl Session {
                 self.outbox.refused(now, seq, why, &mut self.out);
             }
             ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
+            ServerMessage::Receipt { reports } if welcomed => self.outbox.take_receipt(reports),
+            ServerMessage::Withdrawn { turn }
+                if welcomed && self.playback.snapshot_turn() == Some(turn) =>
+            {
+                // A newer snapshot will do, unless it could skip a turn that holds one of our inputs.
+                self.start_again(now, turn, self.received_turns());
+            }
             ServerMessage::Pong { token: CHUNK_TOKEN } => {
                 self.uploads.answered(now, self.route.round_trip(), self.jitter.mean);
             }
@@ -102,7 +111,10 @@ impl Session {
                 self.standby.learn(&edges);
                 self.route.moved(now, conn, edges, &mut self.out);
             }
-            ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => self.complete(),
+            // The last turn ends the session, so this one has had turns that the match has lost.
+            ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => {
+                self.fail(Failure::BrokenChain { turn: self.received_turns() });
+            }
             ServerMessage::Bye { why, .. } => {
                 if self.route.closed_by_edge(now, conn, why, &mut self.out) {
                     self.fail(Failure::Closed(why));
@@ -144,6 +156,7 @@ impl Session {
         (self.spec, self.seat, self.head) = (Some(spec), seat, self.head.max(head));
         self.outbox.rewind(now);
         self.uploads = Uploads::default();
+        self.name_snapshot(now);
         if let Position::Undecided { start, download } = &mut self.position {
             (*download, self.playback.goal) = (None, head);
             // A match that has no turns yet waits for `Ready`, so the game must begin without one.
@@ -152,6 +165,13 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Asks the edge to say if the snapshot that the world came from is withdrawn.
+    fn name_snapshot(&mut self, now: Time) {
+        if let (Some(turn), Some(conn)) = (self.playback.snapshot_turn(), self.route.current()) {
+            self.out.send(now, conn.id, ClientMessage::Loaded { turn });
+        }
     }
 
     fn begin_from_seed(&mut self) {
@@ -189,6 +209,7 @@ impl Session {
         if digest == claim.digest {
             self.position = Position::Flowing { next: claim.turn + 1, link };
             self.playback.restore(claim, state);
+            self.name_snapshot(now);
         } else {
             self.reject_snapshot(now, claim.turn);
         }
@@ -206,12 +227,10 @@ impl Session {
         if self.route.is_current(conn) {
             self.outbox.primary_delivered(turn.number());
         }
-        // Only the connection that carries the reports can show that it leads to the room.
         if let Some(spec) = &self.spec
             && self.route.is_current(conn)
             && turn.number() >= self.head
         {
-            self.outbox.turn_arrived(now, spec.period());
             // The primary is timed only while joining, which may be slow. The standby is pinged.
             let round_trip = self.standby.round_trip().unwrap_or(self.route.round_trip());
             self.hedge.primary_delivered(now, spec.period(), round_trip);
@@ -232,8 +251,12 @@ impl Session {
         }
         if turn.number() > next || !turn.follows(link) {
             self.chain_breaks += 1;
-            if self.chain_breaks >= CHAIN_BREAKS_MAX && !self.distrust_snapshot(now) {
-                self.fail(Failure::BrokenChain { turn: next });
+            if self.chain_breaks >= CHAIN_BREAKS_MAX {
+                // Once a turn has followed from a snapshot's link, the snapshot is not to blame.
+                match self.playback.snapshot_turn().filter(|turn| turn + 1 == next) {
+                    Some(turn) => self.reject_snapshot(now, turn),
+                    None => self.fail(Failure::BrokenChain { turn: next }),
+                }
             }
             return Err(ProtocolViolation);
         }
