@@ -2,11 +2,13 @@
 //! health. One that changed nothing is answered with an error that says why, so repeating a command
 //! is harmless.
 
+use crate::envelope::Target;
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
 use crate::members::ListMembers;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, edge_list};
+use futures_util::future::join_all;
 use ironfield_core_host::{Call, Refusal};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{CellId, EdgeOrder, GroupId, NodeId};
@@ -143,7 +145,11 @@ async fn retire(node: &Node, cell: CellId) -> Result<()> {
     if view.is_retired(cell) {
         return Err(nothing_changed(format_args!("cell {cell} is already retired")));
     }
-    if node.call_cell(cell, &ListMembers).await.is_ok() {
+    // All are asked at once, so that those that are dead use up nobody's time.
+    let meant = view.identity_of(cell, None);
+    let ask = async |url| node.call_at(&Target::new(url, meant), &ListMembers).await;
+    let answers = join_all(node.entry_points_of(cell).into_iter().map(ask)).await;
+    if cell == node.info.cell || answers.iter().any(Result::is_ok) {
         return Err(nothing_changed(format_args!(
             "cell {cell} is still running; stop its nodes, and ask a node of another cell"
         )));

@@ -195,7 +195,7 @@ impl Node {
     /// The URLs of the hosts of `cell`, in the order in which to try them. Each node has a stable
     /// order of its own, so it needs only one connection to a cell, and the callers spread over
     /// that cell's hosts.
-    fn entry_points_of(&self, cell: CellId) -> Vec<String> {
+    pub(crate) fn entry_points_of(&self, cell: CellId) -> Vec<String> {
         let view = self.membership.view();
         let mut urls: Vec<_> = view.hosts(cell).into_iter().filter_map(|h| h.api).collect();
         urls.extend(view.record(cell).into_iter().flat_map(|record| record.contacts.clone()));

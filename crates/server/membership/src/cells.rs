@@ -11,7 +11,7 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellRecord {
     pub identity: Identity,
-    /// The base URLs of the APIs of some of its hosts. Any of them can name all the others.
+    /// The base URLs of the APIs of its hosts, and perhaps of some that have left.
     pub contacts: Vec<String>,
     /// An operator has retired it. Nothing undoes that.
     pub retired: bool,

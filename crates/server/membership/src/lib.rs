@@ -1,7 +1,7 @@
 //! Who is in the cluster, and how that knowledge spreads.
 //!
 //! Each process has one [`Membership`], which all of its threads share. It holds the node's
-//! [`View`]: every member of its own cell, and a few contacts in each other cell. Five sources
+//! [`View`]: every member of its own cell, and the hosts' APIs in each other cell. Five sources
 //! merge into that one value, so none of them has to be available for the node to work:
 //!
 //! | Source | What it contributes |

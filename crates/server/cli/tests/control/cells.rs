@@ -179,6 +179,22 @@ fn a_cell_is_neither_forgotten_with_etcds_data_nor_confused_with_the_next_at_its
 }
 
 #[test]
+fn a_cell_is_reached_through_a_host_that_it_gained_after_its_founding() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    [11, 21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    await_cells(&lab, 11, 2);
+    join(&mut lab, 24, "host", ports[0]);
+    lab.await_members(24, 4);
+
+    [21, 22, 23].into_iter().for_each(|id| lab.kill(id));
+    until("the cell is reached", || lab.api(11).try_get::<Cluster>("/v1/cluster?cell=2"));
+    let retirement = lab.api(11).call("POST /v1/cells/2/retire");
+    retirement.assert_refused(409, ProblemCode::Conflict, "still running");
+}
+
+#[test]
 fn a_cell_whose_number_is_in_use_is_refused() {
     let mut lab = Lab::new(false).with_cell("");
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());

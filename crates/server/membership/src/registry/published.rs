@@ -3,7 +3,6 @@
 use super::{cell_key, node_key};
 use crate::etcd::Change;
 use crate::signed::{Genuine, Secrets};
-use crate::view::HOSTS_MIN;
 use crate::{CellRecord, Entry, Membership, View};
 use anyhow::{Context, Result};
 use ironfield_protocol::format::Stamped;
@@ -121,14 +120,14 @@ impl Published {
     }
 
     /// A record that this node should write: this cell's own, or one that etcd lacks, has in an
-    /// older version, or has under a key that is about to be retired. Every node of the cluster is
-    /// sent each new record, so contacts are replaced only when fewer than three are still members.
+    /// older version, or has under a key that is about to be retired. Every host must be a
+    /// contact, since any of them may be the last that runs. Every node of the cluster is sent each
+    /// new record, so a host that has left is not worth one.
     pub fn missing_record(&self, view: &View) -> Option<CellRecord> {
         let own = view.own_record().filter(|own| {
-            let standing = |it: &CellRecord| {
-                it.contacts.iter().filter(|url| own.contacts.contains(url)).count()
-            };
-            view.record(own.identity.cell).is_none_or(|known| standing(known) < HOSTS_MIN)
+            let lacks_one =
+                |it: &CellRecord| own.contacts.iter().any(|url| !it.contacts.contains(url));
+            view.record(own.identity.cell).is_none_or(lacks_one)
         });
         let is_due = |&known: &&CellRecord| match self.record(known.identity.cell) {
             None => true,
