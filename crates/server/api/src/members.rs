@@ -43,20 +43,21 @@ impl Node {
     pub(crate) fn ensure_cells_known(&self) -> Result<()> {
         match self.membership.view().knows_cells() {
             true => Ok(()),
-            false => Err(Error::unavailable("this node has yet to hear from etcd")),
+            false => Err(Error::unavailable("this node has yet to hear from etcd or its hosts")),
         }
     }
 
     /// Fails unless `cell` is known here and not retired. A caller takes "not found" as final, so
     /// that is not said of a cell that etcd merely does not list: etcd may have lost it.
     pub(crate) fn ensure_cell_exists(&self, cell: CellId) -> Result<()> {
-        match self.membership.view().record(cell) {
+        let view = self.membership.view();
+        match view.record(cell) {
             _ if cell == self.info.cell => Ok(()),
             Some(record) if record.retired => {
                 Err(Error::not_found(format_args!("cell {cell} has been retired")))
             }
             Some(_) => Ok(()),
-            None if self.registry.has_etcd() => {
+            None if !view.is_only_cell() => {
                 Err(Error::unavailable(format_args!("no cell {cell} is known here so far")))
             }
             None => Err(Error::not_found(format_args!("there is no cell {cell}"))),

@@ -37,7 +37,7 @@ impl Membership {
         self.update(|view| {
             // A node that only a flag ever named is forgotten when that flag is taken away.
             view.merge_all(others.into_iter().filter(Entry::is_described))
-                | view.adopt_records(cells)
+                | view.merge_records(cells)
         });
     }
 

@@ -69,9 +69,19 @@ impl View {
         is_fit.then_some(CellRecord { identity, contacts, version, ..known })
     }
 
+    /// Whether there are sure to be no other cells: this node has heard of none, and knows its own
+    /// cell well enough to say that nobody there follows etcd.
+    pub fn is_only_cell(&self) -> bool {
+        let members = || self.entries().filter(|entry| !entry.removed);
+        self.records.is_empty()
+            && members().any(|it| it != self.me() && it.is_host() && it.is_described())
+            && !members().any(|it| it.has_registry)
+    }
+
     /// This is false while there may be other cells and nothing has told this node of any.
     pub fn knows_cells(&self) -> bool {
-        !self.awaits_registry || !self.records.is_empty()
+        let has_read_registry = self.me().has_registry && !self.awaits_registry;
+        !self.records.is_empty() || has_read_registry || self.is_only_cell()
     }
 
     pub fn record(&self, cell: CellId) -> Option<&CellRecord> {
@@ -82,10 +92,9 @@ impl View {
         self.record(cell).is_some_and(|record| record.retired)
     }
 
-    /// Takes a list of cells from a peer or from the disk, if this node has none yet.
-    pub(crate) fn adopt_records(&mut self, records: Vec<CellRecord>) -> bool {
-        self.records.is_empty()
-            && records.into_iter().fold(false, |changed, it| changed | self.merge_record(it))
+    /// Takes a list of cells from a peer or from the disk.
+    pub(crate) fn merge_records(&mut self, records: Vec<CellRecord>) -> bool {
+        records.into_iter().fold(false, |changed, it| changed | self.merge_record(it))
     }
 
     /// Takes in a record, unless a later one is known or it would give a number to a second cell.

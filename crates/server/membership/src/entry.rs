@@ -22,6 +22,9 @@ pub struct Entry {
     pub run: RunId,
     /// The process from which it took the id, because that one did not answer.
     pub replaces: Option<RunId>,
+    /// Whether the process follows etcd, so that its cluster may have other cells.
+    #[serde(default)]
+    pub has_registry: bool,
     /// It is 0 for a node that is known only from a `--peer` flag.
     pub version: u64,
     /// A removed node's entry is kept as a tombstone, so that an old list cannot bring it back.

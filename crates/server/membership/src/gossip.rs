@@ -1,7 +1,8 @@
 //! The gossip that the nodes of one cell exchange over their APIs.
 //!
 //! A gossip message carries the sender's [`Status`], its [`Load`] and a digest of
-//! its view. If the receiver's digest differs, the reply carries all of the receiver's entries.
+//! its view. If the receiver's digest differs, the reply carries all of the receiver's entries,
+//! and its records of cells, so a node that does not hear from etcd knows them too.
 //! Every node does this with every host, so the views of a cell converge soon after any change.
 
 use crate::{CellRecord, Entry, Load, Membership, Status};
@@ -49,8 +50,6 @@ pub struct Gossip {
     from: NodeInfo,
     digest: [u8; 32],
     status: Status,
-    /// The sender has not yet read the registry, and asks for the list of cells.
-    wants_cells: bool,
     load: Option<Load>,
 }
 
@@ -58,7 +57,7 @@ impl Gossip {
     /// Whether this says something that peers should hear at once, which `earlier` did not.
     fn is_urgent_after(&self, earlier: &Gossip) -> bool {
         // The digest covers the sender's own entry.
-        let urgent_parts = |it: &Gossip| (it.digest, it.status, it.wants_cells);
+        let urgent_parts = |it: &Gossip| (it.digest, it.status);
         urgent_parts(self) != urgent_parts(earlier)
     }
 }
@@ -69,7 +68,7 @@ pub struct GossipReply {
     /// A gateway learns from this that its cell has moved to a newer format.
     format_in_use: Format,
     status: Status,
-    /// This is empty if the two views agree.
+    /// This and `cells` are empty if the two views agree.
     entries: Vec<Entry>,
     cells: Vec<CellRecord>,
     load: Option<Load>,
@@ -121,7 +120,7 @@ impl Membership {
             status: node.status(),
             load: Some(node.load()),
             entries: if agrees { Vec::new() } else { view.entries().cloned().collect() },
-            cells: view.records.values().filter(|_| gossip.wants_cells).cloned().collect(),
+            cells: view.records.values().filter(|_| !agrees).cloned().collect(),
         }
     }
 
@@ -142,9 +141,9 @@ impl Membership {
 
     pub(crate) fn gossip(&self, node: &impl LocalNode) -> Gossip {
         let view = self.view();
-        let (from, wants_cells) = (self.me().clone(), !view.knows_cells());
+
         let (status, load) = (node.status(), Some(node.load()));
-        Gossip { from, digest: view.digest(), status, wants_cells, load }
+        Gossip { from: self.me().clone(), digest: view.digest(), status, load }
     }
 
     /// A host sends to every member. A gateway sends only to hosts, as it never calls a gateway.
@@ -161,7 +160,7 @@ impl Membership {
         let sent_at = Instant::now();
         let said = match self.send_to(node, &peer, &gossip).await {
             Ok(reply) => {
-                self.update(|view| view.merge_all(reply.entries) | view.adopt_records(reply.cells));
+                self.update(|view| view.merge_all(reply.entries) | view.merge_records(reply.cells));
                 self.versions().advance_to(reply.format_in_use);
                 Some((reply.status, reply.load))
             }

@@ -7,7 +7,7 @@
 //! | Source | What it contributes |
 //! |---|---|
 //! | The `--peer` flags | Where to find the first members |
-//! | [Gossip](gossip) between the nodes of a cell | Every member, and who takes clients |
+//! | [Gossip](gossip) between the nodes of a cell | Every member, who takes clients, and the other cells |
 //! | The entries that head connections and calls | A new member, as soon as it is admitted |
 //! | The [`Registry`] in etcd | The cell's members, and the other cells |
 //! | The node's own copy on disk | What it knew before it restarted |
@@ -73,7 +73,7 @@ struct Shared {
 impl Membership {
     /// For a test's node, which speaks every format of this build and is in the default cluster.
     pub fn new(me: NodeInfo) -> Membership {
-        Membership::of_process(me, ClusterId::default(), None, Format::NEWEST)
+        Membership::of_process(me, ClusterId::default(), None, Format::NEWEST, false)
     }
 
     /// Starts with a view that holds only this node, which speaks formats up to `newest`.
@@ -83,10 +83,12 @@ impl Membership {
         cluster: ClusterId,
         founding: Option<FoundingId>,
         newest: Format,
+        has_registry: bool,
     ) -> Membership {
         let run = RunId(getrandom::u64().expect("the system gives random numbers"));
         let (info, version) = (me.clone(), entry::NEWCOMER);
-        let entry = Entry { info, cluster, founding, run, version, ..Entry::default() };
+        let entry =
+            Entry { info, cluster, founding, run, version, has_registry, ..Entry::default() };
         Membership(Arc::new(Shared {
             view: watch::Sender::new(Arc::new(View::new(entry))),
             me,

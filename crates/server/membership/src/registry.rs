@@ -65,15 +65,9 @@ impl Registry {
     ) -> Registry {
         let registry = Registry { membership, etcd: etcd.clone(), secrets: Arc::new(secrets) };
         if let Some(etcd) = etcd {
-            registry.membership.update(|view| !std::mem::replace(&mut view.awaits_registry, true));
             tokio::spawn(registry.clone().follow_for_ever(etcd));
         }
         registry
-    }
-
-    /// Whether there may be cells that this node has not heard of.
-    pub fn has_etcd(&self) -> bool {
-        self.etcd.is_some()
     }
 
     /// Records in etcd that the cell of `record` is retired.

@@ -63,7 +63,7 @@ pub struct View {
 /// The members of this node's own cell.
 impl View {
     pub(crate) fn new(me: Entry) -> View {
-        View { me, ..View::default() }
+        View { awaits_registry: me.has_registry, me, ..View::default() }
     }
 
     /// This process's own entry.
@@ -134,11 +134,13 @@ impl View {
         self.peers.get(&id)?.configured.as_ref()?.api.as_deref()
     }
 
-    /// Two nodes that agree about their cell have equal digests, and need not exchange entries.
+    /// Two nodes that agree about their cell and the other cells have equal digests, and need not
+    /// exchange entries or records.
     pub(crate) fn digest(&self) -> [u8; 32] {
         let mut entries: Vec<_> = self.entries().collect();
         entries.sort_by_key(|entry| entry.info.id);
-        blake3::hash(&serde_json::to_vec(&entries).expect("entries serialise")).into()
+        let json = serde_json::to_vec(&(entries, &self.records));
+        blake3::hash(&json.expect("entries and records serialise")).into()
     }
 
     pub fn merge_all(&mut self, entries: impl IntoIterator<Item = Entry>) -> bool {

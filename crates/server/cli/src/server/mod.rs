@@ -101,7 +101,8 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let opener = Identity { cluster, cell: me.cell, founding: None, node: Some(me.id) };
     let owner = args.data.as_ref().map(|data| ironfield_server_storage::check_owner(data, opener));
     let founding = owner.transpose()?.flatten().and_then(|owner| owner.founding);
-    let membership = Membership::of_process(me, cluster, founding, args.format_max());
+    let membership =
+        Membership::of_process(me, cluster, founding, args.format_max(), etcd.is_some());
     if let Some(data) = &args.data {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
         membership.restore(data);

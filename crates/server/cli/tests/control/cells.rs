@@ -195,6 +195,29 @@ fn a_cell_is_reached_through_a_host_that_it_gained_after_its_founding() {
 }
 
 #[test]
+fn a_gateway_without_etcd_learns_of_other_cells_from_its_hosts_and_denies_none() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    lab.plan(11, "host", &format!("--etcd http://{} --cell 1", ports[0]));
+    lab.plan(14, "gateway", &format!("--cell 1 {}", lab.as_peer(11)));
+    lab.start(14);
+    let gateway = lab.api(14);
+    let status =
+        || until("it answers", || gateway.try_send("GET /v1/feed?cell=2", None, vec![])).status;
+    assert_eq!(status(), 503, "before it has heard from a host");
+    lab.start(11);
+    [12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    lab.await_members(14, 4);
+    assert_eq!(status(), 503, "before the cell exists");
+
+    [21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    await_cells(&lab, 11, 2);
+    let id = lab.api(11).create("k", json!({ "cell": 2 })).status.id;
+    gateway.status_once(id, |_| true);
+}
+
+#[test]
 fn a_cell_whose_number_is_in_use_is_refused() {
     let mut lab = Lab::new(false).with_cell("");
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());

@@ -115,7 +115,8 @@ async fn another_founding_stops_a_newcomer_but_not_a_process_that_its_cell_has_a
     assert!(accepted.ousted().is_none() && other.view().members().len() == 1);
 
     let me = accepted.view().me().clone();
-    let newcomer = Membership::of_process(me.info, me.cluster, me.founding, Default::default());
+    let newcomer =
+        Membership::of_process(me.info, me.cluster, me.founding, Default::default(), false);
     run(&newcomer, &other, &[], LONG).await;
     assert!(matches!(newcomer.ousted(), Some(Ousted::OtherCell(_))));
 }
