@@ -92,7 +92,8 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 (RotationStep::Retire, _) => "the rotation is done",
             };
             println!(
-                "Copy {} to every server, without authority.key; no restart is needed. Then {next}.",
+                "Copy {} to every server, without authority.key; no restart is needed. Check that \
+                 `admin health` passes. Then {next}.",
                 dir.display()
             );
         }

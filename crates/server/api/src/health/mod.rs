@@ -7,6 +7,7 @@
 
 mod damage;
 mod groups;
+mod keys;
 mod nodes;
 mod report;
 mod storage;
@@ -35,6 +36,8 @@ const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     nodes::hosts_hear_each_other,
     groups::cell_is_founded,
     nodes::certificates_are_valid,
+    keys::all_are_read,
+    keys::all_are_the_same,
     damage::nothing_is_lost,
     groups::none_waits_for_a_host,
     groups::all_make_progress,

@@ -5,6 +5,7 @@ use crate::{Node, Result, telemetry};
 use ironfield_core_host::{Call, Overview, Reply};
 use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::{NodeState, NodeStatus};
+use ironfield_server_net::keys::KeysSummary;
 use serde::{Deserialize, Serialize};
 
 /// One node's report. The default value of every field must mean "not shown to be sound".
@@ -22,6 +23,8 @@ pub struct NodeReport {
     /// Whether the node has a public certificate that has expired. A node that does not answer
     /// leaves this unset, and is a problem already.
     pub has_expired_certificate: bool,
+    /// This is empty for a node that does not answer.
+    pub keys: KeysSummary,
 }
 
 impl NodeReport {
@@ -84,6 +87,7 @@ impl Rpc for GetReport {
             core: overview,
             segments_verified,
             archive_problem,
+            keys: node.keys.summary(),
             clashes: node.membership.clashes(),
             has_expired_certificate: node.keys.public_expiry_unix_s().is_some_and(|at| at < now),
         })

@@ -38,6 +38,7 @@ fn sound_cell() -> Evidence {
         let info = NodeInfo { id, peer_address: Some("host:7001".into()), ..NodeInfo::default() };
         NodeReport {
             has_expired_certificate: false,
+            keys: Default::default(),
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
                 ready: true,

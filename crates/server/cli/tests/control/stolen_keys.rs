@@ -66,3 +66,28 @@ fn a_node_that_is_left_with_a_retired_certificate_is_put_out() {
     lab.run_ok(1, "admin remove 4");
     lab.await_members(1, 3);
 }
+
+#[test]
+fn health_fails_until_every_node_has_read_each_step_of_a_rotation() {
+    let lab = Lab::new(true);
+    ironfield_loadtest::cluster::disk::copy(&lab.path("keys"), &lab.path("third")).unwrap();
+    let lab = lab.with_hosts(["", "", "--keys third"]);
+    let await_problem = |words: &str| {
+        until(words, || text(&lab.run(1, "admin health")).contains(words).then_some(()));
+    };
+    let copy = |file: &str| {
+        std::fs::copy(lab.path("keys").join(file), lab.path("third").join(file)).unwrap();
+    };
+
+    lab.run_ok(1, "keys rotate keys ticket add");
+    await_problem("`ticket` keys differ");
+    std::fs::write(lab.path("third/ticket.keys"), "cut sho").unwrap();
+    await_problem("Node 3 cannot read its keys");
+    copy("ticket.keys");
+    lab.await_members(1, 3);
+
+    lab.run_ok(1, "keys rotate keys authority add");
+    await_problem("`authority` keys differ");
+    copy("authority.pem");
+    lab.await_members(1, 3);
+}

@@ -18,6 +18,7 @@ mod certificate_choice;
 mod issue;
 mod node_certificate;
 mod resumption;
+mod summary;
 mod tls;
 
 pub use api_keys::{KeyName, Scope};
@@ -25,6 +26,7 @@ pub use ironfield_transport_tls::trust::Trust;
 pub use issue::{Kind, RotationStep, add_names, rotate};
 pub use node_certificate::NodeCertificate;
 pub(crate) use node_certificate::Proof;
+pub use summary::KeysSummary;
 
 use crate::lock;
 use api_keys::ApiKeys;
@@ -102,6 +104,8 @@ struct Shared {
     dir: PathBuf,
     version: AtomicU64,
     loaded: Mutex<Loaded>,
+    /// Why the latest reload failed, if it did.
+    failure: Mutex<Option<String>>,
 }
 
 struct Loaded {
@@ -162,7 +166,8 @@ impl Keys {
 
     pub fn open(dir: &Path) -> Result<Keys, KeysError> {
         let loaded = Mutex::new(Loaded::read(dir)?);
-        let shared = Arc::new(Shared { dir: dir.into(), version: AtomicU64::new(1), loaded });
+        let (version, failure) = (AtomicU64::new(1), Mutex::default());
+        let shared = Arc::new(Shared { dir: dir.into(), version, loaded, failure });
         let watched = Arc::downgrade(&shared);
         std::thread::Builder::new()
             .name("keys".into())
@@ -192,6 +197,11 @@ impl Keys {
     /// A number that rises with every reload, and is never 0.
     pub fn version(&self) -> u64 {
         self.0.version.load(Ordering::Acquire)
+    }
+
+    pub fn summary(&self) -> KeysSummary {
+        let digests = lock(&self.0.loaded).digests();
+        KeysSummary { digests, failure: lock(&self.0.failure).clone() }
     }
 
     pub fn tickets(&self) -> TicketKeys {
@@ -289,14 +299,13 @@ impl Keys {
 }
 
 fn watch(shared: Weak<Shared>) {
-    let mut complaint = None;
     loop {
         std::thread::sleep(RELOAD_EVERY);
         let Some(shared) = shared.upgrade() else { return };
-        let error = Keys(shared).reload().err().map(|error| error.to_string());
-        if error.is_some() && error != complaint {
+        let error = Keys(shared.clone()).reload().err().map(|error| error.to_string());
+        let before = std::mem::replace(&mut *lock(&shared.failure), error.clone());
+        if error.is_some() && error != before {
             tracing::error!(error, "the changed keys are unusable, so the old ones stay");
         }
-        complaint = error;
     }
 }

@@ -84,6 +84,14 @@ impl Configs {
         config
     }
 
+    /// The names of the accepted authorities, and then that of the one that certified this node.
+    pub fn authorities(&self) -> Vec<u8> {
+        let own = self.choice.node.cert.first().map(|it| x509_parser::parse_x509_certificate(it));
+        let issuer = own.and_then(Result::ok).map(|(_, own)| own.tbs_certificate.issuer.as_raw());
+        let accepted = self.choice.authorities.iter().map(|name| name.as_ref());
+        accepted.chain(issuer).flatten().copied().collect()
+    }
+
     pub fn public_expiry_unix_s(&self) -> Option<i64> {
         self.choice.public.as_ref().map(|public| public.expires_unix_s)
     }
