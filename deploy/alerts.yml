@@ -95,6 +95,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The public certificate of {{ $labels.instance }} has expired, or will within a day" }
 
+      - alert: IronfieldClockSkewed
+        expr: abs(ironfield_clock_skew_seconds) > 60
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} and its machine disagree about the time" }
+
       - alert: IronfieldRegistryDown
         expr: ironfield_registry_up == 0
         for: 15m

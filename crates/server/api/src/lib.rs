@@ -8,6 +8,7 @@ mod admin;
 mod admission;
 mod archive;
 mod client;
+mod clocks;
 mod cluster;
 mod create;
 mod edge_list;
@@ -160,6 +161,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     node.spawn(async |node| node.membership.keep_gossiping(&*node).await);
     node.spawn(async |node| node.membership.keep_holding_id(&*node).await);
     node.spawn(async |node| node.keep_looking_up_cells().await);
+    node.spawn(async |node| node.keep_clock_right().await);
     node.spawn(async |node| node.metrics.run_upkeep().await);
     if let Some(jobs) = archive_jobs {
         node.spawn(async |node| node.run_archive().await);

@@ -1,5 +1,8 @@
 //! The process's clock. The system's wall clock is read once, at start, and is then advanced by the
 //! monotonic clock. So a later jump of the wall clock expires no ticket and no certificate.
+//!
+//! That reading may have been wrong, as before NTP has run. So the process takes the system's time
+//! again if the other machines bear it out: see [`reconcile`].
 
 use ironfield_protocol::Time;
 use std::sync::LazyLock;
@@ -16,6 +19,12 @@ static ANCHOR: LazyLock<Anchor> =
 
 /// What the `clock_jump` fault switch has added to the system's wall clock.
 static JUMPED_S: AtomicI64 = AtomicI64::new(0);
+
+/// What has been added to the anchor's time since the start.
+static CORRECTED_MS: AtomicI64 = AtomicI64::new(0);
+
+/// A smaller difference between two clocks is not worth correcting.
+pub const TOLERANCE_MS: u64 = 2000;
 
 /// The monotonic time since the process started.
 pub fn now() -> Time {
@@ -38,7 +47,10 @@ pub fn thread_processor_time() -> Duration {
 
 /// The time since the Unix epoch, by this process's clock.
 pub fn unix() -> Duration {
-    ANCHOR.unix + ANCHOR.instant.elapsed()
+    let (anchored, ms) =
+        (ANCHOR.unix + ANCHOR.instant.elapsed(), CORRECTED_MS.load(Ordering::Relaxed));
+    let correction = Duration::from_millis(ms.unsigned_abs());
+    if ms < 0 { anchored.saturating_sub(correction) } else { anchored + correction }
 }
 
 pub fn unix_s() -> u64 {
@@ -49,10 +61,29 @@ pub fn unix_ms() -> u64 {
     unix().as_millis() as u64
 }
 
-/// How far the system's wall clock has moved away from ours. If the system's is the right one, the
-/// process was started with a wrong clock and should be restarted.
+/// How far the system's wall clock has moved away from ours.
 pub fn skew_s() -> f64 {
     system_clock().as_secs_f64() - unix().as_secs_f64()
+}
+
+/// Takes the system's time if that is nearer than ours to the median of all clocks, ours included.
+/// `others_ms` has one for each other machine. Returns by how many milliseconds our clock moved.
+pub fn reconcile(others_ms: Vec<u64>) -> Option<i64> {
+    let (ours, system) = (unix_ms(), system_clock().as_millis() as u64);
+    let by_ms = system.cast_signed() - ours.cast_signed();
+    is_borne_out(system, ours, others_ms).then(|| correct(by_ms)).map(|()| by_ms)
+}
+
+/// Of an even number of clocks there are two medians, and both must agree.
+fn is_borne_out(system: u64, ours: u64, mut clocks: Vec<u64>) -> bool {
+    clocks.push(ours);
+    clocks.sort_unstable();
+    let medians = [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]];
+    medians.iter().all(|median| median.abs_diff(system) + TOLERANCE_MS / 2 < median.abs_diff(ours))
+}
+
+pub(crate) fn correct(by_ms: i64) {
+    CORRECTED_MS.fetch_add(by_ms, Ordering::Relaxed);
 }
 
 #[cfg(feature = "fault-switches")]
@@ -70,6 +101,16 @@ fn system_clock() -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_systems_time_is_taken_only_if_most_machines_bear_it_out() {
+        let (right, wrong) = (90_000, 10_000);
+        assert!(is_borne_out(right, wrong, vec![right, right]));
+        assert!(is_borne_out(right, wrong, vec![right, right, 500_000]));
+        for others in [vec![], vec![wrong], vec![right, right], vec![right, wrong]] {
+            assert!(!is_borne_out(wrong, right, others), "a jump was followed");
+        }
+    }
 
     #[test]
     fn a_jump_of_the_system_clock_shows_only_as_skew() {

@@ -36,6 +36,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     nodes::hosts_hear_each_other,
     groups::cell_is_founded,
     nodes::certificates_are_valid,
+    nodes::clocks_agree,
     keys::all_are_read,
     keys::all_are_the_same,
     damage::nothing_is_lost,

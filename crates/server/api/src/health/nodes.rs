@@ -6,6 +6,8 @@ use ironfield_protocol::NodeId;
 use ironfield_protocol::api::NodeState;
 use std::collections::BTreeSet;
 
+const CLOCK_ERROR_MAX_S: u64 = 60;
+
 pub fn nobody_clashes(evidence: &Evidence) -> Vec<String> {
     let clashes: BTreeSet<_> = evidence.reports.iter().flat_map(|it| &it.clashes).collect();
     clashes.into_iter().map(|clash| format!("Identities clash: {clash}.")).collect()
@@ -79,4 +81,21 @@ pub fn certificates_are_valid(evidence: &Evidence) -> Vec<String> {
         format!("Node {id} has a public certificate that has expired, so browsers cannot connect.")
     };
     evidence.reports.iter().filter(|it| it.has_expired_certificate).map(problem).collect()
+}
+
+/// A node with a wrong clock refuses good passes or issues bad ones, so it can take over no client.
+pub fn clocks_agree(evidence: &Evidence) -> Vec<String> {
+    let read = |report: &NodeReport| Some((report.unix_s?, report.status.info.id));
+    let mut clocks = Vec::from_iter(evidence.reports.iter().filter_map(read));
+    clocks.sort_unstable();
+    let Some(&(median, _)) = clocks.get(clocks.len() / 2) else { return Vec::new() };
+    clocks.retain(|(clock, _)| clock.abs_diff(median) > CLOCK_ERROR_MAX_S);
+    let problem = |(clock, id): (i64, NodeId)| {
+        format!(
+            "The clock of node {id} is {} s from the others'. Set its machine's clock, and restart \
+             the node if that does not help.",
+            clock.abs_diff(median)
+        )
+    };
+    clocks.into_iter().map(problem).collect()
 }

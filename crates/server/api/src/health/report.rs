@@ -25,6 +25,8 @@ pub struct NodeReport {
     pub has_expired_certificate: bool,
     /// This is empty for a node that does not answer.
     pub keys: KeysSummary,
+    /// The time by the node's own clock, if it answered.
+    pub unix_s: Option<i64>,
 }
 
 impl NodeReport {
@@ -87,6 +89,7 @@ impl Rpc for GetReport {
             core: overview,
             segments_verified,
             archive_problem,
+            unix_s: Some(now),
             keys: node.keys.summary(),
             clashes: node.membership.clashes(),
             has_expired_certificate: node.keys.public_expiry_unix_s().is_some_and(|at| at < now),

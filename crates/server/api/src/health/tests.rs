@@ -39,6 +39,7 @@ fn sound_cell() -> Evidence {
         NodeReport {
             has_expired_certificate: false,
             keys: Default::default(),
+            unix_s: Some(0),
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
                 ready: true,

@@ -113,6 +113,7 @@ fn rpcs() -> Vec<Route> {
         route::<admin::Drain>(),
         route::<admin::AdminCommand>(),
         route::<admission::Reserve>(),
+        route::<crate::clocks::ReadClock>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
         route::<results::ListBatches>(),
