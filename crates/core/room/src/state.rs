@@ -2,14 +2,14 @@
 //!
 //! The state follows from the saved records alone, so it is the same on every replica.
 
-use crate::SEATS;
 use crate::officials::Officials;
 use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
 use crate::snapshot_vote::SnapshotVotes;
+use crate::{SEATS, size};
 use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::registration::Policy;
-use ironfield_protocol::turn::{EndReason, Event};
+use ironfield_protocol::turn::{EndReason, Event, Input};
 use ironfield_protocol::{
     InputSeq, Link, MatchSpec, PassGeneration, Seat, SeatSet, StateHash, TurnNumber,
 };
@@ -27,7 +27,7 @@ pub(crate) struct Attendance {
     pub ready: SeatSet,
     /// The seats that ask for a pause.
     pub want_pause: SeatSet,
-    /// The seats that say that the game is over.
+    /// The seats that say that the game is over, and have no earlier input still waiting for a turn.
     pub finished: SeatSet,
     /// The seats that have asked to leave, and have no input still waiting for a turn.
     pub leaving: SeatSet,
@@ -50,6 +50,8 @@ pub(crate) struct MatchState {
     pub link: Link,
     /// For each seat, the number of its newest input that is in a turn.
     pub last_seq: [Option<InputSeq>; SEATS],
+    /// For each seat, how many bytes of the turns since `Started` are its inputs.
+    pub input_bytes: [u32; SEATS],
     /// For each seat, the newest turn that it has reported a hash for.
     pub reported: [Option<TurnNumber>; SEATS],
     pub attendance: Attendance,
@@ -59,6 +61,8 @@ pub(crate) struct MatchState {
     pub played: SeatSet,
     pub dropped: SeatSet,
     pub left: SeatSet,
+    /// Whether the last seat to go out of play left, and was neither dropped nor removed.
+    pub was_last_exit_chosen: bool,
     pub lagging: SeatSet,
     pub pause_asked: SeatSet,
     /// The time spent waiting for the match to start.
@@ -87,12 +91,14 @@ impl MatchState {
             turns: 0,
             link: Link::genesis(spec),
             last_seq: [None; SEATS],
+            input_bytes: [0; SEATS],
             reported: [None; SEATS],
             attendance: Attendance::default(),
             playing: SeatSet::EMPTY,
             played: SeatSet::EMPTY,
             dropped: SeatSet::EMPTY,
             left: SeatSet::EMPTY,
+            was_last_exit_chosen: false,
             lagging: SeatSet::EMPTY,
             pause_asked: SeatSet::EMPTY,
             waited_ms: 0,
@@ -140,6 +146,11 @@ impl MatchState {
             LeagueNote::Outcome(seat, outcome) => {
                 results.outcomes.insert(seat, GivenOutcome { outcome, turns: self.turns });
             }
+            LeagueNote::FinishedWithout(seat, missing) => results.finish_without(seat, missing),
+            LeagueNote::PauseOrdered { limit_s } => {
+                officials.pause_orders = officials.pause_orders.wrapping_add(1);
+                officials.last_limit_s = limit_s;
+            }
             LeagueNote::Pause(pause) => officials.pause = pause,
             LeagueNote::NoLongerAwaited(seats) => officials.charge(seats, u32::MAX),
             LeagueNote::Removed(seat) => {
@@ -149,11 +160,12 @@ impl MatchState {
                 snapshot_votes.bar(seat);
                 results.outcomes.remove(&seat);
             }
-            LeagueNote::Reissued { seat, generation, player } => {
+            LeagueNote::Reissued { seat, generation, player, token } => {
                 officials.revoke_passes_below(seat, generation);
+                officials.reissue_tokens[seat.index()] = token;
                 snapshot_votes.bar(seat);
                 results.players.extend(player.map(|id| (seat, id)));
-                results.outcomes.remove(&seat);
+                results.reissue(seat, self.turns);
             }
         }
     }
@@ -170,9 +182,12 @@ impl MatchState {
     }
 
     /// Applies an input of the turn that is being added.
-    pub fn input(&mut self, seat: Seat, seq: InputSeq) {
-        if let Some(last) = self.last_seq.get_mut(seat.index()) {
-            *last = Some(seq);
+    pub fn input(&mut self, input: &Input) {
+        let seat = input.seat.index();
+        if let Some(last) = self.last_seq.get_mut(seat) {
+            *last = Some(input.seq);
+            self.input_bytes[seat] =
+                self.input_bytes[seat].saturating_add(size::encoded_len(input));
         }
     }
 
@@ -182,6 +197,8 @@ impl MatchState {
             Event::Started { present } => {
                 (self.phase, self.playing) = (Phase::Playing, present);
                 self.dropped = self.dropped - present;
+                self.input_bytes = [0; SEATS];
+                self.was_last_exit_chosen = false;
                 // Play in a recorded log counts only for the seats that left it, which cannot come.
                 self.played = present | (self.played & self.left);
             }
@@ -191,6 +208,9 @@ impl MatchState {
                 self.dropped.remove(seat);
             }
             Event::Left { seat } => {
+                if self.playing.contains(seat) {
+                    self.was_last_exit_chosen = !self.officials.removed.contains(seat);
+                }
                 self.playing.remove(seat);
                 if !self.left.contains(seat) {
                     self.left_at.push((seat, self.turns));
@@ -200,6 +220,7 @@ impl MatchState {
             Event::Dropped { seat } => {
                 self.playing.remove(seat);
                 self.dropped.insert(seat);
+                self.was_last_exit_chosen = false;
             }
             Event::Lagging { seats } => self.lagging = seats,
             Event::PauseAsked { seats } => self.pause_asked = seats,
