@@ -24,6 +24,7 @@ mod overflow;
 mod passes;
 mod recorded;
 mod replays;
+mod resolver;
 mod results;
 mod rpc;
 mod seed;
@@ -34,6 +35,7 @@ mod wanted_cells;
 pub use client::{Client, ClientError};
 pub use error::Error;
 pub use http::{AUDIT_TARGET, AuditWriter, console, forbidden};
+pub use resolver::Resolver;
 
 use error::Result;
 use ironfield_protocol::NodeInfo;

@@ -78,11 +78,14 @@ impl Target {
 /// The pools of connections to other nodes, one for each limit on connecting. A pool is replaced
 /// when the keys change.
 #[derive(Default)]
-pub struct PeerClient(Mutex<BTreeMap<Duration, (u64, reqwest::Client)>>);
+pub struct PeerClient {
+    pools: Mutex<BTreeMap<Duration, (u64, reqwest::Client)>>,
+    resolver: crate::Resolver,
+}
 
 impl PeerClient {
     pub fn get(&self, keys: &Keys, connect_timeout: Duration) -> reqwest::Result<reqwest::Client> {
-        let (mut made, version) = (self.0.lock().unwrap(), keys.version());
+        let (mut made, version) = (self.pools.lock().unwrap(), keys.version());
         if let Some((_, client)) =
             made.get(&connect_timeout).filter(|(made_for, _)| *made_for == version)
         {
@@ -93,6 +96,7 @@ impl PeerClient {
         let client = reqwest::Client::builder()
             .tls_backend_preconfigured(tls)
             .no_proxy()
+            .dns_resolver(self.resolver.clone())
             .redirect(reqwest::redirect::Policy::none())
             .http2_prior_knowledge()
             .connect_timeout(connect_timeout)

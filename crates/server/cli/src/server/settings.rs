@@ -113,6 +113,7 @@ impl NodeArgs {
         for url in &self.etcd {
             ensure!(["http", "https"].contains(&url.scheme()), "--etcd {url} is not an HTTP URL");
         }
+        let http = http.dns_resolver(ironfield_server_api::Resolver::default());
         let http = http.http1_only().pool_max_idle_per_host(0).build()?;
         Ok(Some(Etcd::new(http, self.etcd.iter().map(|url| url.to_string()).collect())))
     }

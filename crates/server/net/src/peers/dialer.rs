@@ -7,6 +7,7 @@ use crate::Lookup;
 use ironfield_protocol::{Identity, Time};
 use mio::net::TcpStream;
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 const PAUSE_MIN: Duration = Duration::from_millis(20);
@@ -14,6 +15,8 @@ const PAUSE_MAX: Duration = Duration::from_millis(250);
 /// The longest pause for a host of another cell. It is short enough to keep the path in use.
 const FOREIGN_PAUSE_MAX: Duration = Duration::from_secs(4);
 const LOOKUP_POLL: Duration = Duration::from_millis(5);
+/// How long a lookup is waited for when an earlier answer is at hand.
+const LOOKUP_PATIENCE: Duration = Duration::from_millis(50);
 
 const FIRST_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -38,7 +41,10 @@ pub(super) struct Dialer {
     pub is_foreign: bool,
     /// The connection that is being made, or that is up.
     pub connection: Option<ConnectionId>,
-    lookup: Option<Lookup>,
+    /// The lookup that is under way, and when it began.
+    lookup: Option<(Lookup, Time)>,
+    /// What the last successful lookup of `address` found.
+    known: Vec<SocketAddr>,
     due: Time,
     /// When an attempt or a connection last failed, if any has.
     failed_at: Option<Time>,
@@ -49,6 +55,9 @@ impl Dialer {
     /// Takes the latest news of the host, and dials at once if it is not connected. The news may
     /// be that one end has just taken over its id, so that the other will now accept it.
     pub fn aim(&mut self, address: String, meant: Identity) {
+        if address != self.address {
+            (self.lookup, self.known) = (None, Vec::new());
+        }
         (self.address, self.meant, self.due) = (address, meant, Time::ZERO);
     }
 
@@ -62,15 +71,27 @@ impl Dialer {
             return None;
         }
         // The name is resolved afresh each time, because a replaced host keeps its name but not its
-        // address.
-        let Some(found) = self.lookup.get_or_insert_with(|| Lookup::start(&self.address)).poll()
-        else {
-            self.due = now + LOOKUP_POLL;
-            return None;
-        };
-        self.lookup = None;
+        // address. If that fails or is slow, the last answer is used, so that no link depends on a
+        // name server. Should another process have that address now, the hellos show it.
+        let (lookup, began) =
+            self.lookup.get_or_insert_with(|| (Lookup::start(&self.address), now));
+        match lookup.poll() {
+            Some(found) => {
+                self.lookup = None;
+                match found {
+                    Ok(all) => self.known = all,
+                    Err(error) if self.known.is_empty() => return Some(Err(error)),
+                    Err(_) => {}
+                }
+            }
+            None if self.known.is_empty() || now - *began < LOOKUP_PATIENCE => {
+                self.due = now + LOOKUP_POLL;
+                return None;
+            }
+            None => {}
+        }
         let attempt = self.outage.failures as usize;
-        Some(found.and_then(|all| TcpStream::connect(all[attempt % all.len()])))
+        Some(TcpStream::connect(self.known[attempt % self.known.len()]))
     }
 
     /// How long the handshake that is starting may take.
@@ -109,6 +130,25 @@ impl Dialer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_host_whose_name_no_longer_resolves_is_dialed_at_its_last_address() {
+        let host = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let dial = |dialer: &mut Dialer| loop {
+            if let Some(tcp) = dialer.poll(crate::clock::now()) {
+                return tcp;
+            }
+            std::thread::sleep(LOOKUP_POLL);
+        };
+        let mut dialer = Dialer::default();
+        dialer.aim(host.local_addr().unwrap().to_string(), Identity::default());
+        assert!(dial(&mut dialer).is_ok());
+        // Without a port, this fails at once on any machine.
+        dialer.address = "unresolvable".into();
+        assert!(dial(&mut dialer).is_ok());
+        dialer.aim("moved".into(), Identity::default());
+        assert!(dial(&mut dialer).is_err());
+    }
 
     #[test]
     fn an_outage_is_logged_once_and_then_rarely_whatever_its_errors() {
