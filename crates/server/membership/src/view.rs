@@ -58,6 +58,8 @@ pub struct View {
     /// Another process with this node's id, which outranks this one and may be dead.
     pub(crate) rival: Option<Entry>,
     pub(crate) ousted: Option<Ousted>,
+    /// Where this process reaches its own peer port.
+    local_peer_address: Option<String>,
 }
 
 /// The members of this node's own cell.
@@ -126,7 +128,17 @@ impl View {
         }
         let mut nodes = self.with_me(self.peers.values().filter_map(Peer::to_dial));
         nodes.retain(is_host);
+        for me in nodes.iter_mut().filter(|node| node.id == self.me.info.id) {
+            me.peer_address = self.local_peer_address.clone().or(me.peer_address.take());
+        }
         nodes
+    }
+
+    /// Has this node's edge dial its own host at `address`. A NAT may not lead the advertised one
+    /// back to the same machine.
+    pub fn set_local_peer_address(&mut self, address: String) -> bool {
+        self.local_peer_address = Some(address);
+        true
     }
 
     /// Where a `--peer` flag says that node `id` has its API, whatever its entry says.

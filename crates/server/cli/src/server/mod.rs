@@ -15,7 +15,7 @@ use ironfield_server_archive::{Archive, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Registry};
 use ironfield_server_net::{Faults, Keys};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -198,10 +198,18 @@ fn start_host(
     let store = Store::open(location, faults.clone());
     let store = store.with_context(|| format!("cannot use the archive {place}"))?;
     let archive = Archive::new(store, host.retention_days);
+    let listener = listen("peer-address", host.peer_address)?;
+    let mut local = listener.local_addr()?;
+    match local {
+        _ if !local.ip().is_unspecified() => {}
+        SocketAddr::V4(_) => local.set_ip(Ipv4Addr::LOCALHOST.into()),
+        SocketAddr::V6(_) => local.set_ip(Ipv6Addr::LOCALHOST.into()),
+    }
+    membership.update(|view| view.set_local_peer_address(local.to_string()));
     let config = ironfield_server_host::Config {
         replica: host.replica(node),
         data,
-        listener: listen("peer-address", host.peer_address)?,
+        listener,
         membership: membership.clone(),
         keys: (!node.plaintext).then(|| keys.clone()),
         faults: faults.clone(),

@@ -83,6 +83,25 @@ fn servers_and_clients_reach_a_host_through_the_ports_that_it_advertises() {
 }
 
 #[test]
+fn a_hosts_edge_reaches_it_although_its_advertised_address_does_not_lead_back() {
+    let mut lab = Lab::new(false);
+    // The others dial host 1 at the address in their flags.
+    let nowhere = format!("--advertise-peer-address {}", lab.ports.claim().unwrap());
+    let lab = lab.with_hosts([&nowhere, "--avoid-leading", "--avoid-leading"]);
+    let api = lab.api(2);
+    let create =
+        |key: u32| api.create(&key.to_string(), json!({ "spec": { "start_timeout_s": 600 } }));
+    let created = (0..50).map(create).find(|it| it.status.leader == Some(NodeId(1))).unwrap();
+    let players = Vec::from_iter(created.passes.into_iter().map(|mut pass| {
+        pass.edges.retain(|edge| edge.node == NodeId(1));
+        crate::player::play(&pass, true)
+    }));
+    api.status_once(created.status.id, |status| status.room.turns > 0);
+    api.call(&format!("POST /v1/matches/{}/end", created.status.id)).bytes();
+    players.into_iter().for_each(|player| drop(player.join().unwrap()));
+}
+
+#[test]
 fn passes_name_a_proxy_that_ends_tls_and_a_port_for_all_clients() {
     let mut lab = Lab::new(false);
     let [udp, websocket] = [(); 2].map(|()| lab.ports.claim().unwrap());
