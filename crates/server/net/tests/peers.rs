@@ -414,3 +414,40 @@ fn only_the_first_handshake_with_another_cell_may_take_seconds() {
     assert!(is_dialed_within(30.0, &mut own));
     assert!(is_dialed_within(5.0, &mut own));
 }
+
+/// Copies bytes from one socket to another, each of them `delay` late.
+fn forward_late(mut from: std::net::TcpStream, mut to: std::net::TcpStream, delay: Duration) {
+    let (queue, queued) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let mut bytes = [0; 4096];
+        while let Ok(len @ 1..) = from.read(&mut bytes) {
+            queue.send((clock::now() + delay, bytes[..len].to_vec())).ok();
+        }
+    });
+    std::thread::spawn(move || {
+        for (due, bytes) in queued {
+            std::thread::sleep(clock::until(due));
+            to.write_all(&bytes).ok();
+        }
+    });
+}
+
+#[test]
+fn a_link_with_a_round_trip_of_over_a_second_is_made() {
+    let (_dir, keys) = new_keys();
+    let mut nodes = [1, 2].map(|id| host(id, Some(&keys)));
+    let slow = TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer_address = Some(slow.local_addr().unwrap().to_string());
+    let seed = NodeInfo { id: NodeId(2), peer_address, ..NodeInfo::default() };
+    nodes[0].membership.update(|view| view.add_seed(seed));
+    let target = nodes[1].membership.me().peer_address.clone().unwrap();
+    std::thread::spawn(move || {
+        for outer in slow.incoming().flatten() {
+            let Ok(inner) = std::net::TcpStream::connect(&target) else { return };
+            let delay = Duration::from_millis(600);
+            forward_late(outer.try_clone().unwrap(), inner.try_clone().unwrap(), delay);
+            forward_late(inner, outer, delay);
+        }
+    });
+    assert!(run(&mut nodes, 30.0, linked));
+}

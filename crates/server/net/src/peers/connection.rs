@@ -22,6 +22,8 @@ pub const PEER_FRAME_MAX: usize = 256 << 20;
 /// That is several seconds of the busiest connection's traffic.
 const BACKLOG_MAX: usize = 64 << 20;
 
+const HANDSHAKE_STEPS: u32 = 3;
+
 /// The most that an unauthenticated peer can make this node buffer.
 const HELLO_MAX: usize = 8 << 10;
 
@@ -86,7 +88,10 @@ pub(super) struct Connection {
     /// cells' nodes.
     pub is_foreign: bool,
     pub shown: Shown,
-    pub opened: Time,
+    opened: Time,
+    /// When the handshake was last seen to move, and whether it has moved since.
+    moved_at: Time,
+    has_moved: bool,
     pub handshake_timeout: Duration,
     pub heard: Time,
     /// When the connection was last read from, whether or not that gave anything.
@@ -112,6 +117,8 @@ impl Connection {
             is_foreign: false,
             shown: Shown::default(),
             opened: now,
+            moved_at: now,
+            has_moved: false,
             handshake_timeout: super::HANDSHAKE_TIMEOUT,
             heard: now,
             read_at: now,
@@ -126,6 +133,21 @@ impl Connection {
     /// Whether the other end dialed, and has not yet finished its handshake.
     pub fn is_unauthenticated(&self) -> bool {
         self.dialed.is_none() && self.remote.is_none()
+    }
+
+    pub fn ready(&mut self, event: &mio::event::Event) {
+        self.stream.ready(event);
+        self.has_moved = true;
+    }
+
+    /// Each step is timed by itself, so that a link that is slow but works can be made again.
+    pub fn is_handshake_overdue(&mut self, now: Time) -> bool {
+        if std::mem::take(&mut self.has_moved) {
+            self.moved_at = now;
+        }
+        let round_trip = super::retransmission::round_trip(self.stream.tcp());
+        let step = self.handshake_timeout + round_trip.min(super::ROUND_TRIP_MAX);
+        now - self.moved_at > step || now - self.opened > step * HANDSHAKE_STEPS
     }
 
     pub fn send_control(&mut self, control: &Control) {

@@ -2,7 +2,7 @@
 //! since a failover may be waiting for the connection. Retries slow down to four a second within a
 //! cell, and much further between cells, because any number of other cells' edges may be dialing.
 
-use super::{ConnectionId, HANDSHAKE_TIMEOUT};
+use super::{ConnectionId, HANDSHAKE_TIMEOUT, ROUND_TRIP_MAX};
 use crate::Lookup;
 use ironfield_protocol::{Identity, Time};
 use mio::net::TcpStream;
@@ -41,6 +41,8 @@ pub(super) struct Dialer {
     pub is_foreign: bool,
     /// The connection that is being made, or that is up.
     pub connection: Option<ConnectionId>,
+    /// The round trip of the last connection that was up.
+    pub round_trip: Duration,
     /// The lookup that is under way, and when it began.
     lookup: Option<(Lookup, Time)>,
     /// What the last successful lookup of `address` found.
@@ -94,14 +96,15 @@ impl Dialer {
         Some(TcpStream::connect(self.known[attempt % self.known.len()]))
     }
 
-    /// How long the handshake that is starting may take.
+    /// How long each step of the handshake that is starting may take.
     ///
     /// A network may hold the first packet to a new peer for seconds, so the first attempt at
     /// another cell's host waits that out. Retries keep the path in use, and are given up sooner,
     /// because TCP backs off within an attempt and would be slow to find a host that has returned.
     pub fn handshake_timeout(&self) -> Duration {
         let is_first = self.is_foreign && self.failed_at.is_none();
-        if is_first { FIRST_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT }
+        let usual = if is_first { FIRST_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        usual + self.round_trip.min(ROUND_TRIP_MAX)
     }
 
     /// Makes the next attempt no later than it would be within a cell.

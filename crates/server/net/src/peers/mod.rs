@@ -35,9 +35,11 @@ const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(750);
 /// since the cores have shorter timers of their own.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
 
-/// The time allowed for connecting, TLS and the exchange of hellos. That is four round trips, even
-/// between continents.
+/// The time allowed for each step of a handshake: connecting, TLS, and the exchange of hellos.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The most that a slow link adds to each of those steps.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(8);
 
 /// How often the bytes sent to other servers are added to the metrics.
 const COUNT_EVERY: Duration = Duration::from_secs(1);
@@ -155,7 +157,7 @@ impl PeerConnections {
     pub fn ready(&mut self, event: &Event) -> bool {
         let slot = event.token().0.wrapping_sub(self.config.first_token);
         match self.connections.get_mut(slot) {
-            Some(connection) => connection.stream.ready(event),
+            Some(connection) => connection.ready(event),
             None => self.may_accept |= slot == PeerConnections::TOKENS - 1,
         }
         slot < PeerConnections::TOKENS
@@ -365,6 +367,9 @@ impl PeerConnections {
         let dialer = connection.dialed.and_then(|remote| self.dialers.get_mut(&remote));
         match dialer.filter(|dialer| dialer.connection == Some(connection.id)) {
             Some(dialer) => {
+                if connection.remote.is_some() {
+                    dialer.round_trip = retransmission::round_trip(connection.stream.tcp());
+                }
                 dialer.failed(now, &error);
                 self.deadline = self.deadline.min(dialer.deadline());
             }
@@ -440,9 +445,9 @@ impl PeerConnections {
             let gossip = std::mem::take(&mut self.has_news)
                 .then(|| Control::Nodes(self.config.membership.view().connected()));
             for (_, connection) in &mut self.connections {
-                let (since, limit) = match connection.remote {
-                    None => (connection.opened, connection.handshake_timeout),
-                    Some(_) => (connection.heard, SILENCE_MAX),
+                let is_overdue = match connection.remote {
+                    None => connection.is_handshake_overdue(now),
+                    Some(_) => now - connection.heard > SILENCE_MAX,
                 };
                 let is_too_old = connection.format < self.config.membership.versions().in_use();
                 if is_too_old && connection.remote.is_some() && !connection.is_foreign {
@@ -452,7 +457,7 @@ impl PeerConnections {
                         .failure
                         .get_or_insert_with(|| io::Error::other("its format is too old"));
                     self.deadline = now;
-                } else if now - since > limit {
+                } else if is_overdue {
                     connection.failure.get_or_insert_with(|| io::ErrorKind::TimedOut.into());
                     self.deadline = now;
                 } else if let (Some(gossip), Some(_), None) =

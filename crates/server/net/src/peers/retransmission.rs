@@ -6,6 +6,18 @@
 //! without them.
 
 use mio::net::TcpStream;
+use std::time::Duration;
+
+/// The kernel's estimate of the round trip. It is zero until TCP has connected, and off Linux.
+pub fn round_trip(tcp: &TcpStream) -> Duration {
+    /// Where `tcp_info` has it, in microseconds.
+    const RTT: usize = 68;
+    let mut info = [0; RTT + 4];
+    #[cfg(target_os = "linux")]
+    crate::socket_option::get(tcp, libc::IPPROTO_TCP, libc::TCP_INFO, &mut info).ok();
+    let [.., a, b, c, d] = info;
+    Duration::from_micros(u32::from_ne_bytes([a, b, c, d]).into())
+}
 
 #[cfg(target_os = "linux")]
 pub fn shorten_timeout(tcp: &TcpStream) {
