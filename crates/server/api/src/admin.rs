@@ -9,7 +9,7 @@ use crate::members::ListMembers;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, edge_list};
 use futures_util::future::join_all;
-use ironfield_core_host::{Call, Refusal};
+use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{CellId, EdgeOrder, GroupId, NodeId};
 use ironfield_server_membership::gossip::Introduction;
@@ -108,9 +108,15 @@ async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
     }
 }
 
-/// Only this host gets the order, since two that do not hear each other would found two cells.
+/// Only one host gets the order, since two that do not hear each other would found two cells. It is
+/// the lowest that is heard, so that orders which are given at two hosts at once meet there.
 async fn init(node: &Node) -> Result<()> {
-    match AtCore(Call::Init).handle(node).await? {
+    let Reply::Overview(overview) = AtCore(Call::Overview).handle(node).await?? else {
+        return Err(crate::leader::unexpected());
+    };
+    let heard = overview.hosts.iter().filter(|host| host.heard).map(|host| host.id);
+    let founder = node.own_member(heard.fold(node.info.id, NodeId::min))?;
+    match node.call(&founder, &AtCore(Call::Init)).await? {
         Ok(_) => Ok(()),
         Err(Refusal::NoEffect(why) | Refusal::Invalid(why)) => Err(nothing_changed(why)),
         Err(refusal) => Err(refusal.into()),

@@ -91,3 +91,27 @@ fn a_directory_of_another_cluster_cell_or_founding_is_kept_out() {
     lab.await_error(2, "another cell with the same number");
     assert_eq!(create(&lab), made);
 }
+
+#[test]
+fn two_inits_at_once_found_one_cell() {
+    let mut lab = Lab::new(false);
+    (1..=3).for_each(|id| lab.plan(id, "host", ""));
+    let peers = [1, 2, 3].map(|peer| lab.as_peer(peer));
+    lab.servers.values_mut().for_each(|server| server.arguments.extend(peers.clone()));
+    (1..=2).for_each(|id| lab.start(id));
+    until("the two hear each other, and wait for the third", || {
+        let problems = lab.api(1).try_get::<Cluster>("/v1/cluster")?.problems.concat();
+        let are_linked = !problems.contains("does not hear") && !problems.contains("2 does not");
+        (are_linked && problems.contains("no key group")).then_some(())
+    });
+
+    let init = |api: crate::openapi::Api| api.call("POST /v1/cluster/init").status;
+    let apis = [1, 2].map(|id| lab.api(id));
+    lab.switch(1, "isolate_peers on");
+    let orders = apis.map(|api| std::thread::spawn(move || init(api)));
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    lab.switch(1, "isolate_peers off");
+    assert_ne!(orders.map(|order| order.join().unwrap()), [200, 200]);
+    lab.start(3);
+    lab.await_members(3, 3);
+}
