@@ -158,28 +158,38 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 
 | What went wrong | State | Id |
 |---|---|---|
-| [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
-| [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
-| [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
-| [Rotating the datagram key by the runbook locked games out of UDP](bug-rotation-locked-games-out-of-udp.md) | fixed | L13 |
-| [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
+| [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
+| [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
 | [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |
 | [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |
+| [A name that DNS did not answer for stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
+| [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
+| [A node that started with a wrong clock kept it for life](bug-a-wrong-clock-was-kept-for-life.md) | fixed | D3 |
 | [A paused match did not end when every seat left](bug-a-paused-match-outlasted-its-players.md) | fixed | M11 |
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
+| [A slow link between servers carried turns, but could never be made again](bug-a-slow-link-was-never-made-again.md) | fixed | D7 |
+| [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
+| [Behind a NAT that does not reflect, a host's edge could not reach its own host](bug-an-edge-could-not-reach-its-own-host.md) | fixed | D6 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
 | [Four connections with no key held `/readyz` up for 20 s](bug-flood-of-probes-held-readyz-up.md) | fixed | X10 |
 | [One player's `Finish` broke an official's pause](bug-a-finish-broke-an-officials-pause.md) | fixed | M3 |
+| [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
+| [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
+| [Rotating the datagram key by the runbook locked games out of UDP](bug-rotation-locked-games-out-of-udp.md) | fixed | L13 |
 | [Six tests on real processes had races of their own](bug-six-tests-had-races.md) | fixed | T7 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
+| [Two `admin init` at once wedged a new cell](bug-two-inits-wedged-a-new-cell.md) | fixed | L16 |
 | [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |
+| [While DNS was down, no link between servers could be made again](bug-no-link-was-made-while-dns-was-down.md) | fixed | D2 |
 | [`Finish` overtook its own seat's inputs](bug-finish-overtook-inputs.md) | fixed | K13 |
+| [`health` passed for a host that could not read its new keys](bug-health-passed-with-unread-keys.md) | fixed | K12 |
 | [`pause?limit_s=2` got a 200, and paused the match for an hour](bug-a-query-was-ignored.md) | fixed | K13 |
+| [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |

@@ -126,6 +126,7 @@ async fn init(node: &Node) -> Result<()> {
 async fn add(node: &Node, url: &str) -> Result<()> {
     match node.membership.introduce(node, url).await? {
         Introduction::Made => Ok(()),
+        Introduction::NoRoom => Err(nothing_changed("the cell is full; remove its dead nodes")),
         Introduction::AlreadyKnown(id) => {
             Err(nothing_changed(format_args!("node {id} is already a member")))
         }

@@ -103,6 +103,10 @@ impl Etcd {
         self.post("kv/put", body).await.map(drop)
     }
 
+    pub(crate) async fn delete(&self, key: &str) -> Result<()> {
+        self.post("kv/deleterange", json!({ "key": BASE64.encode(key) })).await.map(drop)
+    }
+
     async fn call(&self, path: &str, body: Value) -> Result<ResponseBody> {
         let (mut response, mut json) = (self.post(path, body).await?, Vec::new());
         let deadline = tokio::time::Instant::now() + REQUEST_TIMEOUT;

@@ -77,6 +77,8 @@ pub struct GossipReply {
 /// The outcome of [`Membership::introduce`].
 pub enum Introduction {
     Made,
+    /// The cell has as many members as it can have.
+    NoRoom,
     /// The node was a member already, and both sides had the same list of members.
     AlreadyKnown(NodeId),
 }
@@ -136,7 +138,8 @@ impl Membership {
             return Ok(Introduction::AlreadyKnown(reply.id));
         }
         self.update(|view| view.merge_all(reply.entries));
-        Ok(Introduction::Made)
+        let is_member = self.view().entry(reply.id).is_some();
+        Ok(if is_member { Introduction::Made } else { Introduction::NoRoom })
     }
 
     pub(crate) fn gossip(&self, node: &impl LocalNode) -> Gossip {

@@ -134,6 +134,9 @@ impl Registry {
                 etcd.put(&key, &published.secrets.sign(&key, &entry)?).await?;
                 published.note_written(entry);
             }
+            for id in published.take_forgotten(&view).into_iter().filter(|_| may_write) {
+                etcd.delete(&node_key(cell, id)).await?;
+            }
             metrics::gauge!("ironfield_registry_up").set(1);
             *pause = RETRY_MIN;
             let due = published.missing_record(&view).zip(turn_to_publish(&view));

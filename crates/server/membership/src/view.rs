@@ -14,7 +14,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// A cell is meant to have some 16 hosts and their gateways. This limit only stops a runaway.
-const ENTRIES_MAX: usize = 1024;
+const MEMBERS_MAX: usize = 1024;
+
+/// How many removed gateways are remembered. An autoscaler may make any number of them, and one that
+/// is forgotten can at worst come back as a dead member, to be removed again.
+const REMOVED_GATEWAYS_MAX: usize = 256;
 
 /// A cell with fewer hosts can hold no group, so it is not published to the other cells.
 pub(crate) const HOSTS_MIN: usize = 3;
@@ -167,7 +171,12 @@ impl View {
         if id == self.me.info.id {
             return self.hear_of_own_id(entry);
         }
-        let has_room = self.peers.len() < ENTRIES_MAX;
+        if self.is_forgotten(&entry) {
+            let is_news = self.peers.get(&id).is_some_and(|peer| entry.outranks(&peer.entry));
+            return is_news && self.peers.remove(&id).is_some();
+        }
+        let members = self.entries().filter(|it| !it.removed).count();
+        let has_room = entry.removed || members < MEMBERS_MAX;
         match self.peers.get_mut(&id) {
             Some(peer) if entry.outranks(&peer.entry) => {
                 peer.configured.take_if(|_| entry.removed);
@@ -178,7 +187,24 @@ impl View {
             }
             _ => return false,
         }
+        if self.removed_gateways().count() > REMOVED_GATEWAYS_MAX
+            && let Some((_, oldest)) = self.removed_gateways().min()
+        {
+            self.peers.remove(&oldest);
+        }
         true
+    }
+
+    /// The version and the id of each removed gateway. Those that were removed later rank higher.
+    fn removed_gateways(&self) -> impl Iterator<Item = (u64, NodeId)> {
+        let removed = self.entries().filter(|it| it.removed && !it.is_host());
+        removed.map(|it| (it.version, it.info.id))
+    }
+
+    /// Whether `entry` is of a gateway that was removed before all those that are remembered.
+    pub(crate) fn is_forgotten(&self, entry: &Entry) -> bool {
+        let later = || self.removed_gateways().filter(|&it| it > (entry.version, entry.info.id));
+        entry.removed && !entry.is_host() && later().count() >= REMOVED_GATEWAYS_MAX
     }
 
     /// Removes a member other than this node. Only the removed node itself can undo that.
@@ -187,7 +213,9 @@ impl View {
             return false;
         };
         // The node may have become established since this entry was made.
-        let version = peer.entry.version.max(NEWCOMER + 1).saturating_add(1);
+        let version = peer.entry.version.max(NEWCOMER + 1);
+        let earlier = self.removed_gateways().map(|(version, _)| version);
+        let version = earlier.fold(version, u64::max).saturating_add(1);
         self.merge(Entry { version, removed: true, ..peer.entry.clone() })
     }
 

@@ -119,6 +119,14 @@ impl Published {
         ours.filter(is_due).cloned().collect()
     }
 
+    /// Takes out the entries of removed nodes that are no longer remembered, and returns their ids.
+    pub fn take_forgotten(&mut self, view: &View) -> Vec<NodeId> {
+        let is_forgotten = |&id: &NodeId, it: &mut Genuine<Entry>| {
+            view.entry(id).is_none() && view.is_forgotten(&it.record)
+        };
+        self.entries.extract_if(.., is_forgotten).map(|(id, _)| id).collect()
+    }
+
     /// A record that this node should write: this cell's own, or one that etcd lacks, has in an
     /// older version, or has under a key that is about to be retired. Every host must be a
     /// contact, since any of them may be the last that runs. Every node of the cluster is sent each

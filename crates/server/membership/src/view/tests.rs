@@ -93,3 +93,19 @@ fn a_seed_is_dialed_at_its_configured_address_and_only_by_the_node_that_names_it
     assert_eq!(dialed(&a), ["a", "b", "proxy"]);
     assert_eq!(a.hosts_to_dial(CELL)[2].machine, "c");
 }
+
+#[test]
+fn any_number_of_gateways_can_come_and_go() {
+    let (mut a, mut b) = (view(1, "a"), view(2, "b"));
+    for id in (100..1200).rev().map(NodeId) {
+        let info = NodeInfo { id, ..NodeInfo::default() };
+        assert!(a.merge(Entry { info, version: 2, ..Entry::default() }), "no room for {id}");
+        if id.0 % 50 == 0 {
+            exchange(&mut a, &mut b);
+        }
+        assert!(a.remove(id));
+    }
+    exchange(&mut a, &mut b);
+    assert_eq!(b.members(), [host(1, "a"), host(2, "b")]);
+    assert_eq!(b.removed().count(), 256);
+}
