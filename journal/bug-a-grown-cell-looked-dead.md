@@ -15,7 +15,6 @@ those, in turn and for at most 8 s.
 ## Fix
 
 A cell is published again whenever one of its hosts is not a contact. `retire-cell` asks all of them at once.
-Silence alone no longer allows it either: see [the retirement of a cell](bug-retiring-a-cell-lost-its-results.md).
 
 ## Test
 

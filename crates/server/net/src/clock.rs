@@ -71,7 +71,10 @@ pub fn skew_s() -> f64 {
 pub fn reconcile(others_ms: Vec<u64>) -> Option<i64> {
     let (ours, system) = (unix_ms(), system_clock().as_millis() as u64);
     let by_ms = system.cast_signed() - ours.cast_signed();
-    is_borne_out(system, ours, others_ms).then(|| correct(by_ms)).map(|()| by_ms)
+    is_borne_out(system, ours, others_ms).then(|| {
+        CORRECTED_MS.fetch_add(by_ms, Ordering::Relaxed);
+        by_ms
+    })
 }
 
 /// Of an even number of clocks there are two medians, and both must agree.
@@ -80,10 +83,6 @@ fn is_borne_out(system: u64, ours: u64, mut clocks: Vec<u64>) -> bool {
     clocks.sort_unstable();
     let medians = [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]];
     medians.iter().all(|median| median.abs_diff(system) + TOLERANCE_MS / 2 < median.abs_diff(ours))
-}
-
-pub(crate) fn correct(by_ms: i64) {
-    CORRECTED_MS.fetch_add(by_ms, Ordering::Relaxed);
 }
 
 #[cfg(feature = "fault-switches")]

@@ -98,7 +98,7 @@ fn a_hosts_edge_reaches_it_although_its_advertised_address_does_not_lead_back() 
     }));
     api.status_once(created.status.id, |status| status.room.turns > 0);
     api.call(&format!("POST /v1/matches/{}/end", created.status.id)).bytes();
-    players.into_iter().for_each(|player| drop(player.join().unwrap()));
+    players.into_iter().for_each(|player| assert!(player.join().is_ok()));
 }
 
 #[test]

@@ -75,11 +75,8 @@ fn an_order_that_changes_nothing_says_so() {
 
 #[test]
 fn a_node_that_started_with_a_wrong_clock_fails_health_until_the_systems_is_put_right() {
-    let lab = Lab::new(false).with_cell("");
-    lab.switch(1, "clock_was_off -46800");
-    let said = crate::lab::text(&lab.run(2, "admin health"));
-    assert!(said.contains("The clock of node 1 is"), "{said}");
-
+    let mut lab = Lab::new(false).with_cell("");
+    lab.restart_with_wrong_clock(1, -46800);
     lab.switch(1, "clock_jump 46800");
     lab.await_members(2, 3);
     let created = lab.api(1).create("k", serde_json::json!({}));

@@ -50,11 +50,6 @@ impl Faults {
             ["clock_jump", seconds] => {
                 clock::jump(seconds.parse::<i32>().map_err(|e| format!("{seconds}: {e}"))?.into());
             }
-            ["clock_was_off", seconds] => {
-                let seconds = seconds.parse::<i32>().map_err(|e| format!("{seconds}: {e}"))?;
-                clock::jump(seconds.into());
-                clock::correct(i64::from(seconds) * 1000);
-            }
             [name, "on"] => drop(self.0.switches.fetch_or(switch(name)?, SeqCst)),
             [name, "off"] => drop(self.0.switches.fetch_and(!switch(name)?, SeqCst)),
             _ => return Err(format!("`{command}` is not a command")),
