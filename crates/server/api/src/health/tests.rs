@@ -41,6 +41,8 @@ fn sound_cell() -> Evidence {
         let info = NodeInfo { id, peer_address: Some("host:7001".into()), ..NodeInfo::default() };
         NodeReport {
             has_expired_certificate: false,
+            keys: Default::default(),
+            unix_s: Some(0),
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
                 ready: true,

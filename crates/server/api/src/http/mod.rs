@@ -117,6 +117,7 @@ fn rpcs() -> Vec<Route> {
         route::<admin::AdminCommand>(),
         route::<admission::Reserve>(),
         route::<archive::AcceptGaps>(),
+        route::<crate::clocks::ReadClock>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
         route::<results::ListBatches>(),

@@ -15,7 +15,7 @@ use ironfield_server_archive::{Archive, Home, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Registry};
 use ironfield_server_net::{Faults, Keys};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -108,7 +108,8 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let opener = Identity { cluster, cell: me.cell, founding: None, node: Some(me.id) };
     let owner = args.data.as_ref().map(|data| ironfield_server_storage::check_owner(data, opener));
     let founding = owner.transpose()?.flatten().and_then(|owner| owner.founding);
-    let membership = Membership::of_process(me, cluster, founding, args.format_max());
+    let membership =
+        Membership::of_process(me, cluster, founding, args.format_max(), etcd.is_some());
     if let Some(data) = &args.data {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
         membership.restore(data);
@@ -205,10 +206,18 @@ fn start_host(
     let store = store.with_context(|| format!("cannot use the archive {place}"))?;
     let home = Home { cluster: keys.cluster()?.to_string(), data: data.clone() };
     let archive = Archive::new(store, home, host.retention_days);
+    let listener = listen("peer-address", host.peer_address)?;
+    let mut local = listener.local_addr()?;
+    match local {
+        _ if !local.ip().is_unspecified() => {}
+        SocketAddr::V4(_) => local.set_ip(Ipv4Addr::LOCALHOST.into()),
+        SocketAddr::V6(_) => local.set_ip(Ipv6Addr::LOCALHOST.into()),
+    }
+    membership.update(|view| view.set_local_peer_address(local.to_string()));
     let config = ironfield_server_host::Config {
         replica: host.replica(node),
         data,
-        listener: listen("peer-address", host.peer_address)?,
+        listener,
         membership: membership.clone(),
         keys: (!node.plaintext).then(|| keys.clone()),
         faults: faults.clone(),
