@@ -8,12 +8,13 @@
 use ironfield_core_host::{BatchNumber, Marker};
 use ironfield_protocol::NodeId;
 use rustix::fs::{FsWord, statfs};
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
@@ -21,6 +22,9 @@ const TMPFS_MAGIC: FsWord = 0x0102_1994;
 /// A marker file this old is deleted. A running host stores its marker at least every minute or
 /// two.
 const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// A process that is exiting may let go of its data directory this long before its marker.
+const EXITS_WITHIN: Duration = Duration::from_millis(500);
 
 /// The open marker file of a running host.
 pub struct MarkerFile {
@@ -47,6 +51,7 @@ impl MarkerFile {
         sweep(folder);
         let boot_id = fs::read_to_string(BOOT_ID)?.trim().to_owned();
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        lock(&file)?;
         let found = parse(&String::from_utf8_lossy(&fs::read(&path)?), &boot_id);
         Ok((MarkerFile { path, file, boot_id, run }, found))
     }
@@ -68,6 +73,21 @@ impl MarkerFile {
         let removed = self.file.set_len(0).or_else(|_| fs::remove_file(&self.path));
         removed.expect("a restart marker that cannot be written can be removed");
         None
+    }
+}
+
+/// Takes the marker for this process. One that still holds it may yet promise more, even from a disk
+/// of which this one has only a copy, so its marker proves nothing.
+fn lock(file: &File) -> io::Result<()> {
+    let deadline = Instant::now() + EXITS_WITHIN;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => sleep(EXITS_WITHIN / 50),
+            Err(TryLockError::WouldBlock) => {
+                return Err(io::Error::other("another process of this host holds the marker"));
+            }
+            locked => return Ok(locked?),
+        }
     }
 }
 
@@ -118,6 +138,16 @@ mod tests {
         let (_, found) = MarkerFile::open(path.clone(), 8).unwrap();
         assert_eq!(found, Some(Marker { run: 7, batch: 301 }));
         assert_eq!(parse(&fs::read_to_string(path).unwrap(), "another-boot"), None);
+    }
+
+    #[test]
+    fn the_marker_of_a_living_process_proves_nothing_to_a_second_one() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = folder.path().join("host.marker");
+        let first = MarkerFile::open(path.clone(), 7).unwrap().0.store(300);
+        assert!(MarkerFile::open(path.clone(), 8).is_err());
+        drop(first);
+        assert_eq!(MarkerFile::open(path, 8).unwrap().1, Some(Marker { run: 7, batch: 300 }));
     }
 
     #[test]
