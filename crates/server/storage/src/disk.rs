@@ -14,18 +14,20 @@ use std::time::Duration;
 const SLOW_SYNC: Duration = Duration::from_millis(500);
 
 /// Reads a whole file. A page that the disk cannot read is left as zeros, and then fails its
-/// checksum like any other damage.
-pub(crate) fn read_around_damage(file: &File) -> io::Result<Vec<u8>> {
+/// checksum like any other damage. Also returns the offset of the last such page.
+pub(crate) fn read_around_damage(file: &File) -> io::Result<(Vec<u8>, Option<usize>)> {
     const PAGE: usize = 4096;
     let mut bytes = vec![0; file.metadata()?.len() as usize];
+    let mut unreadable = None;
     if file.read_exact_at(&mut bytes, 0).is_err() {
         for (page, offset) in bytes.chunks_mut(PAGE).zip((0..).step_by(PAGE)) {
             if file.read_exact_at(page, offset).is_err() {
                 page.fill(0);
+                unreadable = Some(offset as usize);
             }
         }
     }
-    Ok(bytes)
+    Ok((bytes, unreadable))
 }
 
 /// The faults that a disk should imitate at present.

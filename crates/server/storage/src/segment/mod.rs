@@ -100,7 +100,7 @@ impl Segments {
 
     /// Reads the file as it is, damaged or not, for a peer to [`install`](Self::install).
     pub fn read_remains(&self, id: SegmentId) -> Result<Vec<u8>, SegmentError> {
-        Ok(read_around_damage(&self.open(id)?.file)?)
+        Ok(read_around_damage(&self.open(id)?.file)?.0)
     }
 
     /// Reads the whole file and verifies it.

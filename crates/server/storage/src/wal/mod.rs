@@ -12,9 +12,10 @@
 //! once it is synced: an empty frame, which the next one overwrites. The *ceiling* file does the
 //! same for a newest file that goes missing. Neither is synced, so they cost no waiting.
 //!
-//! If the newest frames are lost together with these, that looks like a torn tail, just as a
-//! rolled-back disk looks healthy. No log can see that; replicas guard against it by catching up
-//! after every start.
+//! Pages at the end that the disk cannot read are reported as a gap. But if the newest frames are
+//! silently lost together with the receipt, that looks like a torn tail, just as a rolled-back
+//! disk looks healthy. No log can see that; replicas guard against it by catching up after every
+//! start.
 
 mod files;
 mod frame;

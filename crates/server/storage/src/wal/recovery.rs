@@ -11,6 +11,10 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+/// A log whose end cannot be read goes on from a multiple of this. It is far more batches than a
+/// file holds, so no number is used twice even if a later start can read those pages.
+const LEAP: u64 = 1 << 32;
+
 /// What the reader found at one point of the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Found<'a> {
@@ -29,7 +33,7 @@ pub enum Found<'a> {
         numbers: Range<u64>,
         bytes: &'a [u8],
     },
-    /// These batches were saved, and are damaged or missing. So is their summary, if they had one.
+    /// These batches may have been saved, and are damaged or missing. So is any summary of them.
     Gap(Range<u64>),
 }
 
@@ -61,19 +65,41 @@ impl Recovery {
 
     /// Passes everything in the log to `visit`, in order, and returns the log ready for writing. A
     /// torn last frame ends before its first batch that is not whole.
-    pub fn replay(mut self, mut visit: impl FnMut(Found<'_>)) -> io::Result<Wal> {
+    pub fn replay(self, visit: impl FnMut(Found<'_>)) -> io::Result<Wal> {
+        self.replay_with(read, visit)
+    }
+
+    fn replay_with(
+        mut self,
+        read: impl Fn(&Path) -> io::Result<(Vec<u8>, Option<usize>)>,
+        mut visit: impl FnMut(Found<'_>),
+    ) -> io::Result<Wal> {
+        let ceiling = files::load_ceiling(&self.dir)?;
+        let mut is_end_hidden = false;
         for name in self.files.clone() {
-            let path = name.path(&self.dir);
+            if name.first.is_multiple_of(LEAP) && ceiling > name.first && !is_end_hidden {
+                // The pages that made an earlier start leap can be read again, so nothing is lost.
+                self.next = self.next.max(name.first);
+            }
             self.settle(name.first, None, &mut visit);
-            for record in frame::records(&read(&path)?, name.salt) {
+            let path = name.path(&self.dir);
+            let (bytes, unreadable) = read(&path)?;
+            let mut end = 0;
+            for record in frame::records(&bytes, name.salt) {
                 let record = record.map_err(|_| {
                     let why = FormatError::Mismatch(Format::FIRST);
                     io::Error::other(why.in_reading(path.display()))
                 })?;
+                end = record.bytes.as_ptr_range().end.addr() - bytes.as_ptr().addr();
                 self.take(record, &mut visit);
             }
+            is_end_hidden = unreadable.is_some_and(|page| page + frame::PAGE > end);
         }
-        self.settle(files::load_ceiling(&self.dir)?, None, &mut visit);
+        self.settle(ceiling, None, &mut visit);
+        if is_end_hidden {
+            // That is no torn write: any number of saved batches may be on those pages.
+            self.settle((self.next + LEAP / 2).next_multiple_of(LEAP), None, &mut visit);
+        }
         Ok(Wal::new(self.dir, self.disk, self.files, self.next))
     }
 
@@ -137,10 +163,66 @@ struct Summary<'a> {
     bytes: &'a [u8],
 }
 
-fn read(path: &Path) -> io::Result<Vec<u8>> {
+fn read(path: &Path) -> io::Result<(Vec<u8>, Option<usize>)> {
     let file = File::open(path)?;
     // A killed process may have left its last frame only in the page cache. It counts as saved once
     // it is read, so it is synced first.
     file.sync_data()?;
     read_around_damage(&file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Opens a log of which these pages of the oldest file cannot be read. Returns it with the
+    /// numbers of its batches, and how many gaps it has.
+    fn open(dir: &Path, bad: Range<usize>) -> (Wal, Vec<u64>, usize) {
+        let recovery = Recovery::start(dir.into(), Disk::default()).unwrap();
+        let oldest = recovery.files.first().map(|name| name.path(dir));
+        let read = |path: &Path| {
+            let (mut bytes, mut unreadable) = read(path)?;
+            for (index, page) in bytes.chunks_mut(frame::PAGE).enumerate() {
+                if Some(path) == oldest.as_deref() && bad.contains(&index) {
+                    page.fill(0);
+                    unreadable = Some(index * frame::PAGE);
+                }
+            }
+            Ok((bytes, unreadable))
+        };
+        let (mut batches, mut gaps) = (Vec::new(), 0);
+        let wal = recovery.replay_with(read, |found| match found {
+            Found::Batch { number, .. } => batches.push(number),
+            Found::Gap(_) => gaps += 1,
+            _ => {}
+        });
+        (wal.unwrap(), batches, gaps)
+    }
+
+    /// Each batch takes one page.
+    fn log_of_five() -> tempfile::TempDir {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut wal, ..) = open(dir.path(), 0..0);
+        (0..5).for_each(|_| wal.append(&[[1, 7]]).unwrap());
+        dir
+    }
+
+    #[test]
+    fn an_unreadable_end_is_a_gap_and_is_all_there_once_it_can_be_read_again() {
+        let dir = log_of_five();
+        let (mut wal, batches, gaps) = open(dir.path(), 3..99);
+        assert_eq!((batches, gaps), (vec![1, 2, 3], 1));
+        wal.append(&[[1, 8]]).unwrap();
+
+        let (_, batches, gaps) = open(dir.path(), 3..99);
+        assert_eq!((batches, gaps), (vec![1, 2, 3, LEAP], 1));
+        let (_, batches, gaps) = open(dir.path(), 0..0);
+        assert_eq!((batches, gaps), (vec![1, 2, 3, 4, 5, LEAP], 0));
+    }
+
+    #[test]
+    fn an_unreadable_page_before_the_end_costs_only_its_own_batch() {
+        let (wal, batches, gaps) = open(log_of_five().path(), 2..3);
+        assert_eq!((batches, gaps, wal.next_batch()), (vec![1, 2, 4, 5], 1, 6));
+    }
 }
