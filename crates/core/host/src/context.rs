@@ -4,7 +4,7 @@ use crate::api::call::Health;
 use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
-use crate::cell::incarnation::Incarnation;
+use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::cell::register::Register;
 use crate::feeds::Feeds;
 use crate::ids::{SegmentId, SegmentNumber};
@@ -15,6 +15,7 @@ use crate::raft::catch_up::CatchUpBudget;
 use crate::recovery::transfers::Transfers;
 use crate::schedule::cohorts::Cohorts;
 use crate::storage::cache::Cache;
+use crate::storage::doubt::Doubt;
 use crate::storage::notes::FoundNotes;
 use crate::storage::segments::Segments;
 use crate::storage::wal::Wal;
@@ -61,6 +62,8 @@ pub struct Context {
     /// The bytes of snapshots that are being uploaded to this host, summed over its leaders.
     pub uploading: u32,
     pub transfers: Transfers,
+    /// For each group whose era this run began, the incarnations that had answered its survey.
+    pub forgiven: BTreeMap<GroupId, Incarnations>,
     pub catch_up: BTreeMap<NodeId, CatchUpBudget>,
     /// The earliest time at which this host may begin another handover.
     pub next_handover: Time,
@@ -92,6 +95,7 @@ impl Context {
             stats: Stats::default(),
             uploading: 0,
             transfers: Transfers::default(),
+            forgiven: BTreeMap::new(),
             catch_up: BTreeMap::new(),
             next_handover: now,
             unsure_until: now,
@@ -107,7 +111,7 @@ impl Context {
 
     /// Takes up what the last run saved of who this host is. Its incarnation goes on only if the disk
     /// is proven to hold all that it promised.
-    pub fn resume_identity(&mut self, found: FoundNotes) {
+    pub fn resume_identity(&mut self, found: FoundNotes, doubt: Option<Doubt>) {
         let is_proven = found.is_proven();
         if is_proven {
             cov_mark::hit!(disk_was_proven_current);
@@ -118,7 +122,7 @@ impl Context {
         } else {
             tracing::info!("no restart marker: this is a first start or a reboot");
         }
-        self.wal.resume(self.config.seed, found.notes, is_proven);
+        self.wal.resume(found.into_notes(self.config.id, self.config.seed), is_proven, doubt);
         let (last, register) = (self.wal.notes.incarnation(), self.wal.notes.register());
         let founding = register.founding.or(self.config.founding);
         self.cell.register = Register { founding, ..register.clone() };
@@ -131,6 +135,14 @@ impl Context {
         self.cell.register.incarnations.merge([(self.config.id, incarnation)]);
         self.out.sender.incarnation = incarnation;
         self.wal.set_incarnation(incarnation);
+        self.announce_age();
+    }
+
+    /// Has every frame from now on say how much this host has saved.
+    pub fn announce_age(&mut self) {
+        let (ages, (incarnation, age)) = (&mut self.cell.register.ages, self.wal.saved_age);
+        ages.note(self.config.id, incarnation, age);
+        self.out.sender.age = if incarnation == self.out.sender.incarnation { age } else { 0 };
     }
 
     /// Lets a replica fetch a log from its peers until `until`. Returns false if it must wait.

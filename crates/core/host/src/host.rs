@@ -4,6 +4,7 @@
 mod allocation;
 mod api;
 mod disbanding;
+mod doubts;
 mod edges;
 mod founding;
 mod jobs;
@@ -56,10 +57,10 @@ impl Host {
     fn resume(config: Config, mut restored: Restored, now: Time) -> Host {
         let mut cx = Context::new(config, std::mem::take(&mut restored.segments), now);
         cx.formats.resume(&restored, &mut cx.wal, &mut cx.out);
-        cx.resume_identity(std::mem::take(&mut restored.notes));
+        let doubt = restored.find_doubt();
+        cx.resume_identity(std::mem::take(&mut restored.notes), doubt);
         restored.tombstones.iter().for_each(|&group| _ = cx.cell.note_disbanded(group));
         restored.groups.retain(|&group, _| !cx.cell.tombstones().contains(group));
-        cx.wal.set_may_lack_groups(restored.may_lack_groups);
         cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
         let (mut replicas, mut founding) = (Replicas::default(), Founding::default());
         for (group, found) in restored.groups {
@@ -117,7 +118,10 @@ impl Host {
             }
             Input::Edge { from, frame } => self.on_edge(from, frame),
             Input::EdgeClosed(edge) => self.on_edge_closed(edge),
-            Input::Logged(batch) => self.cx.wal.on_logged(now, batch, &mut self.replicas.woken),
+            Input::Logged(batch) => {
+                self.cx.wal.on_logged(now, batch, &mut self.replicas.woken);
+                self.cx.announce_age();
+            }
             Input::DiskFailing(failing) => self.cx.wal.failing = failing,
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),

@@ -8,7 +8,8 @@ pub use crate::raft::log::{Entry, Log};
 pub use crate::raft::members::{Change, Members};
 pub use crate::raft::position::{Position, TERMS_PER_ERA};
 pub use crate::recovery::answer::{Answer, Holding, Tombstone};
-pub use crate::recovery::survey::Survey;
+pub use crate::recovery::damage::Extent;
+pub use crate::recovery::survey::{Absence, Survey};
 pub use crate::wire::{Kind, RaftMessage};
 
 use crate::cell::register::Register;

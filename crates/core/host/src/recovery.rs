@@ -13,17 +13,19 @@
 pub mod answer;
 pub mod damage;
 pub mod lost_majority;
+pub mod missing;
 pub mod repair;
 pub mod survey;
 pub mod transfers;
 
+use crate::cell::incarnation::Incarnations;
 use crate::context::Context;
 use crate::raft::log::{Image, Log};
 use crate::raft::position::{Position, TERMS_PER_ERA, era};
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::damage::{Damage, Remains};
 use crate::recovery::repair::{Findings, Repair, Verdict};
-use crate::recovery::survey::Survey;
+use crate::recovery::survey::{Absence, Survey};
 use crate::wire::GroupMessage;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -90,6 +92,8 @@ pub struct Recovery {
     only_fell_behind: bool,
     /// Set if it goes on without a host that it needed, because an operator has accepted the loss.
     after_loss: bool,
+    /// The incarnations that answered the last complete survey.
+    answered: Incarnations,
     step: Step,
     waiting_for: BTreeSet<NodeId>,
     timeout: Duration,
@@ -112,6 +116,9 @@ pub fn answer(group: GroupId, log: Option<&Log>, damage: Option<&Damage>, cx: &C
         holding,
         damage: damage.map(|damage| damage.extent).or(doubt),
         tombstone: notes.tombstone(group),
+        past: notes.register().ages.of(cx.me()).clone(),
+        sound_since: cx.wal.doubt().map(|doubt| doubt.since.clone()).unwrap_or_default(),
+        forgiven: cx.forgiven.get(&group).cloned().unwrap_or_default(),
     }
 }
 
@@ -132,6 +139,7 @@ impl Recovery {
             repair: Repair::new(damage),
             only_fell_behind: false,
             after_loss: false,
+            answered: Incarnations::default(),
             step: Step::asking(cx.now),
             waiting_for: BTreeSet::new(),
             timeout: TRANSFER_TIMEOUT_MIN,
@@ -229,10 +237,14 @@ impl Recovery {
     }
 
     /// The survey so far, if that is the present step. An answer counts only for as long as the
-    /// incarnation that gave it is its host's latest.
+    /// incarnation that gave it is its host's latest, and no witness knows that its disk is older
+    /// than it thought. Such a host is asked again, and learns that from the register.
     fn survey(&mut self, cx: &Context) -> Option<Survey> {
         let Step::Asking { answers, .. } = &mut self.step else { return None };
-        answers.retain(|&host, answer| answer.incarnation >= cx.cell.incarnation_of(host));
+        answers.retain(|&host, Answer { incarnation, past, .. }| {
+            *incarnation >= cx.cell.incarnation_of(host)
+                && past.forgotten(cx.cell.register.ages.of(host), *incarnation).is_empty()
+        });
         let mut answers = answers.clone();
         answers.insert(cx.me(), answer(self.group, self.log.as_ref(), self.repair.damage(), cx));
         Some(Survey { me: cx.me(), answers })
@@ -240,7 +252,15 @@ impl Recovery {
 
     /// Whether the survey is complete. If it is not, this asks the hosts that have yet to answer.
     fn has_all_answers(&mut self, survey: &Survey, cx: &mut Context) -> bool {
-        let mut missing = survey.needed(cx.cell.others());
+        let absence = |host| match cx.cell.get(host) {
+            // A host answers only once its disk has taken a write.
+            Some(peer) if cx.cell.may_be_alive(cx.now, host) && !peer.status.degraded => {
+                Absence::Brief
+            }
+            _ if cx.cell.is_lost(host) => Absence::Accepted,
+            _ => Absence::Unexplained,
+        };
+        let mut missing = survey.needed(cx.cell.others().map(|host| (host, absence(host))));
         missing.retain(|host| !survey.answers.contains_key(host));
         // If no host knows anything of the group, there is nothing to protect. Should it exist, its
         // members will get in touch again.
@@ -310,6 +330,7 @@ impl Recovery {
     /// Decides which log to go on from. Returns false if this host has no part in the group.
     fn choose_log(&mut self, survey: &Survey, cx: &mut Context) -> bool {
         let Some(best) = survey.best() else { return false };
+        self.answered.merge(survey.answers.iter().map(|(&host, it)| (host, it.incarnation)));
         let is_member = best.members.contains(cx.me());
         if !is_member && self.log.is_none() {
             return false;
@@ -408,6 +429,7 @@ impl Recovery {
         log.hard_state.term = log.hard_state.term.max(self.term);
         if self.after_loss {
             cov_mark::hit!(recovered_after_a_loss);
+            cx.forgiven.insert(self.group, self.answered.clone());
             log.hard_state.term = (era(log.hard_state.term) + 1) * TERMS_PER_ERA;
         }
         log.hard_state.vote = cx.me().0.into();

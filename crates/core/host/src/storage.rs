@@ -2,6 +2,7 @@
 
 pub mod cache;
 pub mod compaction;
+pub mod doubt;
 pub mod late_reports_job;
 pub mod notes;
 pub mod restored;

@@ -1,5 +1,6 @@
 //! The messages between the hosts of a cell.
 
+use crate::cell::ages::Age;
 use crate::cell::contact::Probe;
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
@@ -26,6 +27,8 @@ pub type PeerFrame<'a> = (Sender, PeerMessage<'a>);
 pub struct Sender {
     pub founding: Option<FoundingId>,
     pub incarnation: Incarnation,
+    /// How much that incarnation has saved.
+    pub age: Age,
 }
 
 /// What one host says to another.
@@ -223,7 +226,7 @@ pub enum Location {
     At(NodeId),
     /// The sender knows nothing of the group. It lists the hosts that it does know, since the asker
     /// may have just started and not yet know them all.
-    Unknown { hosts: Vec<NodeId> },
+    Unknown { hosts: Vec<NodeId>, may_have_held_it: bool },
 }
 
 /// Why a host cannot send a segment.

@@ -101,7 +101,11 @@ impl Spec {
         let survey = self.survey(me, answers);
         let best = survey.best()?;
         let asks_all = self.keeps(Rule::EmptyVoterMeansAskingEveryHost);
-        let mut needed = survey.needed((0..self.scenario.roster).filter(|_| asks_all).map(node));
+        let mut needed = survey.needed(
+            (0..self.scenario.roster)
+                .filter(|_| asks_all)
+                .map(|it| (node(it), inspect::Absence::Unexplained)),
+        );
         if !self.keeps(Rule::LeavingVoterIsAsked) {
             needed.retain(|&host| best.members.leaving != Some(host));
         }
@@ -150,7 +154,7 @@ impl Spec {
                     term: it.term.into(),
                 });
             let incarnation = disk.incarnation.real();
-            (node(host), Answer { incarnation, holding, tombstone, damage: None })
+            (node(host), Answer { incarnation, holding, tombstone, ..Answer::default() })
         };
         Survey { me: node(me.host), answers: disks.clone().map(answer).collect() }
     }

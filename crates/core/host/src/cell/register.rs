@@ -1,10 +1,11 @@
-//! The facts that bind a whole cell: which cell it is, which process speaks for each host, and what
-//! operators have decided.
+//! The facts that bind a whole cell: which cell it is, which process speaks for each host, how far
+//! each disk has come, and what operators have decided.
 //!
 //! They cannot be kept in a Raft group, since they are needed before any group has a majority.
 //! Instead every host saves the register in its log and sends it to its peers, and copies merge in
 //! any order. So each fact survives as long as one disk or process that has it.
 
+use crate::cell::ages::Ages;
 use crate::cell::decisions::Decisions;
 use crate::cell::incarnation::Incarnations;
 use crate::raft::members::Members;
@@ -19,6 +20,7 @@ pub struct Register {
     pub key_group: Option<KeyGroup>,
     pub incarnations: Incarnations,
     pub decisions: Decisions,
+    pub ages: Ages,
 }
 
 /// The group that holds the cell's idempotency keys.
@@ -31,6 +33,7 @@ pub struct KeyGroup {
     pub decisions_known: u64,
     pub id: GroupId,
     /// Its first members. The record invites them, so the group does not depend on its founder.
+    /// Their `incarnations` are those of all the hosts that the founder knew.
     pub founders: Members,
 }
 
@@ -58,5 +61,13 @@ impl Register {
         }
         self.incarnations.merge(other.incarnations.iter());
         self.decisions.merge(other.decisions);
+        self.ages.merge(&other.ages);
+    }
+
+    /// Whether the two differ in more than their ages, which change all the time.
+    pub fn differs_from(&self, other: &Register) -> bool {
+        let Register { founding, key_group, incarnations, decisions, ages: _ } = self;
+        (founding, key_group, incarnations, decisions)
+            != (&other.founding, &other.key_group, &other.incarnations, &other.decisions)
     }
 }

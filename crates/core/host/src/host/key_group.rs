@@ -105,9 +105,10 @@ impl Host {
 
     /// Saves a proposal for a new key group. Returns false if too few hosts are well to hold one.
     fn propose_key_group(&mut self) -> bool {
-        let Some((id, founders)) = self.plan_group() else { return false };
+        let Some((id, mut founders)) = self.plan_group() else { return false };
         let cx = &mut self.cx;
         let register = &cx.cell.register;
+        founders.incarnations.merge(register.incarnations.iter());
         if let Some(lost) = register.key_group_id() {
             cov_mark::hit!(key_group_was_lost);
             tracing::error!(%lost, "no host has the idempotency keys any more; starting afresh");

@@ -4,10 +4,12 @@
 //! group may be held up by one broken link. This host asks every other, after the call has arrived.
 //! It denies the match only if they all answer that they know nothing of its group. A silent host
 //! is never passed over, unless an operator has accepted its loss, since it may hold the only copy.
+//! Nor are two hosts believed whose disks may have forgotten the group.
 
 use crate::api::call::{CallId, Refusal};
 use crate::host::state::{Host, Lookup};
 use crate::raft::members::REPLICAS;
+use crate::recovery::missing::COPIES_TO_COMMIT;
 use crate::wire::{Location, PeerMessage};
 use ironfield_protocol::{GroupId, NodeId};
 use std::collections::BTreeSet;
@@ -24,7 +26,8 @@ impl Host {
         let hosts = unanswered.iter().copied().chain([cx.me()]).collect();
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Locate { nonce, group });
         let until = cx.now + LOOKUP_TIMEOUT;
-        self.lookups.0.insert(nonce, Lookup { call, until, unanswered, hosts });
+        let in_doubt = cx.wal.doubt().map(|_| cx.me()).into_iter().collect();
+        self.lookups.0.insert(nonce, Lookup { call, until, unanswered, hosts, in_doubt });
     }
 
     pub(super) fn on_locate(&mut self, from: NodeId, nonce: u64, group: GroupId) {
@@ -32,7 +35,10 @@ impl Host {
         let holder = self.replicas.get(group).map(|_| cx.me());
         let location = match cx.cell.last_leader(group).or(holder) {
             Some(host) => Location::At(host),
-            None => Location::Unknown { hosts: cx.cell.hosts().map(|(id, _)| id).collect() },
+            None => Location::Unknown {
+                hosts: cx.cell.hosts().map(|(id, _)| id).collect(),
+                may_have_held_it: cx.wal.doubt().is_some(),
+            },
         };
         cx.out.peer(from, &PeerMessage::Located { nonce, location });
     }
@@ -46,7 +52,8 @@ impl Host {
                 self.cx.out.reply(lookup.call, Err(Refusal::NotLeader { hint }));
                 self.lookups.0.remove(&nonce);
             }
-            Location::Unknown { hosts } => {
+            Location::Unknown { hosts, may_have_held_it } => {
+                lookup.in_doubt.extend(may_have_held_it.then_some(from));
                 lookup.unanswered.extend(hosts.into_iter().filter(|&id| lookup.hosts.insert(id)));
                 lookup.unanswered.remove(&from);
             }
@@ -60,7 +67,8 @@ impl Host {
             let mut awaited = lookup.unanswered.iter().copied();
             // A host that knows fewer hosts than a group needs has yet to learn of its cell.
             let knows_the_cell = lookup.hosts.len() >= REPLICAS;
-            let refusal = if knows_the_cell && awaited.clone().all(|host| cx.cell.is_lost(host)) {
+            let is_certain = knows_the_cell && lookup.in_doubt.len() < COPIES_TO_COMMIT;
+            let refusal = if is_certain && awaited.clone().all(|host| cx.cell.is_lost(host)) {
                 Refusal::NoSuchMatch
             } else if cx.now >= lookup.until || awaited.all(|host| cx.cell.is_silent(cx.now, host))
             {

@@ -37,6 +37,8 @@ impl Host {
         }
         self.periodic.next_status = now + STATUS_EVERY;
         self.cx.check_network();
+        self.review_doubt();
+        self.cx.wal.add_ages(&self.cx.cell.register.ages);
         self.report_status();
         self.cx.failure_detector.follow(&self.cx.cell, now);
         self.found_key_group_if_unanimous();
@@ -107,7 +109,7 @@ impl Host {
             tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
             founding_vote: self.founding_vote(),
-            may_lack_groups: self.cx.wal.may_lack_groups(),
+            may_lack_groups: self.cx.wal.doubt().is_some_and(|doubt| doubt.is_damage),
             failure_timeout: Some(self.cx.config.failure_timeout),
         };
         let cx = &mut self.cx;
@@ -118,6 +120,14 @@ impl Host {
 
     fn tidy_disk(&mut self) {
         let cx = &mut self.cx;
+        cx.wal.write_ages();
+        cx.wal.take_inventory();
+        // What could not be read at this start may be readable at the next. So the old files stay
+        // for as long as that costs nothing.
+        let is_damaged = cx.wal.doubt().is_some_and(|doubt| doubt.is_damage);
+        if is_damaged && self.replicas.active().next().is_none() {
+            return;
+        }
         // A group that is idle or stuck takes no checkpoints, so the shared log could never be
         // trimmed past its last one. Its log is written out again instead.
         let stale: Vec<_> = cx.wal.bases_before(cx.now - 3 * cx.config.compact_every).collect();
@@ -126,17 +136,6 @@ impl Host {
                 cx.wal.remains(cx.now, id, replica.log(), replica.damage());
             }
         }
-        // Once no host is recovering any more, every group that counts on this host has contacted
-        // it. So it can no longer lack a group without knowing, unless that is an erased key group.
-        if cx.cell.has_seen_its_key_group_led()
-            && cx
-                .cell
-                .hosts()
-                .all(|(host, _)| cx.cell.is_settled(cx.now, host) || cx.cell.is_lost(host))
-        {
-            cx.wal.set_may_lack_groups(false);
-        }
-        cx.wal.take_inventory();
         if cx.wal.has_tombstones_before(cx.now - 3 * cx.config.compact_every) {
             cx.wal.renew_tombstones(cx.now, cx.cell.tombstones().all());
         }

@@ -29,6 +29,7 @@ impl Host {
             return false;
         }
         register.incarnations.merge([(from, sender.incarnation)]);
+        register.ages.note(from, sender.incarnation, sender.age);
         register.decisions.on_heard(from);
         true
     }
@@ -41,9 +42,16 @@ impl Host {
             return;
         }
         let former = register.key_group_id();
+        let (me, running) = (self.cx.config.id, self.cx.wal.notes.incarnation());
+        let forgotten = register.ages.of(me).forgotten(other.ages.of(me), running);
         register.merge(other);
         self.cx.out.sender.founding = register.founding;
-        if register.key_group_id() != former {
+        if !forgotten.is_empty() {
+            self.start_over_if_superseded();
+            self.own_up(forgotten);
+        }
+        if self.cx.cell.register.key_group_id() != former {
+            self.review_doubt();
             // A host whose loss was accepted may come back with the former key group after all.
             self.on_tombstones(former.into_iter().collect());
             self.join_key_group();
@@ -76,7 +84,7 @@ impl Host {
 
     /// Writes the register to the log and tells the peers, if it has changed.
     pub(super) fn save_register(&mut self) {
-        if self.cx.cell.register != *self.cx.wal.notes.register() {
+        if self.cx.cell.register.differs_from(self.cx.wal.notes.register()) {
             self.cx.wal.set_register(self.cx.cell.register.clone());
             self.broadcast_register();
         }

@@ -4,7 +4,7 @@ use crate::context::Context;
 use crate::group::Group;
 use crate::leader::state::Leading;
 use crate::raft::log::Log;
-use crate::recovery::damage::Damage;
+use crate::recovery::damage::{Damage, Extent};
 use crate::recovery::{Progress, Recovery};
 use ironfield_protocol::{GroupId, Time};
 use rustc_hash::FxHashMap;
@@ -101,6 +101,18 @@ impl Replicas {
         cx.transfers.release(id);
         let recovery = Recovery::new(id, replica.log().cloned(), replica.damage().cloned(), cx);
         self.insert(id, Replica::Recovering(recovery));
+    }
+
+    /// Like `recover_again`, for a replica whose log may have come further than its disk shows.
+    pub fn recover_in_doubt(&mut self, id: GroupId, cx: &mut Context) {
+        self.recover_again(id, cx);
+        let Some(replica) = self.get(id) else { return };
+        let log = replica.log().cloned();
+        let whole = log.as_ref().map(|log| Damage { extent: Extent::of(log), ..Damage::default() });
+        let Some(mut damage) = replica.damage().cloned().or(whole) else { return };
+        damage.extent.open_ended = true;
+        cx.wal.remains(cx.now, id, log.as_ref(), Some(&damage));
+        self.insert(id, Replica::Recovering(Recovery::new(id, log, Some(damage), cx)));
     }
 
     pub fn get(&self, id: GroupId) -> Option<&Replica> {

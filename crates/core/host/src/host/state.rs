@@ -78,4 +78,6 @@ pub(super) struct Lookup {
     pub(super) unanswered: BTreeSet<NodeId>,
     /// Every host that this one, or any that has answered, knows to be in the cell.
     pub(super) hosts: BTreeSet<NodeId>,
+    /// The hosts that know nothing of the group, but may have forgotten it.
+    pub(super) in_doubt: BTreeSet<NodeId>,
 }

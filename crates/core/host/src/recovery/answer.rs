@@ -1,6 +1,7 @@
 //! What a host says of a group when a recovering replica asks.
 
-use crate::cell::incarnation::Incarnation;
+use crate::cell::ages::Past;
+use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::raft::members::Members;
 use crate::raft::position::Position;
 use crate::recovery::damage::Extent;
@@ -15,6 +16,13 @@ pub struct Answer {
     /// How far the log had come, if the host's disk has lost some of it.
     pub damage: Option<Extent>,
     pub tombstone: Option<Tombstone>,
+    /// What the host knows that it has saved. A witness may know better.
+    pub past: Past,
+    /// If the host is in doubt, its incarnations that began after its disk forgot.
+    pub sound_since: Vec<Incarnation>,
+    /// If the host began the group's era, the incarnations that had answered it. An operator has
+    /// accepted the loss of whatever their disks had forgotten by then.
+    pub forgiven: Incarnations,
 }
 
 impl Answer {

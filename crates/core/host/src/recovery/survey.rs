@@ -24,6 +24,16 @@ pub struct BestLog<'a> {
     pub members: &'a Members,
 }
 
+/// What is known of why a host has not answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Absence {
+    /// It seems to be well, and so is about to answer.
+    Brief,
+    /// An operator has accepted its loss.
+    Accepted,
+    Unexplained,
+}
+
 impl Survey {
     pub fn holdings(&self) -> impl Iterator<Item = (NodeId, &Holding)> {
         self.answers.iter().filter_map(|(&host, answer)| Some((host, answer.holding.as_ref()?)))
@@ -45,8 +55,8 @@ impl Survey {
     }
 
     /// The hosts that must answer before this replica may go on, given the hosts of the `cell`.
-    pub fn needed(&self, cell: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
-        let Some(best) = self.best() else { return cell.collect() };
+    pub fn needed(&self, cell: impl Iterator<Item = (NodeId, Absence)>) -> BTreeSet<NodeId> {
+        let Some(best) = self.best() else { return cell.map(|(host, _)| host).collect() };
         // A learner is not needed. If it is promoted, that entry brings it the leader's register.
         let members = best.members.electable();
         if self.is_vouched_for(best) {
@@ -56,11 +66,20 @@ impl Survey {
                 best.members.contains(self.me) && !self.is_current(self.me, best.members);
             members.filter(|_| may_have_forgotten).collect()
         } else if self.is_accounted_for(best) {
-            members.collect()
+            // The voters may have been replaced, and then restored from backups. But the group would
+            // then be on two other disks, so one of the other hosts may stay away.
+            let mut others: BTreeMap<_, _> = cell.filter(|it| it.1 != Absence::Accepted).collect();
+            best.members.electable().for_each(|host| _ = others.remove(&host));
+            let is_away = |host: &NodeId, absence: &Absence| {
+                *absence == Absence::Unexplained && !self.answers.contains_key(host)
+            };
+            if others.iter().filter(|(host, absence)| is_away(host, absence)).count() == 1 {
+                others.retain(|host, absence| !is_away(host, absence));
+            }
+            members.chain(others.into_keys()).collect()
         } else {
-            // A voter that shows nothing may have been replaced, and then wiped. The group could be
-            // anywhere.
-            members.chain(cell).collect()
+            // Something is missing, and any host may have it.
+            members.chain(cell.map(|(host, _)| host)).collect()
         }
     }
 
@@ -71,16 +90,16 @@ impl Survey {
         current.count() >= best.members.majority() && self.known_commit() <= best.last
     }
 
-    /// Whether every voter of the best log shows how far its own log had come, as after a power cut.
-    /// Whatever has been committed is on two of them, so one may be an old disk.
+    /// Whether a majority of the best log's voters show how far their own logs had come, as after a
+    /// power cut, and nothing seems to be missing.
     fn is_accounted_for(&self, best: BestLog) -> bool {
         let accounts_for_its_log = |answer: &Answer| match answer.damage {
             Some(extent) => !extent.may_exceed(best.last),
             None => answer.holding.is_some(),
         };
-        let mut answers = best.members.voters.iter().map(|voter| self.answers.get(voter));
-        answers.all(|answer| answer.is_some_and(accounts_for_its_log))
-            && self.known_commit() <= best.last
+        let answers = best.members.voters.iter().filter_map(|voter| self.answers.get(voter));
+        answers.filter(|answer| accounts_for_its_log(answer)).count() >= best.members.majority()
+            && !self.may_lack_a_committed_entry()
     }
 
     /// Whether that host has forgotten nothing that its replica ever promised. That is so if the

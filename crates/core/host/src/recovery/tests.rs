@@ -112,6 +112,9 @@ fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {
         recovery.on_answer(NodeId(3), nonce, restarted());
     }
     answer(&mut recovery, 2, nonce, &held, cx);
+    // No disk has any further piece.
+    (2..=4).for_each(|host| recovery.on_remains(NodeId(host), nonce, Default::default()));
+    recovery.tick(cx);
     assert_ne!(recovery.repair().is_blocked(), source(&recovery).is_some());
     recovery.repair().is_blocked()
 }

@@ -6,11 +6,12 @@
 //! and the log has no damage, the run inherits its incarnation, and otherwise it begins a new one.
 //! `journal/safe-restart.md` has the argument for why an old disk cannot pass.
 
+use crate::cell::ages::{Age, INCARNATIONS_KEPT};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
 use crate::ids::BatchNumber;
 use crate::recovery::answer::Tombstone;
-use ironfield_protocol::GroupId;
+use ironfield_protocol::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -29,7 +30,7 @@ pub struct Marker {
 /// One note in the write-ahead log.
 #[derive(Serialize, Deserialize)]
 pub enum Note {
-    /// The name of a batch. It is the last record of every batch.
+    /// The name of a batch. It is the last record of every batch, and of its summary.
     Stamp(Marker),
     /// A run has begun without a proof. No marker from before this note matches the disk any more,
     /// and no damage before it counts against the new incarnation.
@@ -40,6 +41,8 @@ pub enum Note {
     /// The replica has taken part in its group under this incarnation. It follows each `Base`.
     TookPart(GroupId, Incarnation),
     Tombstone(GroupId, Tombstone),
+    /// An age to add to the register, this host's own or a peer's. It is in the summary too.
+    Aged(NodeId, Incarnation, Age),
 }
 
 /// What a host remembers that belongs to no group.
@@ -49,11 +52,14 @@ pub struct HostNote {
     pub register: Register,
     /// A register with a new key group, which this host proposes until it hears of one.
     pub proposal: Option<Register>,
+    /// The last batch of each of the latest runs before this one.
+    pub earlier_runs: Vec<Marker>,
 }
 
 /// What the notes of a running host say, as they were last written.
 #[derive(Default)]
 pub struct Notes {
+    pub(super) me: NodeId,
     pub(super) run: u64,
     pub(super) host: HostNote,
     pub(super) took_part: BTreeMap<GroupId, Incarnation>,
@@ -63,6 +69,11 @@ pub struct Notes {
 impl Notes {
     pub fn incarnation(&self) -> Incarnation {
         self.host.incarnation
+    }
+
+    /// The age of the present incarnation, with the batches that are still to be synced.
+    pub fn age(&self) -> Age {
+        self.host.register.ages.of(self.me).age_of(self.host.incarnation)
     }
 
     pub fn register(&self) -> &Register {
@@ -110,7 +121,14 @@ impl FoundNotes {
                 self.reached.clear();
                 self.has_gap = false;
             }
-            Note::Host(host) => notes.host = *host,
+            Note::Host(mut host) => {
+                // A run that could not read the earlier notes may have known less.
+                host.register.merge(std::mem::take(&mut notes.host.register));
+                notes.host = *host;
+            }
+            Note::Aged(host, incarnation, age) => {
+                notes.host.register.ages.note(host, incarnation, age);
+            }
             Note::TookPart(group, incarnation) => _ = notes.took_part.insert(group, incarnation),
             Note::Tombstone(group, tombstone) => {
                 notes.tombstones.entry(group).or_default().merge(tombstone);
@@ -121,6 +139,27 @@ impl FoundNotes {
     /// Notes that something is missing from the log here.
     pub fn gap(&mut self) {
         self.has_gap = true;
+    }
+
+    /// Whether the log has nothing at all, as that of a new host or a wiped one.
+    pub fn is_blank(&self) -> bool {
+        self.last_stamp.is_none()
+    }
+
+    /// Whether the marker names a batch of which the log has no trace, not even a summary.
+    pub fn is_behind_its_marker(&self) -> bool {
+        let Some(marker) = self.marker else { return false };
+        let mut ends = self.notes.host.earlier_runs.iter().chain(&self.last_stamp);
+        !ends.any(|end| end.run == marker.run && end.batch >= marker.batch)
+            && self.reached.get(&marker.run) < Some(&marker.batch)
+    }
+
+    /// The notes with which the run `run` of host `me` begins.
+    pub fn into_notes(mut self, me: NodeId, run: u64) -> Notes {
+        let runs = &mut self.notes.host.earlier_runs;
+        runs.extend(self.last_stamp);
+        runs.drain(..runs.len().saturating_sub(INCARNATIONS_KEPT));
+        Notes { me, run, ..self.notes }
     }
 
     /// Whether the log holds everything that its last incarnation ever promised.

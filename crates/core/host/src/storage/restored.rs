@@ -8,7 +8,8 @@ use crate::ids::SegmentId;
 use crate::raft::log::{Entry, HardState, Log};
 use crate::raft::position::{NUMBER_MAX, Position};
 use crate::recovery::damage::{Damage, Extent};
-use crate::storage::notes::{FoundNotes, Marker};
+use crate::storage::doubt::Doubt;
+use crate::storage::notes::{FoundNotes, Marker, Note};
 use crate::storage::wal::Record;
 use ironfield_protocol::format::{Format, FormatError, Unreadable};
 use ironfield_protocol::{GroupId, frame};
@@ -66,8 +67,11 @@ pub struct Restored {
     pub(crate) groups: BTreeMap<GroupId, Found>,
     pub(crate) segments: BTreeSet<SegmentId>,
     pub(crate) tombstones: Vec<GroupId>,
-    /// Set if batches were lost without a trace since the last complete list of groups.
-    pub(crate) may_lack_groups: bool,
+    /// The doubt that the host had when it last wrote.
+    doubt: Option<Doubt>,
+    /// Set if batches were lost without a trace since the last list of groups, and no start has
+    /// taken that into its doubt.
+    has_lost_track: bool,
     pub(crate) notes: FoundNotes,
     /// The newest format that this host had adopted, and the newest that it had used.
     pub(crate) adopted: Format,
@@ -121,9 +125,25 @@ impl Restored {
 
     /// Notes that the latest batches have lost some or all of their records, and their summaries.
     pub fn gap(&mut self) {
-        self.groups.values_mut().for_each(|found| found.rest.extent.open_ended = true);
-        self.may_lack_groups = true;
+        self.leave_logs_open_ended();
+        self.has_lost_track = true;
         self.notes.gap();
+    }
+
+    fn leave_logs_open_ended(&mut self) {
+        self.groups.values_mut().for_each(|found| found.rest.extent.open_ended = true);
+    }
+
+    /// Decides, once everything has been read, whether the host starts in doubt. If the disk is old,
+    /// each of its logs may have come further.
+    pub(crate) fn find_doubt(&mut self) -> Option<Doubt> {
+        let is_old = self.notes.is_behind_its_marker();
+        if is_old {
+            self.leave_logs_open_ended();
+        }
+        let is_damage = self.has_lost_track || self.doubt.as_ref().is_some_and(|it| it.is_damage);
+        let is_new = is_old || self.has_lost_track || self.notes.is_blank();
+        is_new.then(|| Doubt { is_damage, since: Vec::new() }).or(self.doubt.clone())
     }
 
     /// Adds the marker that an earlier run on this machine left, if the driver has found one.
@@ -151,7 +171,10 @@ impl Restored {
                 self.group(group).append(hard_state, previous, entries.into_owned());
             }
             Record::Adopted(format) => self.adopted(format),
-            Record::Note(note) => self.notes.note(note),
+            Record::Note(note) => {
+                self.has_lost_track &= !matches!(note, Note::Unproven);
+                self.notes.note(note);
+            }
             Record::Tombstones(groups) => self.tombstones.extend(groups),
             Record::Forget(group) => {
                 self.groups.remove(&group);
@@ -163,10 +186,11 @@ impl Restored {
                 rest.pieces.merge(damage.pieces);
             }
             Record::Reached(group, extent) => self.group(group).rest.extent = extent,
-            Record::MayLackGroups => self.may_lack_groups = true,
-            Record::Inventory(extents) => {
-                self.may_lack_groups = false;
-                self.groups.retain(|group, _| extents.contains_key(group));
+            Record::Doubt(doubt) => self.doubt = Some(doubt),
+            Record::Inventory(extents, doubt) => {
+                // A host in doubt may have been unable to read what can be read now.
+                self.groups.retain(|group, _| doubt.is_some() || extents.contains_key(group));
+                (self.doubt, self.has_lost_track) = (doubt, false);
                 for (group, extent) in extents {
                     self.group(group).rest.extent = extent;
                 }

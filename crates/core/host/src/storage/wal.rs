@@ -7,6 +7,7 @@
 //! also stored apart from its entries, in two ways. Each batch has a summary, which the driver
 //! keeps in another place. Against damage that takes both, an `Inventory` follows within a second.
 
+use crate::cell::ages::{Age, Ages};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
 use crate::ids::BatchNumber;
@@ -16,6 +17,7 @@ use crate::raft::log::{Entry, HardState, Image, Log};
 use crate::raft::position::Position;
 use crate::recovery::answer::Tombstone;
 use crate::recovery::damage::{Damage, Extent};
+use crate::storage::doubt::Doubt;
 use crate::storage::notes::{Marker, Note, Notes};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId, Time, frame};
@@ -46,12 +48,12 @@ pub enum Record<'a> {
     /// How far a group had come. In a summary, it stands for the record that took the group this
     /// far.
     Reached(GroupId, Extent),
-    /// The extent of every group of this host.
-    Inventory(BTreeMap<GroupId, Extent>),
+    /// The extent of every group of this host. It may lack some if the host is in doubt.
+    Inventory(BTreeMap<GroupId, Extent>, Option<Doubt>),
     /// These groups have been disbanded, besides those in earlier records.
     Tombstones(Vec<GroupId>),
-    /// The `Inventory` before this may lack some groups, because all of their records were lost.
-    MayLackGroups,
+    /// The host is in doubt. This is in the summary too.
+    Doubt(Doubt),
 }
 
 fn put_record(format: Format, out: &mut Vec<u8>, record: &Record) {
@@ -64,6 +66,8 @@ struct Unlogged {
     since: Time,
     bytes: usize,
     groups: Vec<GroupId>,
+    /// The age that the batch gives its incarnation.
+    age: (Incarnation, Age),
 }
 
 /// The core's side of the write-ahead log. It gathers records into batches, and tracks which
@@ -77,7 +81,11 @@ pub struct Wal {
     open_groups: Vec<GroupId>,
     extents: BTreeMap<GroupId, Extent>,
     changed_since_inventory: bool,
-    may_lack_groups: bool,
+    doubt: Option<Doubt>,
+    /// The ages that go into the next batch.
+    unwritten_ages: Ages,
+    /// The latest incarnation that has synced a batch, and its age on the disk.
+    pub saved_age: (Incarnation, Age),
     issued: BatchNumber,
     logged: BatchNumber,
     unlogged: VecDeque<Unlogged>,
@@ -112,6 +120,12 @@ impl Wal {
             put_record(self.format, &mut self.open, &Record::Adopted(self.adopted));
         }
         put_record(self.format, &mut self.open, record);
+    }
+
+    /// Writes a record that must outlive damage to its batch.
+    fn put_with_summary(&mut self, record: &Record) {
+        self.put(record);
+        put_record(self.format, &mut self.open_summary, record);
     }
 
     /// Writes a group's whole log, which makes its earlier records obsolete. Returns the batch that
@@ -175,34 +189,37 @@ impl Wal {
         self.extents.contains_key(&group)
     }
 
-    pub fn may_lack_groups(&self) -> bool {
-        self.may_lack_groups
+    pub fn doubt(&self) -> Option<&Doubt> {
+        self.doubt.as_ref()
     }
 
-    /// Sets whether damage may have destroyed every record of some group.
-    pub fn set_may_lack_groups(&mut self, may_lack_groups: bool) {
-        self.changed_since_inventory |= self.may_lack_groups != may_lack_groups;
-        self.may_lack_groups = may_lack_groups;
+    /// Writes that the disk lacks something from before the present incarnation.
+    pub fn begin_doubt(&mut self) {
+        self.doubt.get_or_insert_default().since = vec![self.notes.incarnation()];
+        self.repeat_doubt();
     }
 
-    /// The extent to report for a group that this host has no record of, if damage may have
-    /// destroyed its records.
+    /// Notes that this host knows of every group that counts on it. The next inventory says so.
+    pub fn end_doubt(&mut self) {
+        self.changed_since_inventory |= self.doubt.take().is_some();
+    }
+
+    /// The extent to report for a group that this host has no record of, if it may have lost them.
     pub fn doubt_about(&self, group: GroupId) -> Option<Extent> {
-        (self.may_lack_groups && !self.holds(group)).then_some(Extent::UNKNOWN)
+        (self.doubt.is_some() && !self.holds(group)).then_some(Extent::UNKNOWN)
     }
 
     /// Writes every group's extent, unless none has changed since the last time.
     pub fn take_inventory(&mut self) {
         if std::mem::take(&mut self.changed_since_inventory) {
-            self.put(&Record::Inventory(self.extents.clone()));
+            self.put(&Record::Inventory(self.extents.clone(), self.doubt.clone()));
             self.repeat_doubt();
         }
     }
 
     fn repeat_doubt(&mut self) {
-        if self.may_lack_groups {
-            self.put(&Record::MayLackGroups);
-            put_record(self.format, &mut self.open_summary, &Record::MayLackGroups);
+        if let Some(doubt) = self.doubt.clone() {
+            self.put_with_summary(&Record::Doubt(doubt));
         }
     }
 
@@ -213,9 +230,10 @@ impl Wal {
         self.notes.took_part.remove(&group);
     }
 
-    /// Begins the run `run` with the notes of the last one.
-    pub fn resume(&mut self, run: u64, notes: Notes, is_proven: bool) {
-        self.notes = Notes { run, ..notes };
+    /// Begins a run with the notes of the last one.
+    pub fn resume(&mut self, notes: Notes, is_proven: bool, doubt: Option<Doubt>) {
+        self.saved_age = (notes.incarnation(), notes.age());
+        (self.notes, self.doubt) = (notes, doubt);
         if !is_proven {
             self.note(Note::Unproven);
         }
@@ -224,6 +242,26 @@ impl Wal {
     pub fn set_incarnation(&mut self, incarnation: Incarnation) {
         self.notes.host.incarnation = incarnation;
         self.note_host();
+        self.doubt.iter_mut().for_each(|doubt| doubt.add(incarnation));
+        self.repeat_doubt();
+    }
+
+    /// Has the next batch, whenever there is one, hold what is new in `ages`.
+    pub fn add_ages(&mut self, ages: &Ages) {
+        ages.iter().for_each(|(host, incarnation, age)| self.add_age(host, incarnation, age));
+    }
+
+    fn add_age(&mut self, host: NodeId, incarnation: Incarnation, age: Age) {
+        if self.notes.host.register.ages.note(host, incarnation, age) {
+            self.unwritten_ages.note(host, incarnation, age);
+        }
+    }
+
+    /// Writes the ages that were added, even if there is nothing else to write.
+    pub fn write_ages(&mut self) {
+        for (host, incarnation, age) in std::mem::take(&mut self.unwritten_ages).iter() {
+            self.put_with_summary(&Record::Note(Note::Aged(host, incarnation, age)));
+        }
     }
 
     /// Notes that the replica takes part in its group from its next `Base` on.
@@ -238,7 +276,9 @@ impl Wal {
             }
         }
         self.notes.host.proposal.take_if(|it| it.generation() <= register.generation());
-        self.notes.host.register = register;
+        self.add_ages(&register.ages);
+        let ages = std::mem::take(&mut self.notes.host.register.ages);
+        self.notes.host.register = Register { ages, ..register };
         self.note_host();
     }
 
@@ -322,12 +362,25 @@ impl Wal {
             out.push(Effect::Adopt(self.adopted));
         }
         if !self.open.is_empty() {
-            self.note(Note::Stamp(Marker { run: self.notes.run, batch: self.issued + 1 }));
+            let (incarnation, age) = (self.notes.incarnation(), self.notes.age());
+            if age == 0 || !self.open_groups.is_empty() {
+                self.add_age(self.notes.me, incarnation, age.saturating_add(1));
+            }
+            self.write_ages();
             self.issued += 1;
+            let stamp = Note::Stamp(Marker { run: self.notes.run, batch: self.issued });
+            self.put_with_summary(&Record::Note(stamp));
             let (batch, bytes) = (self.issued, std::mem::take(&mut self.open));
             let groups = std::mem::take(&mut self.open_groups);
             self.unlogged_bytes += bytes.len();
-            self.unlogged.push_back(Unlogged { batch, since: now, bytes: bytes.len(), groups });
+            let age = (incarnation, self.notes.age());
+            self.unlogged.push_back(Unlogged {
+                batch,
+                since: now,
+                bytes: bytes.len(),
+                groups,
+                age,
+            });
             let summary = std::mem::take(&mut self.open_summary);
             out.push(Effect::Log { batch, bytes, summary });
         }
@@ -344,6 +397,7 @@ impl Wal {
         self.logged = self.logged.max(batch);
         while let Some(done) = self.unlogged.pop_front_if(|unlogged| unlogged.batch <= batch) {
             self.unlogged_bytes -= done.bytes;
+            self.saved_age = done.age;
             waiting.extend(done.groups);
         }
     }

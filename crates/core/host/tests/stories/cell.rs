@@ -25,6 +25,10 @@ pub struct Disk {
     pub unreadable: BTreeMap<SegmentId, u8>,
     /// Whether the next start finds that batches before these were lost without a trace.
     pub has_gap: bool,
+    /// The summary of each batch of the current run.
+    pub summaries: BTreeMap<BatchNumber, Vec<u8>>,
+    /// The summaries of the newest batches, whose records the next start finds damaged.
+    pub damaged_end: Vec<u8>,
     /// The restart marker that the last run left.
     pub marker: Option<Marker>,
 }
@@ -126,6 +130,9 @@ impl Cell {
             restored.batch(bytes);
             *number = 0;
         }
+        if !disk.damaged_end.is_empty() {
+            restored.summary(&std::mem::take(&mut disk.damaged_end));
+        }
         disk.segments.keys().for_each(|&segment| restored.segment(segment));
         let mut config = Config {
             compact_every: Duration::from_secs(2),
@@ -154,6 +161,15 @@ impl Cell {
 
     pub fn stop(&mut self, id: NodeId) {
         self.hosts.remove(&id);
+    }
+
+    /// Damages the batch of this host's log that holds this turn, and loses all later ones.
+    pub fn lose_from_turn(&mut self, host: NodeId, turn: usize) {
+        let (turn, disk) = (&self.turns[turn].1, self.disks.get_mut(&host).unwrap());
+        let holds_it = |bytes: &[u8]| bytes.windows(turn.len()).any(|window| window == turn);
+        let at = disk.batches.iter().position(|(_, bytes)| holds_it(bytes)).unwrap();
+        disk.damaged_end = disk.summaries[&disk.batches[at].0].clone();
+        disk.batches.truncate(at);
     }
 
     /// Freezes a host, and leaves its id to another process.
@@ -322,7 +338,8 @@ impl Cell {
                 frame::each(&frames).flatten().for_each(|body| self.at_edge(from, body));
             }
             Effect::Log { .. } if self.full_disks.contains(&from) => {}
-            Effect::Log { batch, bytes, .. } => {
+            Effect::Log { batch, bytes, summary } => {
+                disk.summaries.insert(batch, summary);
                 disk.marker = Some(Marker { run: self.runs[&from], batch });
                 disk.batches.push((batch, bytes));
                 self.give(from, Input::Logged(batch));

@@ -154,7 +154,7 @@ fn the_loss_of_a_host_that_runs_but_cannot_be_dialled_is_refused() {
 #[test]
 fn two_old_disks_that_take_a_running_host_for_lost_still_ask_it() {
     let mut cell = Cell::new(3);
-    let (_, [a, b, c]) = cell.play();
+    let (id, [a, b, c]) = cell.play();
     cell.stop(a);
     cell.run_ms(1000);
     cell.call(b, Call::AcceptLoss(a)).unwrap();
@@ -170,5 +170,8 @@ fn two_old_disks_that_take_a_running_host_for_lost_still_ask_it() {
     [b, c].into_iter().for_each(|host| cell.start(host));
     cell.run_ms(200);
     cell.cut_off.clear();
+    cell.run_ms(3000);
+    // They have asked it, and so know that they are old. It has every turn, but cannot prove that.
+    assert_eq!(cell.call(b, Call::AcceptDamage(id.group())), Ok(Reply::Done));
     assert_turns_flow(&mut cell);
 }

@@ -33,6 +33,11 @@ fn assert_key_is_kept(mut cell: Cell, [a, b, c]: [NodeId; 3]) {
     let second = claim(&mut cell, &[b, c], 2);
     cell.start(a);
     cell.run_ms(5000);
+    // For all that `a` can tell, the two went on without it before their disks were emptied.
+    let group = cell.overview(a).groups.remove(0);
+    assert!(group.log_lost);
+    assert_eq!(cell.call(a, Call::AcceptDamage(group.id)), Ok(Reply::Done));
+    cell.run_ms(5000);
     let last = claim(&mut cell, &[a, b, c], 3);
     assert!(first.is_some() && last.is_some());
     assert!([first, second].iter().all(|id| id.is_none() || *id == last), "{a} {b} {c}");

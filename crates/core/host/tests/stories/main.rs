@@ -7,6 +7,7 @@ mod damage;
 mod decisions;
 mod disbanding;
 mod feeds;
+mod forgetting;
 mod founding;
 mod identity;
 mod officials;

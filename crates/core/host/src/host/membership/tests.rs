@@ -27,7 +27,7 @@ fn joins(host: &mut Host) -> bool {
     let incarnation = host.cx.wal.notes.incarnation();
     let founders = Members::founders([2, 1, 3].map(|id| (NodeId(id), incarnation)));
     let invitation = PeerMessage::Group(GROUP, GroupMessage::Invite(founders));
-    let sender = Sender { founding: None, incarnation };
+    let sender = Sender { founding: None, incarnation, age: 0 };
     host.on_peer(NodeId(2), &host.format().tagged(&(sender, invitation)));
     host.replicas.get(GROUP).is_some()
 }

@@ -55,7 +55,7 @@ pub fn context(me: u32) -> Context {
     let (replace_after, failure_timeout) = (Duration::from_secs(3600), FAILURE_TIMEOUT_MAX);
     let config = Config { replace_after, failure_timeout, ..config };
     let mut cx = Context::new(config, Default::default(), Time::ZERO);
-    cx.resume_identity(Default::default());
+    cx.resume_identity(Default::default(), None);
     let member = |id| Member { id: NodeId(id), machine: id.to_string(), zone: String::new() };
     cx.cell.set_roster(Time::ZERO, [1, 2, 3].map(member).into());
     cx

@@ -1,6 +1,6 @@
 //! Whose answers host 1 needs, in a cell of six whose group began on hosts 1 to 3.
 
-use super::Survey;
+use super::{Absence, Survey};
 use crate::cell::incarnation::Incarnation;
 use crate::raft::consensus::rig::at;
 use crate::raft::members::{Change, Members};
@@ -53,14 +53,19 @@ fn survey<const N: usize>(answers: [Answer; N]) -> Survey {
 }
 
 fn needed<const N: usize>(answers: [Answer; N]) -> Vec<u32> {
-    survey(answers).needed(EVERY_HOST.map(NodeId).into_iter()).iter().map(|it| it.0).collect()
+    needed_beside(answers, [Absence::Unexplained; 6])
+}
+
+fn needed_beside<const N: usize>(answers: [Answer; N], absences: [Absence; 6]) -> Vec<u32> {
+    let cell = EVERY_HOST.map(NodeId).into_iter().zip(absences);
+    survey(answers).needed(cell).iter().map(|it| it.0).collect()
 }
 
 #[test]
 fn a_current_replica_needs_only_one_more_that_is_current() {
     assert_eq!(needed([current(), current()]), NOBODY);
     assert_eq!(needed([current(), rebooted()]), EVERY_HOST);
-    assert_eq!(needed([current(), rebooted(), rebooted()]), MEMBERS);
+    assert_eq!(needed([current(), rebooted(), rebooted()]), EVERY_HOST);
 }
 
 #[test]
@@ -86,14 +91,28 @@ fn a_replica_that_may_have_forgotten_needs_a_learner_once_its_promotion_is_logge
 }
 
 #[test]
-fn after_a_power_cut_the_voters_are_enough_only_if_each_shows_its_log() {
-    assert_eq!(needed([rebooted(), rebooted(), rebooted()]), MEMBERS);
-    assert_eq!(needed([rebooted(), rebooted(), wiped()]), EVERY_HOST);
-    assert_eq!(needed([wiped(), rebooted(), rebooted()]), EVERY_HOST);
-    for (last, needs) in [(at(2, 10), &MEMBERS[..]), (at(2, 11), &EVERY_HOST)] {
+fn after_a_power_cut_one_other_host_may_stay_away_if_nothing_seems_to_be_missing() {
+    const ALL_BUT_ONE: [u32; 5] = [1, 2, 3, 4, 5];
+    let with_two_more = |[a, b, c]: [Answer; 3]| needed([a, b, c, wiped(), wiped()]);
+    assert_eq!(needed([rebooted(), rebooted(), rebooted(), wiped()]), EVERY_HOST);
+    assert_eq!(with_two_more([rebooted(), rebooted(), rebooted()]), ALL_BUT_ONE);
+    assert_eq!(with_two_more([wiped(), rebooted(), rebooted()]), ALL_BUT_ONE);
+    assert_eq!(with_two_more([wiped(), wiped(), rebooted()]), EVERY_HOST);
+    for (last, needs) in [(at(2, 10), &ALL_BUT_ONE[..]), (at(2, 11), &EVERY_HOST)] {
         let damage = Some(Extent { term: 2, last, commit: 1, open_ended: false });
-        assert_eq!(needed([rebooted(), rebooted(), Answer { damage, ..rebooted() }]), needs);
+        assert_eq!(with_two_more([rebooted(), rebooted(), Answer { damage, ..rebooted() }]), needs);
     }
+}
+
+#[test]
+fn after_a_power_cut_a_host_that_is_well_is_waited_for_and_a_lost_one_is_not() {
+    use Absence::*;
+    let needs = |fifth, sixth| {
+        let answers = [rebooted(), rebooted(), rebooted(), wiped()];
+        needed_beside(answers, [Brief, Brief, Brief, Brief, fifth, sixth])
+    };
+    assert_eq!(needs(Brief, Unexplained), [1, 2, 3, 4, 5]);
+    assert_eq!(needs(Accepted, Unexplained), [1, 2, 3, 4]);
 }
 
 #[test]

@@ -133,29 +133,38 @@ fn a_loss_with_no_summary_leaves_doubt_until_the_next_record_or_inventory() {
 #[test]
 fn a_host_that_may_have_lost_a_whole_group_remembers_that_until_told_otherwise() {
     let mut disk = Disk::with_entries_to(2);
-    assert!(disk.without(&[1, 2]).may_lack_groups && !disk.without(&[1]).may_lack_groups);
+    assert!(
+        disk.without(&[1, 2]).find_doubt().is_some() && !disk.without(&[1]).find_doubt().is_some()
+    );
     let unheard_of = GroupId([3; _]);
     for (may_lack_groups, newest) in [(true, 3), (false, 4)] {
-        disk.wal.set_may_lack_groups(may_lack_groups);
+        if may_lack_groups {
+            disk.wal.begin_doubt()
+        } else {
+            disk.wal.end_doubt()
+        }
         disk.wal.take_inventory();
         disk.flush();
         assert_eq!(disk.wal.doubt_about(unheard_of).is_some(), may_lack_groups);
         assert_eq!(disk.wal.doubt_about(GROUP), None);
-        assert_eq!(disk.without(&[]).may_lack_groups, may_lack_groups);
-        assert!(disk.without(&[newest]).may_lack_groups, "its summary, or the one before, says so");
+        assert_eq!(disk.without(&[]).find_doubt().is_some(), may_lack_groups);
+        assert!(
+            disk.without(&[newest]).find_doubt().is_some(),
+            "its summary, or the one before, says so"
+        );
     }
 }
 
 #[test]
 fn the_doubt_about_lost_groups_outlives_the_trim_that_renewed_tombstones_allow() {
     let mut disk = Disk::with_entries_to(2);
-    disk.wal.set_may_lack_groups(true);
+    disk.wal.begin_doubt();
     disk.wal.take_inventory();
     disk.flush();
     disk.batches.clear();
     disk.wal.renew_tombstones(Time::ZERO, Vec::new());
     disk.flush();
-    assert!(disk.without(&[]).may_lack_groups);
+    assert!(disk.without(&[]).find_doubt().is_some());
 }
 
 #[test]

@@ -1,0 +1,108 @@
+//! How far each host's disk is known to have come. This is a part of the cell's register.
+//!
+//! A backup looks healthy, and after a reboot no restart marker shows that it is old. But every
+//! frame says how much its sender has saved, so the other hosts are witnesses.
+
+use crate::cell::incarnation::Incarnation;
+use ironfield_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// How many batches one incarnation of a host has synced. Only its first batch counts, and those
+/// that change a replica, so an idle host does not age.
+pub type Age = u64;
+
+/// The age that a host gives an incarnation of which it knows that it has forgotten a part. No
+/// witness can then tell it anything new.
+pub const FORGOTTEN: Age = Age::MAX;
+
+/// How many of a host's incarnations are remembered.
+pub const INCARNATIONS_KEPT: usize = 8;
+
+/// The age that each of one host's latest incarnations reached.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past(BTreeMap<Incarnation, Age>);
+
+impl Past {
+    pub fn age_of(&self, incarnation: Incarnation) -> Age {
+        self.0.get(&incarnation).copied().unwrap_or(0)
+    }
+
+    /// Whether a part of this incarnation, or of a later one, is known to be forgotten.
+    pub fn has_a_hole_from(&self, incarnation: Incarnation) -> bool {
+        self.0.range(incarnation..).any(|(_, &age)| age == FORGOTTEN)
+    }
+
+    /// The incarnations that saved more than this past has, by what a witness has `heard`. The
+    /// `running` one is left out, since it may have aged meanwhile.
+    pub fn forgotten(&self, heard: &Past, running: Incarnation) -> Vec<Incarnation> {
+        let oldest = self.0.keys().next().filter(|_| self.0.len() >= INCARNATIONS_KEPT);
+        let ahead = heard.0.iter().filter(|&(&it, &age)| age > self.age_of(it));
+        ahead.map(|(&it, _)| it).filter(|it| *it != running && Some(it) >= oldest).collect()
+    }
+}
+
+/// The past of every host.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ages(BTreeMap<NodeId, Past>);
+
+impl Ages {
+    pub fn of(&self, host: NodeId) -> &Past {
+        static NONE: Past = Past(BTreeMap::new());
+        self.0.get(&host).unwrap_or(&NONE)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, Incarnation, Age)> {
+        self.0
+            .iter()
+            .flat_map(|(&host, past)| past.0.iter().map(move |(&it, &age)| (host, it, age)))
+    }
+
+    /// Notes that this incarnation of that host has reached `age`. Returns whether that is news.
+    pub fn note(&mut self, host: NodeId, incarnation: Incarnation, age: Age) -> bool {
+        if age <= self.of(host).age_of(incarnation) {
+            return false;
+        }
+        let Past(past) = self.0.entry(host).or_default();
+        past.insert(incarnation, age);
+        if past.len() > INCARNATIONS_KEPT {
+            past.pop_first();
+        }
+        past.contains_key(&incarnation)
+    }
+
+    pub fn merge(&mut self, other: &Ages) {
+        other.iter().for_each(|(host, incarnation, age)| _ = self.note(host, incarnation, age));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOST: NodeId = NodeId(1);
+
+    fn incarnation(number: usize) -> Incarnation {
+        (0..number).fold(Incarnation::default(), |last, _| last.successor(0))
+    }
+
+    fn past(ages: impl IntoIterator<Item = (usize, Age)>) -> Past {
+        let mut all = Ages::default();
+        ages.into_iter().for_each(|(number, age)| _ = all.note(HOST, incarnation(number), age));
+        all.of(HOST).clone()
+    }
+
+    #[test]
+    fn a_backup_is_found_out_however_far_its_later_incarnations_have_come() {
+        let (own, running) = (past([(1, 10), (2, 500), (3, 900)]), incarnation(3));
+        assert_eq!(own.forgotten(&past([(1, 11)]), running), [incarnation(1)]);
+        assert_eq!(own.forgotten(&past([(4, 1)]), running), [incarnation(4)]);
+        assert_eq!(own.forgotten(&past([(1, 10), (2, 7), (3, 901)]), running), []);
+    }
+
+    #[test]
+    fn a_witness_that_has_been_away_for_many_reboots_accuses_nobody() {
+        let own = past((1..20).map(|number| (number, 10)));
+        assert_eq!(own.forgotten(&past([(1, 10), (2, 10)]), incarnation(19)), []);
+    }
+}

@@ -1,0 +1,276 @@
+//! Disks forget what they had saved. The cell compares every turn with its first copy, so a fork
+//! ends any of these stories.
+
+use crate::cell::{Cell, Disk};
+use ironfield_core_host::{Call, Refusal};
+use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
+
+/// How a host comes back.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Return {
+    Rebooted,
+    Wiped,
+    /// On a backup, with the machine's memory intact.
+    Restored,
+    RestoredAndRebooted,
+}
+use Return::*;
+
+fn come_back(cell: &mut Cell, host: NodeId, how: Return, backup: &Disk) {
+    let own = cell.disks[&host].clone();
+    let disk = match how {
+        Rebooted => Disk { marker: None, ..own },
+        Wiped => Disk::default(),
+        Restored => Disk { marker: own.marker, ..backup.clone() },
+        RestoredAndRebooted => Disk { marker: None, ..backup.clone() },
+    };
+    cell.disks.insert(host, disk);
+    cell.restart(host);
+}
+
+fn is_stopped(cell: &mut Cell, hosts: &[NodeId], id: MatchId) -> bool {
+    let mut views = hosts.iter().flat_map(|&host| cell.overview(host).groups);
+    views.any(|view| view.id == id.group() && view.log_lost)
+}
+
+fn is_led(cell: &mut Cell, hosts: &[NodeId], id: MatchId) -> bool {
+    hosts.iter().any(|&host| cell.call(host, Call::Inspect(id)).is_ok())
+}
+
+/// The group must stand still through a power cut, and go on once one host is given the order.
+fn assert_waits_for_the_order(cell: &mut Cell, hosts: &[NodeId], id: MatchId) {
+    for _before_and_after_a_power_cut in 0..2 {
+        cell.run_ms(8000);
+        assert!(is_stopped(cell, hosts, id) && !is_led(cell, hosts, id));
+        hosts.iter().for_each(|&host| cell.start(host));
+    }
+    cell.run_ms(3000);
+    cell.stop_watching();
+    let order = Call::AcceptDamage(id.group());
+    assert!(hosts.iter().rev().any(|&host| cell.call(host, order.clone()).is_ok()));
+    cell.run_ms(8000);
+    assert!(is_led(cell, hosts, id) && !is_stopped(cell, hosts, id));
+}
+
+/// Two hosts are backed up. The third hears them for `heard_ms` more, and is then left behind.
+fn leave_the_third_behind(cell: &mut Cell, heard_ms: u32) -> (MatchId, [NodeId; 3], [Disk; 2]) {
+    let (id, hosts @ [a, b, c]) = cell.play();
+    let backups = [a, b].map(|host| cell.disks[&host].clone());
+    cell.run_ms(heard_ms);
+    cell.cut_off.insert(c);
+    cell.run_ms(3000);
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.cut_off.clear();
+    (id, hosts, backups)
+}
+
+#[test]
+fn two_disks_that_show_that_they_forgot_stop_their_group_until_the_order() {
+    for returns in [[Wiped, Wiped], [Restored, Restored], [Wiped, Restored]] {
+        let mut cell = Cell::new(3);
+        let (id, hosts, backups) = leave_the_third_behind(&mut cell, 0);
+        (0..2).for_each(|at| come_back(&mut cell, hosts[at], returns[at], &backups[at]));
+        assert_waits_for_the_order(&mut cell, &hosts, id);
+    }
+}
+
+#[test]
+fn two_backups_that_the_third_host_heard_later_stop_their_group_though_all_have_rebooted() {
+    for is_third_rebooted in [false, true] {
+        cov_mark::check!(witness_showed_that_the_disk_is_old);
+        let mut cell = Cell::new(3);
+        let (id, hosts, backups) = leave_the_third_behind(&mut cell, 300);
+        (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
+        if is_third_rebooted {
+            cell.start(hosts[2]);
+        }
+        assert_waits_for_the_order(&mut cell, &hosts, id);
+    }
+}
+
+#[test]
+fn a_host_outside_the_group_is_a_witness_too() {
+    let mut cell = Cell::new(4);
+    let (id, hosts, backups) = leave_the_third_behind(&mut cell, 0);
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
+    assert_waits_for_the_order(&mut cell, &hosts, id);
+}
+
+#[test]
+fn backups_from_before_an_accepted_loss_are_not_believed_after_it() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, c]) = cell.play();
+    let backups = [a, b].map(|host| cell.disks[&host].clone());
+    cell.stop(c);
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    cell.start(b);
+    cell.run_ms(3000);
+    cell.start(c);
+    cell.run_ms(3000);
+    cell.cut_off.insert(c);
+    cell.run_ms(3000);
+    cell.cut_off.clear();
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &backups[at]));
+    assert_waits_for_the_order(&mut cell, &hosts, id);
+}
+
+#[test]
+fn a_host_that_was_taken_for_lost_does_not_revive_a_group_whose_other_disks_were_wiped() {
+    let mut cell = Cell::new(4);
+    let (id, hosts @ [a, b, c], _) = leave_the_third_behind(&mut cell, 0);
+    cell.stop(c);
+    [a, b].into_iter().for_each(|host| come_back(&mut cell, host, Wiped, &Disk::default()));
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    for _until_the_cell_has_settled in 0..3 {
+        cell.run_ms(6000);
+        for host in (1..=4).map(NodeId).filter(|&host| host != c) {
+            for view in cell.overview(host).groups {
+                _ = cell.call(host, Call::AcceptDamage(view.id));
+            }
+        }
+    }
+    cell.start(c);
+    assert_waits_for_the_order(&mut cell, &hosts, id);
+}
+
+#[test]
+fn one_forgetful_disk_needs_no_operator_even_in_a_power_cut() {
+    for how in [Rebooted, Wiped, Restored, RestoredAndRebooted] {
+        let mut cell = Cell::new(3);
+        let (_, [a, b, c], backups) = leave_the_third_behind(&mut cell, 300);
+        come_back(&mut cell, a, how, &backups[0]);
+        [b, c].into_iter().for_each(|host| cell.start(host));
+        let before = cell.turns.len();
+        cell.run_ms(3000);
+        assert!(cell.turns.len() > before + 10, "{how:?}");
+    }
+}
+
+#[test]
+fn a_host_that_began_blank_is_not_in_doubt_about_a_group_that_invited_it_later() {
+    let mut cell = Cell::new(3);
+    let [first, second, third] = [1, 2, 3].map(NodeId);
+    come_back(&mut cell, third, Wiped, &Disk::default());
+    cell.run_ms(1000);
+    cell.stop(third);
+    cell.run_ms(1000);
+    cell.play();
+    come_back(&mut cell, second, Wiped, &Disk::default());
+    [first, third].into_iter().for_each(|host| cell.start(host));
+    let before = cell.turns.len();
+    cell.run_ms(3000);
+    assert!(cell.turns.len() > before + 10);
+}
+
+#[test]
+fn a_match_that_only_two_wiped_disks_held_is_not_denied() {
+    let mut cell = Cell::new(3);
+    let hosts @ [a, b, c] = [1, 2, 3].map(NodeId);
+    let unknown = MatchId::new(CellId(0), GroupId([1; _]), 1);
+    assert_eq!(cell.call(c, Call::Inspect(unknown)), Err(Refusal::NoSuchMatch));
+    cell.stop(c);
+    cell.run_ms(1000);
+    let (id, _) = cell.play();
+    [a, b].into_iter().for_each(|host| come_back(&mut cell, host, Wiped, &Disk::default()));
+    cell.restart(c);
+    cell.run_ms(20_000);
+    for host in hosts {
+        assert_eq!(cell.call(host, Call::Inspect(id)), Err(Refusal::NotLeader { hint: None }));
+    }
+}
+
+#[test]
+fn a_turn_that_one_disk_is_known_to_have_lost_is_not_given_up_beside_a_backup() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, c]) = cell.play();
+    cell.cut_off.insert(c);
+    cell.run_ms(500);
+    let (backup, turns) = (cell.disks[&b].clone(), cell.turns.len());
+    while cell.turns.len() == turns {
+        cell.run_ms(1);
+    }
+    // The damage takes the newest turn, and all that the first host has heard of the second since.
+    cell.lose_from_turn(a, turns);
+    cell.cut_off.clear();
+    come_back(&mut cell, b, RestoredAndRebooted, &backup);
+    [a, c].into_iter().for_each(|host| cell.start(host));
+    assert_waits_for_the_order(&mut cell, &hosts, id);
+}
+
+/// Moves every group from hosts 1 to 3 onto hosts 4 to 6, and then cuts the power.
+fn move_away(cell: &mut Cell) {
+    for host in (1..=3).map(NodeId) {
+        cell.call(NodeId(4), Call::GiveUp { host, given_up: true }).unwrap();
+    }
+    cell.run_ms(20_000);
+    assert!((1..=3).all(|host| cell.overview(NodeId(host)).groups.is_empty()));
+    (1..=6).for_each(|host| cell.stop(NodeId(host)));
+}
+
+fn grow_to_six(cell: &mut Cell) {
+    cell.disks.extend((4..=6).map(|host| (NodeId(host), Disk::default())));
+    (4..=6).for_each(|host| cell.start(NodeId(host)));
+    cell.run_ms(5000);
+}
+
+#[test]
+fn former_hosts_on_backups_wait_for_the_hosts_that_the_group_may_have_moved_to() {
+    let mut cell = Cell::new(3);
+    let (id, former) = cell.play();
+    grow_to_six(&mut cell);
+    let backups = cell.disks.clone();
+    move_away(&mut cell);
+    former
+        .iter()
+        .for_each(|&host| come_back(&mut cell, host, RestoredAndRebooted, &backups[&host]));
+    cell.run_ms(8000);
+    assert!(!is_led(&mut cell, &former, id));
+
+    (4..=6).for_each(|host| cell.start(NodeId(host)));
+    let before = cell.turns.len();
+    cell.run_ms(5000);
+    assert!(cell.turns.len() > before + 10);
+}
+
+#[test]
+fn a_power_cut_with_one_wiped_disk_does_not_wait_for_an_unrelated_dead_host() {
+    let mut cell = Cell::new(5);
+    let (_, hosts) = cell.play();
+    let dead = (1..=5).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+    cell.disks.insert(hosts[0], Disk::default());
+    (1..=5).for_each(|host| cell.start(NodeId(host)));
+    cell.stop(dead);
+    let before = cell.turns.len();
+    cell.run_ms(5000);
+    assert!(cell.turns.len() > before + 10);
+}
+
+/// Every disk and every memory is as after a power cut at the time of the backups.
+#[test]
+#[should_panic(expected = "the match goes on without turns that were delivered")]
+fn backups_that_are_newer_than_anything_a_witness_has_heard_stop_their_group() {
+    let mut cell = Cell::new(3);
+    let (id, hosts, backups) = leave_the_third_behind(&mut cell, 0);
+    cell.stop_watching();
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
+    cell.run_ms(3000);
+    assert!(!is_led(&mut cell, &hosts, id), "the match goes on without turns that were delivered");
+}
+
+/// Every disk that runs is as after a power cut of the cell when it had three hosts.
+#[test]
+#[should_panic(expected = "the old log has come back")]
+fn backups_from_before_the_cell_grew_wait_for_the_hosts_that_joined_it() {
+    let mut cell = Cell::new(3);
+    let (id, former) = cell.play();
+    let backups = cell.disks.clone();
+    grow_to_six(&mut cell);
+    move_away(&mut cell);
+    cell.stop_watching();
+    cell.disks = backups;
+    former.iter().for_each(|&host| cell.start(host));
+    cell.run_ms(3000);
+    assert!(!is_led(&mut cell, &former, id), "the old log has come back");
+}
