@@ -352,23 +352,8 @@ impl Cell {
             && doubtful.next().is_none()
     }
 
-    /// Records that an operator gives a host up, or takes that back. Returns false if it is no
-    /// change.
-    pub fn give_up(&mut self, host: NodeId, given_up: bool) -> bool {
-        let is_change = given_up != self.is_given_up(host);
-        if is_change {
-            let verdict = if given_up { Verdict::GivenUp } else { Verdict::InService };
-            self.register.decisions.decide(host, verdict);
-        }
-        is_change
-    }
-
     fn is_given_up(&self, host: NodeId) -> bool {
         self.register.decisions.verdict(host) != Verdict::InService
-    }
-
-    pub fn accept_loss(&mut self, host: NodeId) {
-        self.register.decisions.decide(host, Verdict::Lost);
     }
 
     pub fn is_lost(&self, host: NodeId) -> bool {
@@ -380,7 +365,8 @@ impl Cell {
             let Status { rooms_led, rooms_held, groups_recovering, .. } = peer.status;
             let (health, heard) = (self.health(now, id), !self.is_silent(now, id));
             let deaf = self.is_deaf(now, id);
-            HostView { id, deaf, health, heard, rooms_led, rooms_held, groups_recovering }
+            let version = self.register.decisions.version(id);
+            HostView { id, deaf, health, heard, version, rooms_led, rooms_held, groups_recovering }
         };
         self.hosts().map(view).collect()
     }

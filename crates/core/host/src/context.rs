@@ -43,7 +43,7 @@ const HAND_OVER_AFTER: Duration = Duration::from_millis(250);
 /// The state that all of a host's replicas share. It is passed to nearly every function as `cx`.
 pub struct Context {
     pub now: Time,
-    /// The wall clock, which dates matches and decides nothing.
+    /// The wall clock, which dates matches and accepted losses.
     pub unix_s: u64,
     pub config: Config,
     pub rng: Rng,

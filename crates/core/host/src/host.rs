@@ -13,6 +13,7 @@ mod late_reports;
 mod lookup;
 mod losses;
 mod membership;
+mod orders;
 mod overview;
 mod peers;
 mod periodic;
@@ -96,7 +97,7 @@ impl Host {
         self.in_format(|host| host.route(now, input));
     }
 
-    /// Sets the wall clock. It gives matches their dates, and nothing depends on it.
+    /// Sets the wall clock. It dates matches, and the losses that operators accept.
     pub fn set_unix_s(&mut self, unix_s: u64) {
         self.cx.unix_s = unix_s;
     }

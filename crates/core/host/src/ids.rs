@@ -11,7 +11,7 @@ pub type BatchNumber = u64;
 
 /// A segment's position among those of its group. Every replica writes the same segments under the
 /// same numbers.
-pub type SegmentNumber = u32;
+pub type SegmentNumber = u64;
 
 /// The name of a segment: a file with about half a minute of turns of every room of one group.
 #[derive(

@@ -21,7 +21,7 @@ pub mod transfers;
 use crate::cell::incarnation::Incarnations;
 use crate::context::Context;
 use crate::raft::log::{Image, Log};
-use crate::raft::position::{Position, TERMS_PER_ERA, era};
+use crate::raft::position::{Position, new_era};
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::damage::{Damage, Remains};
 use crate::recovery::repair::{Findings, Repair, Verdict};
@@ -85,7 +85,6 @@ pub struct Recovery {
     nonce: u64,
     log: Option<Log>,
     repair: Repair,
-    /// The highest term that this replica has heard of.
     term: u64,
     /// Set if this replica has been running all along, and only fell behind. Its own log is then
     /// still safe to vote with.
@@ -160,6 +159,11 @@ impl Recovery {
         self.log.as_ref()
     }
 
+    /// The highest term that this replica has heard of.
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     pub fn repair(&self) -> &Repair {
         &self.repair
     }
@@ -177,6 +181,7 @@ impl Recovery {
     /// Goes on from the longest log that can be assembled, because an operator has accepted the
     /// damage.
     pub fn accept_damage(&mut self, cx: &mut Context) {
+        cx.cell.register.decisions.date_loss(cx.unix_s);
         self.repair.accept_loss();
         self.ask_again(cx.now, cx);
     }
@@ -430,7 +435,8 @@ impl Recovery {
         if self.after_loss {
             cov_mark::hit!(recovered_after_a_loss);
             cx.forgiven.insert(self.group, self.answered.clone());
-            log.hard_state.term = (era(log.hard_state.term) + 1) * TERMS_PER_ERA;
+            let ordered_at = cx.cell.register.decisions.last_loss_unix_s();
+            log.hard_state.term = new_era(log.hard_state.term, ordered_at, cx.rng.u8(..));
         }
         log.hard_state.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();

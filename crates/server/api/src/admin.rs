@@ -7,7 +7,7 @@ use crate::leader::AtCore;
 use crate::members::ListMembers;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, edge_list};
-use ironfield_core_host::{Call, Refusal};
+use ironfield_core_host::{Call, Overview, Refusal};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{CellId, EdgeOrder, GroupId, NodeId};
 use ironfield_server_membership::gossip::Introduction;
@@ -34,9 +34,9 @@ pub enum AdminCommand {
     Init,
     Add { api: String },
     Drain(NodeId),
-    GiveUp { host: NodeId, given_up: bool },
-    AcceptLoss(NodeId),
-    AcceptDamage(GroupId),
+    GiveUp { host: NodeId, given_up: bool, as_of: u64 },
+    AcceptLoss { host: NodeId, as_of: u64 },
+    AcceptDamage { group: GroupId, as_of: u64 },
     Remove(NodeId),
     RetireCell(CellId),
 }
@@ -50,24 +50,46 @@ impl Rpc for AdminCommand {
             AdminCommand::Init => init(node).await?,
             AdminCommand::Add { api } => add(node, api.trim_end_matches('/')).await?,
             AdminCommand::Drain(id) => node.call(&node.own_member(id)?, &Drain).await?,
-            AdminCommand::GiveUp { host, given_up } => {
+            AdminCommand::GiveUp { host, given_up, as_of } => {
                 ensure_host(node, host)?;
-                node.command_hosts(Call::GiveUp { host, given_up }, Some(host)).await?;
+                node.command_hosts(Call::GiveUp { host, given_up }, as_of, Some(host)).await?;
             }
-            AdminCommand::AcceptLoss(id) => {
+            AdminCommand::AcceptLoss { host: id, as_of } => {
                 ensure_host(node, id)?;
                 ensure_stopped(node, id).await?;
-                node.command_hosts(Call::AcceptLoss(id), Some(id)).await?;
+                node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
-            AdminCommand::AcceptDamage(group) => {
-                node.command_hosts(Call::AcceptDamage(group), None).await?;
+            AdminCommand::AcceptDamage { group, as_of } => {
+                node.command_hosts(Call::AcceptDamage(group), as_of, None).await?;
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
             AdminCommand::Remove(id) => remove(node, id).await?,
             AdminCommand::RetireCell(cell) => retire(node, cell).await?,
         }
         CheckHealth.handle(node).await
+    }
+}
+
+/// Reads the version that an order about this host or group must name, so that a copy of the order
+/// which is held up cannot undo a later one.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum ReadVersion {
+    Host(NodeId),
+    Group(GroupId),
+}
+
+impl Rpc for ReadVersion {
+    const NAME: &str = "version";
+    type Response = u64;
+
+    async fn handle(self, node: &Node) -> Result<u64> {
+        let evidence = Evidence::gather(node).await;
+        let version = |(_, core): (_, &Overview)| match self {
+            ReadVersion::Host(id) => core.hosts.iter().find(|it| it.id == id).map(|it| it.version),
+            ReadVersion::Group(id) => core.groups.iter().find(|it| it.id == id).map(|it| it.term),
+        };
+        Ok(evidence.cores().filter_map(version).max().unwrap_or(0))
     }
 }
 
@@ -160,9 +182,9 @@ impl Node {
     ///
     /// It succeeds if some core acted on it, none refused it, and no running host other than the
     /// subject missed it.
-    async fn command_hosts(&self, call: Call, subject: Option<NodeId>) -> Result<()> {
+    async fn command_hosts(&self, call: Call, as_of: u64, subject: Option<NodeId>) -> Result<()> {
         let hosts = self.own_hosts();
-        let answers = self.call_each(&hosts, &AtCore(call)).await;
+        let answers = self.call_each(&hosts, &AtCore(Call::AsOf(as_of, Box::new(call)))).await;
         let (mut acted, mut no_effect, mut missed) = (false, None, Vec::new());
         for (host, answer) in hosts.iter().map(|host| host.id).zip(answers) {
             match answer {

@@ -83,6 +83,10 @@ pub enum Call {
     /// Lets this group go on without the part of its data that is damaged on every disk. The caller
     /// sends this to every host. The answer is `Reply::Done`.
     AcceptDamage(GroupId),
+    /// A `GiveUp`, `AcceptLoss` or `AcceptDamage` that may be held up on its way. It is refused if
+    /// something has been decided since the caller read this [`HostView::version`], or this term of
+    /// the group.
+    AsOf(u64, Box<Call>),
     /// Gives an official's order about a match. The answer is `Reply::Status`, once the order's
     /// effect is saved.
     Officiate(MatchId, Order),
@@ -130,7 +134,7 @@ pub enum Refusal {
     /// The end of the group's log is on no disk. This lasts until a host returns with the missing
     /// piece, or until `AcceptDamage`.
     #[error(
-        "group {0} and its matches have stopped: the latest part of its log is damaged on every disk that saved it; see `ironfield admin health`"
+        "group {0} and its matches have stopped: the latest part of its log may be damaged or gone on every disk that saved it; see `ironfield admin health`"
     )]
     LogLost(GroupId),
     #[error(
@@ -181,6 +185,8 @@ pub struct HostView {
     pub deaf: bool,
     /// Whether its status messages are arriving. A host that was given up may still be heard.
     pub heard: bool,
+    /// It rises with each order about the host.
+    pub version: u64,
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,
@@ -213,7 +219,7 @@ pub struct GroupView {
     pub commits: bool,
     /// Elections that this replica won within [`RECENT_ELECTIONS`]. Handovers are not counted.
     pub recent_elections: u32,
-    /// Whether it waits for a part of its log that is damaged on every disk.
+    /// Whether it waits for a part of its log that may be on no disk.
     pub log_lost: bool,
     /// Whether it has gone on after a loss, and cannot learn which of its matches are archived.
     pub waits_for_archive: bool,

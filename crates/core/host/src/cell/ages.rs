@@ -28,6 +28,10 @@ impl Past {
         self.0.get(&incarnation).copied().unwrap_or(0)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (Incarnation, Age)> {
+        self.0.iter().map(|(&incarnation, &age)| (incarnation, age))
+    }
+
     /// Whether a part of this incarnation, or of a later one, is known to be forgotten.
     pub fn has_a_hole_from(&self, incarnation: Incarnation) -> bool {
         self.0.range(incarnation..).any(|(_, &age)| age == FORGOTTEN)
@@ -53,9 +57,7 @@ impl Ages {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, Incarnation, Age)> {
-        self.0
-            .iter()
-            .flat_map(|(&host, past)| past.0.iter().map(move |(&it, &age)| (host, it, age)))
+        self.0.iter().flat_map(|(&host, past)| past.iter().map(move |(it, age)| (host, it, age)))
     }
 
     /// Notes that this incarnation of that host has reached `age`. Returns whether that is news.

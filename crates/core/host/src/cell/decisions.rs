@@ -20,6 +20,8 @@ pub enum Verdict {
 pub struct Decisions {
     /// The verdict on each host, with its version.
     hosts: BTreeMap<NodeId, (u64, Verdict)>,
+    /// When a loss was last accepted, by the wall clock. It dates the eras that follow.
+    last_loss_unix_s: u64,
 }
 
 impl Decisions {
@@ -29,8 +31,24 @@ impl Decisions {
 
     /// Records a new verdict on `host`, which overrides every one that this host knows of.
     pub fn decide(&mut self, host: NodeId, verdict: Verdict) {
-        let version = self.hosts.get(&host).map_or(0, |&(version, _)| version);
+        self.decide_after(self.version(host), host, verdict);
+    }
+
+    /// Records the verdict on `host` that follows the one with this version.
+    pub fn decide_after(&mut self, version: u64, host: NodeId, verdict: Verdict) {
         self.hosts.insert(host, (version.saturating_add(1), verdict));
+    }
+
+    pub fn version(&self, host: NodeId) -> u64 {
+        self.hosts.get(&host).map_or(0, |&(version, _)| version)
+    }
+
+    pub fn date_loss(&mut self, unix_s: u64) {
+        self.last_loss_unix_s = self.last_loss_unix_s.max(unix_s);
+    }
+
+    pub fn last_loss_unix_s(&self) -> u64 {
+        self.last_loss_unix_s
     }
 
     /// Withdraws an accepted loss when the host is heard again. The host may save turns again, so
@@ -52,6 +70,7 @@ impl Decisions {
 
     /// Adds a peer's decisions to these, keeping the newer verdict on each host.
     pub fn merge(&mut self, other: Decisions) {
+        self.date_loss(other.last_loss_unix_s);
         for (host, theirs) in other.hosts {
             let ours = self.hosts.entry(host).or_insert(theirs);
             *ours = theirs.max(*ours);

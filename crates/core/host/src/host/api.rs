@@ -30,30 +30,14 @@ impl Host {
                 Ok(Reply::Matches(self.list(after, &search, phase, limit)))
             }
             Call::Overview => Ok(Reply::Overview(self.overview())),
-            Call::AcceptDamage(group) => self.accept_damage(group),
             Call::Drain(draining) => {
                 cx.draining = draining;
                 Ok(Reply::Done)
             }
-            Call::GiveUp { host, given_up } => match (cx.cell.give_up(host, given_up), given_up) {
-                (true, _) => return self.answer_when_saved(id),
-                (false, true) => Err(Refusal::NoEffect(format!("host {host} is already given up"))),
-                (false, false) => {
-                    Err(Refusal::NoEffect(format!("no operator has given host {host} up")))
-                }
-            },
-            Call::AcceptLoss(host)
-                if !cx.cell.is_silent(cx.now, host) || cx.cell.is_deaf(cx.now, host) =>
-            {
-                Err(Refusal::Invalid(format!("host {host} is not lost: it is running")))
+            Call::GiveUp { .. } | Call::AcceptLoss(_) | Call::AcceptDamage(_) => {
+                return self.on_order(id, call, None);
             }
-            Call::AcceptLoss(host) if cx.cell.is_lost(host) => {
-                Err(Refusal::NoEffect(format!("the loss of host {host} is already accepted")))
-            }
-            Call::AcceptLoss(host) => {
-                cx.cell.accept_loss(host);
-                return self.answer_when_saved(id);
-            }
+            Call::AsOf(version, order) => return self.on_order(id, *order, Some(version)),
             Call::Init => self.init(),
         };
         self.cx.out.reply(id, reply);

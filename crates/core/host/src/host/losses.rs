@@ -1,13 +1,10 @@
 //! What a host does about replicas and data that are gone for good.
 
-use crate::api::call::{Refusal, Reply};
 use crate::cell::Cell;
 use crate::group::Group;
-use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::raft::position::era;
 use crate::recovery::lost_majority;
-use ironfield_protocol::GroupId;
 
 impl Host {
     /// Sends replicas back into recovery if they are stranded: their group has lost its majority
@@ -18,21 +15,6 @@ impl Host {
         for id in stranded {
             cov_mark::hit!(replica_was_stranded);
             self.replicas.recover_again(id, &mut self.cx);
-        }
-    }
-
-    /// Carries out `Call::AcceptDamage`. The order covers only what is known to be lost now, and
-    /// not any later loss.
-    pub(super) fn accept_damage(&mut self, group: GroupId) -> Result<Reply, Refusal> {
-        match self.replicas.wake(group) {
-            Some(Replica::Recovering(recovery)) if recovery.repair().is_blocked() => {
-                recovery.accept_damage(&mut self.cx);
-                Ok(Reply::Done)
-            }
-            _ if self.cx.segments.accept_loss(group) => Ok(Reply::Done),
-            _ => {
-                Err(Refusal::NoEffect(format!("group {group} is not known to have lost anything")))
-            }
         }
     }
 }

@@ -70,7 +70,7 @@ fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut RoomCounts) ->
         id,
         role: Role::Recovering,
         leader: None,
-        term: recovery.log().map_or(0, |log| log.hard_state.term),
+        term: recovery.term(),
         replicas: members.all().collect(),
         learners: members.learners,
         rooms: recovery.log().map_or(0, |log| counts.of(id, log)),

@@ -12,9 +12,22 @@ pub const NUMBER_MAX: u64 = u64::MAX / 2;
 /// its log must count as older than any since, and none of its segments may pass for a new one.
 pub const TERMS_PER_ERA: u64 = 1 << 20;
 
+const ERAS_PER_SECOND: u64 = 1 << 10;
+
 /// The era that a term belongs to.
 pub fn era(term: u64) -> u64 {
     term / TERMS_PER_ERA
+}
+
+/// The first term of an era that is later than that of `term`, for a loss that was accepted at this
+/// time of the wall clock.
+///
+/// Two sets of hosts may each take the other for lost, and share nothing by which to count. So the
+/// date makes the later order's era the higher, and chance keeps apart those of one date.
+pub fn new_era(term: u64, ordered_at_unix_s: u64, chance: u8) -> u64 {
+    // Even the latest date leaves half of the eras unused.
+    let date = ordered_at_unix_s.min(era(NUMBER_MAX) / ERAS_PER_SECOND / 2);
+    (era(term).max(date * ERAS_PER_SECOND) + 1 + u64::from(chance)) * TERMS_PER_ERA
 }
 
 /// The term and index of an entry. Comparing the last positions of two logs tells which is more up
@@ -29,9 +42,9 @@ impl Position {
     /// Where every group's log begins.
     pub const FOUNDING: Position = Position { term: 1, index: 1 };
 
-    /// The lowest segment number in this position's era. An era has numbers for 15 years of
-    /// segments.
+    /// The lowest segment number in this position's era. Before those of the very next era, it has
+    /// numbers for two years of segments.
     pub fn first_segment_of_era(self) -> SegmentNumber {
-        u8::try_from(era(self.term)).map_or(0, |era| SegmentNumber::from(era) << 24)
+        era(self.term) << 21
     }
 }

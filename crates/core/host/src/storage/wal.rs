@@ -296,6 +296,11 @@ impl Wal {
 
     fn note_host(&mut self) {
         self.note(Note::Host(Box::new(self.notes.host.clone())));
+        // Its own past goes into the summary too, or damage to the note would make the disk seem old.
+        let me = self.notes.me;
+        for (incarnation, age) in self.notes.host.register.ages.of(me).iter() {
+            self.unwritten_ages.note(me, incarnation, age);
+        }
     }
 
     fn note(&mut self, note: Note) {

@@ -44,6 +44,8 @@ pub struct Twin(Host, Disk);
 #[derive(Default)]
 pub struct Cell {
     pub now: Time,
+    /// What the wall clock showed at the start.
+    pub unix_s: u64,
     pub disks: BTreeMap<NodeId, Disk>,
     pub cut_off: BTreeSet<NodeId>,
     /// These hosts avoid leading from their next start.
@@ -274,6 +276,7 @@ impl Cell {
         self.now += time;
         let mut effects = Vec::new();
         for (&id, host) in &mut self.hosts {
+            host.set_unix_s(self.unix_s + (self.now - Time::ZERO).as_secs());
             host.tick(self.now);
             effects.extend(std::iter::from_fn(|| host.poll()).map(|effect| (id, effect)));
         }

@@ -3,7 +3,7 @@
 //! Every start here is like one after a power cut.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::{Call, Health, Reply};
+use ironfield_core_host::{Call, Health, Refusal, Reply};
 use ironfield_protocol::{Digest, NodeId};
 
 fn assert_turns_flow(cell: &mut Cell) {
@@ -174,4 +174,82 @@ fn two_old_disks_that_take_a_running_host_for_lost_still_ask_it() {
     // They have asked it, and so know that they are old. It has every turn, but cannot prove that.
     assert_eq!(cell.call(b, Call::AcceptDamage(id.group())), Ok(Reply::Done));
     assert_turns_flow(&mut cell);
+}
+
+#[test]
+fn a_host_that_missed_the_withdrawal_of_a_loss_does_not_act_on_that_loss() {
+    let mut cell = Cell::new(3);
+    let (_, [a, b, c]) = cell.play();
+    cell.stop(c);
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    cell.run_ms(1000);
+    cell.stop(b);
+    cell.restart(c);
+    cell.run_ms(5000);
+
+    // If `a` and `c` have saved turns, they are now on the disk of `c` alone.
+    cell.stop(c);
+    cell.disks.insert(a, Disk::default());
+    cell.start(a);
+    cell.restart(b);
+    assert_turns_flow(&mut cell);
+}
+
+#[test]
+fn of_two_sides_that_each_took_the_other_for_lost_the_later_order_stands() {
+    let mut cell = Cell::new(3);
+    cell.unix_s = 1_800_000_000;
+    let (_, [a, b, c]) = cell.play();
+    let (spare, shared) = (NodeId(4), cell.turns.len());
+    cell.stop(c);
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    for _each_reboot_begins_an_era in 0..3 {
+        cell.start(b);
+        assert_turns_flow(&mut cell);
+    }
+
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.turns.truncate(shared);
+    cell.disks.insert(spare, Disk::default());
+    [c, spare].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(1000);
+    [a, b].into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    assert_turns_flow(&mut cell);
+
+    let segments = cell.disks[&c].segments.clone();
+    let others = &cell.disks[&a].segments;
+    assert!(segments.iter().all(|(id, blocks)| others.get(id).is_none_or(|it| it == blocks)));
+    [a, c, spare].into_iter().for_each(|host| cell.start(host));
+    assert_turns_flow(&mut cell);
+    assert!(segments.iter().all(|(id, blocks)| cell.disks[&c].segments.get(id) == Some(blocks)));
+}
+
+/// The order as the API gives it, with the version that it has just read.
+fn as_of_now(cell: &mut Cell, host: NodeId, order: Call) -> Call {
+    let view = cell.overview(NodeId(1)).hosts.into_iter().find(|view| view.id == host);
+    Call::AsOf(view.unwrap().version, Box::new(order))
+}
+
+#[test]
+fn a_late_copy_of_an_order_does_not_undo_a_later_one() {
+    let (first, second, host) = (NodeId(1), NodeId(2), NodeId(4));
+    for order in [Call::GiveUp { host, given_up: true }, Call::AcceptLoss(host)] {
+        for has_arrived_before in [true, false] {
+            cov_mark::check!(late_order_refused);
+            let mut cell = Cell::new(4);
+            cell.stop(host);
+            cell.run_ms(1000);
+            let order = as_of_now(&mut cell, host, order.clone());
+            if has_arrived_before {
+                assert_eq!(cell.call(first, order.clone()), Ok(Reply::Done));
+            }
+            let undo = as_of_now(&mut cell, host, Call::GiveUp { host, given_up: false });
+            assert_eq!(cell.call(first, undo).is_ok(), has_arrived_before);
+            cell.run_ms(10);
+            assert!(matches!(cell.call(second, order), Err(Refusal::Invalid(_))));
+            assert_eq!(cell.overview(second).hosts[3].health, Health::Silent);
+        }
+    }
 }

@@ -274,3 +274,22 @@ fn backups_from_before_the_cell_grew_wait_for_the_hosts_that_joined_it() {
     cell.run_ms(3000);
     assert!(!is_led(&mut cell, &former, id), "the old log has come back");
 }
+
+#[test]
+fn a_late_copy_of_the_order_does_not_accept_a_second_loss() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, _], _) = leave_the_third_behind(&mut cell, 0);
+    let wipe_two = |cell: &mut Cell| {
+        [a, b].into_iter().for_each(|host| come_back(cell, host, Wiped, &Disk::default()));
+        cell.run_ms(5000);
+    };
+    wipe_two(&mut cell);
+    cell.stop_watching();
+    let view = cell.overview(a).groups.into_iter().find(|view| view.id == id.group()).unwrap();
+    let order = Call::AsOf(view.term, Box::new(Call::AcceptDamage(id.group())));
+    cell.call(a, order.clone()).unwrap();
+    cell.run_ms(8000);
+    wipe_two(&mut cell);
+    assert!(matches!(cell.call(a, order), Err(Refusal::NoEffect(_))));
+    assert!(is_stopped(&mut cell, &hosts, id));
+}

@@ -15,7 +15,7 @@ pub fn nothing_is_lost(evidence: &Evidence) -> Vec<String> {
             "Bring back a disk that has it, or run `ironfield admin accept-damage {group}`."
         );
         if view.log_lost {
-            problems.insert(format!("Group {group} stands still: part of its log is damaged on every disk that saved it. {advice}"));
+            problems.insert(format!("Group {group} stands still: part of its log may be damaged or gone on every disk that saved it. {advice}"));
         }
         if view.waits_for_archive {
             problems.insert(format!("Group {group} has gone on after a loss, and stands still until the archive can be read, since that may have some of its matches. Mend the archive, or start the hosts that are down or accept their loss."));

@@ -10,6 +10,7 @@ const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 /// Three hosts that share one group, which host 1 leads.
 fn sound_cell() -> Evidence {
     let host_view = |id| HostView {
+        version: 0,
         id,
         health: Health::Up,
         heard: true,

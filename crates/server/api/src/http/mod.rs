@@ -110,6 +110,7 @@ fn rpcs() -> Vec<Route> {
     vec![
         route::<admin::Drain>(),
         route::<admin::AdminCommand>(),
+        route::<admin::ReadVersion>(),
         route::<admission::Reserve>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),

@@ -4,7 +4,7 @@ use super::Shared;
 use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Query, SeatOfMatch};
 use super::key_shares::Resource;
 use super::scopes::ScopedRoutes;
-use crate::admin::AdminCommand;
+use crate::admin::{AdminCommand, ReadVersion};
 use crate::cluster::Scrape;
 use crate::health::{CheckHealth, GetReport};
 use crate::matches::{End, Inspect};
@@ -35,8 +35,16 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
             node.call_cell(cell.or_own(&node), &command(id)).await.map(Reply)
         }
     };
-    let give_up = |host| AdminCommand::GiveUp { host, given_up: true };
-    let take_back = |host| AdminCommand::GiveUp { host, given_up: false };
+    let on_host = |command: fn(NodeId, u64) -> AdminCommand| {
+        async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
+            let cell = cell.or_own(&node);
+            let as_of = node.call_cell(cell, &ReadVersion::Host(id)).await?;
+            node.call_cell(cell, &command(id, as_of)).await.map(Reply)
+        }
+    };
+    let give_up = |host, as_of| AdminCommand::GiveUp { host, given_up: true, as_of };
+    let take_back = |host, as_of| AdminCommand::GiveUp { host, given_up: false, as_of };
+    let accept_loss = |host, as_of| AdminCommand::AcceptLoss { host, as_of };
     ScopedRoutes::new(node)
         .add(ReadOnly, "/v1/matches", get(list))
         .add(ReadOnly, "/v1/matches/{id}", get(inspect))
@@ -60,9 +68,9 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Operator, "/v1/nodes", post(add_node))
         .add(Operator, "/v1/nodes/{id}", delete(on_node(AdminCommand::Remove)))
         .add(Operator, "/v1/nodes/{id}/drain", post(on_node(AdminCommand::Drain)))
-        .add(Operator, "/v1/nodes/{id}/accept-loss", post(on_node(AdminCommand::AcceptLoss)))
-        .add(Operator, "/v1/nodes/{id}/give-up", post(on_node(give_up)))
-        .add(Operator, "/v1/nodes/{id}/give-up", delete(on_node(take_back)))
+        .add(Operator, "/v1/nodes/{id}/accept-loss", post(on_host(accept_loss)))
+        .add(Operator, "/v1/nodes/{id}/give-up", post(on_host(give_up)))
+        .add(Operator, "/v1/nodes/{id}/give-up", delete(on_host(take_back)))
 }
 
 async fn init(State(node): Shared, Query(cell): Query<InCell>) -> Result<impl IntoResponse> {
@@ -74,7 +82,9 @@ async fn accept_damage(
     Id(group): Id<GroupId>,
     Query(cell): Query<InCell>,
 ) -> Result<impl IntoResponse> {
-    node.call_cell(cell.or_own(&node), &AdminCommand::AcceptDamage(group)).await.map(Reply)
+    let cell = cell.or_own(&node);
+    let as_of = node.call_cell(cell, &ReadVersion::Group(group)).await?;
+    node.call_cell(cell, &AdminCommand::AcceptDamage { group, as_of }).await.map(Reply)
 }
 
 async fn retire_cell(

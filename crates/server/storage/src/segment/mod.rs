@@ -25,7 +25,7 @@ use std::path::PathBuf;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId {
     pub group: GroupId,
-    pub number: u32,
+    pub number: u64,
 }
 
 /// One room's share of a segment.

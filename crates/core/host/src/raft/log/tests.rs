@@ -1,4 +1,5 @@
 use super::*;
+use crate::raft::position::new_era;
 use ironfield_protocol::NodeId;
 use raft::Storage;
 
@@ -110,5 +111,13 @@ fn a_removal_counts_only_once_it_is_committed_and_an_addition_at_once() {
 #[test]
 fn each_era_has_segment_numbers_of_its_own() {
     let first = |term| at(term, 1).first_segment_of_era();
-    assert_eq!([first(1 << 19), first(1 << 20), first(3 << 20)], [0, 1 << 24, 3 << 24]);
+    assert_eq!(first(1 << 19), 0);
+    for ordered_at in [0, 1_800_000_000, u64::MAX] {
+        let mut term = 1;
+        for _ in 0..1000 {
+            let next = new_era(term, ordered_at, 0);
+            assert!(first(next) - first(term) >= 1 << 21 && next < NUMBER_MAX);
+            term = next;
+        }
+    }
 }

@@ -1,0 +1,87 @@
+//! An operator's orders about hosts and data that are gone.
+//!
+//! A copy of an order can wait in a broken connection, and arrive after a later order. So each names
+//! the version that its caller had read, and counts only if nothing has been decided since.
+
+use crate::api::call::{Call, CallId, Refusal, Reply};
+use crate::cell::decisions::Verdict;
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
+use crate::raft::position::era;
+use ironfield_protocol::{GroupId, NodeId};
+
+impl Host {
+    pub(super) fn on_order(&mut self, id: CallId, order: Call, as_of: Option<u64>) {
+        let decided = match order {
+            Call::GiveUp { host, given_up: true } => self.decide(host, Verdict::GivenUp, as_of),
+            Call::GiveUp { host, given_up: false } => self.decide(host, Verdict::InService, as_of),
+            Call::AcceptLoss(host) => self.decide(host, Verdict::Lost, as_of),
+            Call::AcceptDamage(group) => {
+                let reply = self.accept_damage(group, as_of);
+                return self.cx.out.reply(id, reply);
+            }
+            _ => Err(Refusal::Invalid("that call has no version".into())),
+        };
+        match decided {
+            Ok(()) => self.answer_when_saved(id),
+            Err(refusal) => self.cx.out.reply(id, Err(refusal)),
+        }
+    }
+
+    fn decide(
+        &mut self,
+        host: NodeId,
+        verdict: Verdict,
+        as_of: Option<u64>,
+    ) -> Result<(), Refusal> {
+        let (cell, now) = (&mut self.cx.cell, self.cx.now);
+        if verdict == Verdict::Lost && (!cell.is_silent(now, host) || cell.is_deaf(now, host)) {
+            return Err(Refusal::Invalid(format!("host {host} is not lost: it is running")));
+        }
+        let decisions = &mut cell.register.decisions;
+        let (known, standing) = (decisions.version(host), decisions.verdict(host));
+        let version = as_of.unwrap_or(known);
+        let is_so = standing == verdict || (standing, verdict) == (Verdict::Lost, Verdict::GivenUp);
+        if is_so && version <= known {
+            if as_of == Some(known) && standing != Verdict::Lost {
+                // It changes nothing, but an earlier order that is still on its way must not either.
+                decisions.decide(host, verdict);
+            }
+            return Err(Refusal::NoEffect(match verdict {
+                Verdict::Lost => format!("the loss of host {host} is already accepted"),
+                Verdict::GivenUp => format!("host {host} is already given up"),
+                Verdict::InService => format!("no operator has given host {host} up"),
+            }));
+        }
+        if version < known {
+            cov_mark::hit!(late_order_refused);
+            return Err(Refusal::Invalid(format!("a later order about host {host} came first")));
+        }
+        decisions.decide_after(version, host, verdict);
+        if verdict == Verdict::Lost {
+            decisions.date_loss(self.cx.unix_s);
+            // Should the host come back, it then counts only once every voter has heard it, and so
+            // has withdrawn the loss.
+            let fence = cell.incarnation_of(host).successor(0);
+            cell.register.incarnations.merge([(host, fence)]);
+        }
+        Ok(())
+    }
+
+    /// The order covers only what is known to be lost now, and not any later loss.
+    fn accept_damage(&mut self, group: GroupId, as_of: Option<u64>) -> Result<Reply, Refusal> {
+        match self.replicas.wake(group) {
+            Some(Replica::Recovering(recovery)) if recovery.repair().is_blocked() => {
+                if as_of.is_some_and(|term| era(term) < era(recovery.term())) {
+                    return Err(Refusal::NoEffect(format!("group {group} has gone on since")));
+                }
+                recovery.accept_damage(&mut self.cx);
+                Ok(Reply::Done)
+            }
+            _ if self.cx.segments.accept_loss(group) => Ok(Reply::Done),
+            _ => {
+                Err(Refusal::NoEffect(format!("group {group} is not known to have lost anything")))
+            }
+        }
+    }
+}
