@@ -25,7 +25,7 @@ pub mod state;
 use crate::context::Context;
 use crate::host::replicas::{Replica, Replicas};
 use crate::host::state::{Allocations, Founding, Host, Lookups, PeriodicTasks, RoomCounts};
-use crate::inspect::ActiveReplica;
+use crate::inspect::{ActiveReplica, Age, Incarnation};
 use crate::interface::{Config, Effect, GroupSize, Input, Stats};
 use crate::raft::log::Log;
 use crate::recovery::Recovery;
@@ -197,6 +197,11 @@ impl Host {
             leads: group.consensus.is_leader(),
             log: group.consensus.log(),
         })
+    }
+
+    /// The incarnation that last synced a batch, and its age. For tests.
+    pub fn saved_age(&self) -> (Incarnation, Age) {
+        self.cx.wal.saved_age
     }
 
     /// Whether a replica here has let go of the match, trusting the archive to have it. For tests.

@@ -3,6 +3,7 @@
 //! A broken invariant of Raft, such as a second vote in one term, becomes a fork only when several
 //! more rare things happen. Checking the invariant itself finds the bug without waiting for those.
 
+pub use crate::cell::ages::{Age, FORGOTTEN, Past};
 pub use crate::cell::incarnation::Incarnation;
 pub use crate::raft::log::{Entry, Log};
 pub use crate::raft::members::{Change, Members};
@@ -30,6 +31,8 @@ pub struct ActiveReplica<'a> {
 pub struct DiskState {
     /// The incarnation that a start would inherit, if the disk is proven.
     pub proven: Option<Incarnation>,
+    /// Whether a start would see by itself that the disk has forgotten something.
+    pub shows_a_loss: bool,
     pub register: Register,
     pub has_proposal: bool,
     /// Each log, as far as it is intact.
@@ -41,10 +44,13 @@ pub struct DiskState {
 }
 
 impl From<Restored> for DiskState {
-    fn from(Restored { groups, notes: found, tombstones: disbanded, .. }: Restored) -> DiskState {
+    fn from(mut restored: Restored) -> DiskState {
+        let shows_a_loss = restored.find_doubt().is_some_and(|doubt| doubt.since.is_empty());
+        let Restored { groups, notes: found, tombstones: disbanded, .. } = restored;
         let notes = &found.notes;
         DiskState {
             proven: found.is_proven().then(|| notes.incarnation()),
+            shows_a_loss,
             register: notes.register().clone(),
             has_proposal: notes.proposal().is_some(),
             took_part: groups.keys().copied().filter(|&id| notes.has_taken_part(id)).collect(),

@@ -4,6 +4,7 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
+use ironfield_core_host::inspect::Past;
 use ironfield_core_host::{
     BatchNumber, Block, Marker, Restored, SegmentFile, SegmentId, SegmentNumber,
 };
@@ -105,6 +106,8 @@ pub struct Disk {
     pub marker: Option<Marker>,
     /// The files and the marker that the host left behind when it moved to another machine.
     left_behind: Option<(Files, Option<Marker>)>,
+    /// All that the host has synced, whatever has become of the files since.
+    pub saved: Past,
     /// How long a sync takes, if the disk is slow.
     pub slow: Option<Duration>,
     pub stalls_segments: bool,

@@ -89,10 +89,13 @@ impl Sim<'_> {
                 || census.shares_a_group(at, Machine::is_lost)
                 || !others.all(|other| census.is_current(other));
         } else if is_one_gone && ends_a_proof {
-            // Once the lost host has been replaced, it is waited for only after two such faults.
+            // Once the lost host has been replaced, it is waited for only after two such faults, or
+            // beside a second lost host.
             let census = Census::take(hosts);
             need.for_accept_loss |= now < need.last_reboot_at
                 || census.counts_on_a_lost_host()
+                || matches!(fault, PowerCutOfAll | Outage)
+                    && hosts.iter().filter(|it| it.is_lost()).count() > 1
                 || census.leaving().any(|(_, host)| hosts[machine_of(host)].is_lost())
                 || census.has_a_proposal() && !census.is_founded()
                 || census.missing_copy(|_| true).is_some();
@@ -163,7 +166,7 @@ impl Sim<'_> {
         }
     }
 
-    fn switch_off(&mut self, at: usize) {
+    pub fn switch_off(&mut self, at: usize) {
         self.machines[at].stop(MachineState::Off, &mut self.world);
         self.machines[at].gone = true;
     }

@@ -6,6 +6,8 @@ use std::fmt;
 
 pub const CALLS_FOR_AN_OPERATOR: &str = "calls for an operator";
 pub const CALLS_FOR_INIT: &str = "calls for init";
+pub const GROUPS_STOPPED: &str = "groups that stopped for accept-damage";
+pub const UNWITNESSED: &str = "runs that ended at a rollback with no witness";
 pub const OLD_BUILDS_REFUSED: &str = "old builds refused";
 pub const FORMATS_ACTIVATED: &str = "formats activated";
 pub const LOSS_REPORTED: &str = "runs that ended with a loss reported";
@@ -15,7 +17,9 @@ pub const LATE_IN_A_FAILOVER: &str = "ms late at most, in a failover";
 pub const LATE_IN_A_RETURN: &str = "ms late at most, in a failover and a return";
 
 /// The keys that are recorded only when something unusual happens, and so are zero if they are missing.
-const ZERO_UNLESS_RECORDED: [&str; 9] = [
+const ZERO_UNLESS_RECORDED: [&str; 11] = [
+    GROUPS_STOPPED,
+    UNWITNESSED,
     CALLS_FOR_INIT,
     CALLS_FOR_AN_OPERATOR,
     OLD_BUILDS_REFUSED,

@@ -32,6 +32,18 @@ impl Past {
         self.0.iter().map(|(&incarnation, &age)| (incarnation, age))
     }
 
+    /// Notes that this incarnation has reached `age`. Returns whether that is news.
+    pub fn note(&mut self, incarnation: Incarnation, age: Age) -> bool {
+        if age <= self.age_of(incarnation) {
+            return false;
+        }
+        self.0.insert(incarnation, age);
+        if self.0.len() > INCARNATIONS_KEPT {
+            self.0.pop_first();
+        }
+        self.0.contains_key(&incarnation)
+    }
+
     /// Whether a part of this incarnation, or of a later one, is known to be forgotten.
     pub fn has_a_hole_from(&self, incarnation: Incarnation) -> bool {
         self.0.range(incarnation..).any(|(_, &age)| age == FORGOTTEN)
@@ -62,15 +74,7 @@ impl Ages {
 
     /// Notes that this incarnation of that host has reached `age`. Returns whether that is news.
     pub fn note(&mut self, host: NodeId, incarnation: Incarnation, age: Age) -> bool {
-        if age <= self.of(host).age_of(incarnation) {
-            return false;
-        }
-        let Past(past) = self.0.entry(host).or_default();
-        past.insert(incarnation, age);
-        if past.len() > INCARNATIONS_KEPT {
-            past.pop_first();
-        }
-        past.contains_key(&incarnation)
+        age > 0 && self.0.entry(host).or_default().note(incarnation, age)
     }
 
     pub fn merge(&mut self, other: &Ages) {
