@@ -1,12 +1,12 @@
 //! What may happen to hosts and disks, and how much of it the design claims to survive.
 
-use crate::state::{Disk, Id, Incarnation, Log, Loss, Role, State, TWIN, node};
+use crate::state::{Disk, Id, Incarnation, Log, Loss, Process, Role, State, TWIN, node};
 use crate::{Draw, Fault, Rule, Source, Spec, require};
 use std::sync::Arc;
 
 impl Spec {
-    /// At most one member has lost something and not yet recovered. Other hosts may be wiped at any
-    /// time, but only so many hosts, members or not, are on old disks at once.
+    /// Any number of disks may forget, if some host can tell. A member that is on an old disk
+    /// unnoticed must be the only one that has forgotten, and only so many hosts are on such disks.
     pub(crate) fn is_within_the_assumption(&self, state: &State) -> bool {
         let losers = || state.processes.iter().filter(|it| it.loss.is_some());
         if losers().count() < 2 {
@@ -17,8 +17,38 @@ impl Spec {
         let hosts = |set: u8, host: Id| set | 1 << host;
         let lost = losers().map(|it| it.host).filter(|&host| members.contains(node(host)));
         let old = losers().filter(|it| it.loss == Some(Loss::RolledBack)).map(|it| it.host);
-        lost.fold(0, hosts).count_ones() <= 1
-            && old.fold(0, hosts).count_ones() <= self.scenario.old_disks
+        let (lost, old) = (lost.fold(0, hosts), old.fold(0, hosts));
+        (lost.count_ones() <= 1 || lost & old == 0) && old.count_ones() <= self.scenario.old_disks
+    }
+
+    /// The disk that `me` starts on, and what it lacks.
+    fn other_disk(
+        &self,
+        state: &State,
+        me: &Process,
+        source: Source,
+    ) -> Option<(Disk, Option<Loss>)> {
+        let backup = || state.backups[me.slot()].as_deref().cloned();
+        Some(match source {
+            Source::Empty => {
+                let is_in_doubt = self.keeps(Rule::BlankDiskIsInDoubt);
+                (Disk { is_in_doubt, ..Disk::default() }, Some(Loss::Shown))
+            }
+            Source::BehindItsMarker => {
+                let is_in_doubt = self.keeps(Rule::DiskBehindItsMarkerIsInDoubt);
+                (Disk { is_in_doubt, ..backup()? }, Some(Loss::Shown))
+            }
+            Source::HeardBy(_) => (backup()?, Some(Loss::Shown)),
+            Source::Old => (backup()?, Some(Loss::RolledBack)),
+            Source::Copy => (me.disk.clone(), Some(Loss::RolledBack)),
+            Source::Damaged => {
+                let mut disk = me.disk.clone();
+                require(disk.log.entries.len() > 1 && disk.lost_entry.is_none())?;
+                disk.lost_entry = disk.log.entries.pop().map(|entry| entry.term);
+                disk.log.commit = disk.log.commit.min(disk.log.entries.len());
+                (disk, me.loss)
+            }
+        })
     }
 
     pub(crate) fn backup(&self, state: &State, id: Id) -> Option<State> {
@@ -44,6 +74,7 @@ impl Spec {
         // Each of two twins lacks what the other has promised.
         let has_twin = state.get(TWIN).is_some_and(|twin| twin.host == me.host);
         let twins_loss = me.loss.or(has_twin.then_some(Loss::RolledBack));
+        let mut is_proven = fault == Fault::Restart;
         match fault {
             Fault::Restart => {}
             Fault::Reboot => {
@@ -55,19 +86,23 @@ impl Spec {
                 (me.disk.incarnation, me.loss) = (successor(latest, Draw::High), twins_loss);
             }
             Fault::Swap(source, draw) | Fault::Twin(source, draw) => {
-                (me.disk, me.loss) = match source {
-                    Source::Empty => (Disk::default(), Some(Loss::Wiped)),
-                    Source::Old => {
-                        (state.backups[slot].as_deref()?.clone(), Some(Loss::RolledBack))
-                    }
-                };
-                me.disk.incarnation = successor(me.disk.incarnation, draw);
+                (me.disk, me.loss) = self.other_disk(state, &me, source)?;
+                is_proven = source == Source::Copy && !self.keeps(Rule::MarkerIsLocked);
+                if !is_proven {
+                    me.disk.incarnation = successor(me.disk.incarnation, draw);
+                }
                 // An empty disk draws a first incarnation again.
                 me.disk.incarnation.number -= u8::from(source == Source::Empty);
             }
         }
         (me.register, me.role) = (me.disk.register, Role::STARTED);
-        me.disk.has_taken_part &= fault == Fault::Restart;
+        me.disk.has_taken_part &= is_proven;
+        if let Fault::Swap(Source::HeardBy(witness), _) = fault {
+            next.edit(witness).disk.old_disks[slot] = true;
+            // It has known all along, so its earlier answers would have said so.
+            let surveying = next.processes.iter_mut().filter(|it| !it.is_active());
+            surveying.for_each(|it| Arc::make_mut(it).role = Role::STARTED);
+        }
         if me.disk.log.exists() && !self.keeps(Rule::SurveyAfterAnUnprovenStart) {
             let Disk { log, term, .. } = me.disk.clone();
             self.take_part(&mut me, log, term);

@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod faults;
+mod orders;
 mod raft;
 mod recovery;
 pub mod scenarios;
@@ -21,7 +22,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
     SurveyAfterAnUnprovenStart,
-    EmptyVoterMeansAskingEveryHost,
+    OtherHostsAreAsked,
     DroppedReplicaLeavesATombstone,
     TombstoneOutdatesALog,
     TombstoneSpendsAnInvitation,
@@ -36,6 +37,14 @@ pub enum Rule {
     VoteIsSpent,
     LeaderForgetsTheAskersProgress,
     BestLogIsCopied,
+    BlankDiskIsInDoubt,
+    DiskBehindItsMarkerIsInDoubt,
+    WitnessPutsADiskInDoubt,
+    AnswerOfADiskKnownToBeOldIsDiscarded,
+    KnownLossStopsTheGroup,
+    MarkerIsLocked,
+    AcceptedLossSupersedes,
+    EraIsDatedByItsOrder,
 }
 
 /// One atomic step. Its first number is the process that takes it, and any second is its peer.
@@ -56,6 +65,11 @@ pub enum Step {
     /// Ends the survey, and goes on from the peer's log, or from its own if it names itself.
     Recover(Id, Id),
     Dismiss(Id, Id),
+
+    /// An operator tells the process that the peer's disk is gone for good.
+    AcceptLoss(Id, Id),
+    /// Ends the survey of a group whose majority is lost, and makes the peer its second voter.
+    Force(Id, Id),
 
     Backup(Id),
     Fault(Id, Fault),
@@ -90,7 +104,16 @@ pub enum Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     Empty,
+    /// A backup that nothing shows to be old.
     Old,
+    /// A backup on a machine whose restart marker is ahead of it.
+    BehindItsMarker,
+    /// A backup that this other process has heard the host go beyond.
+    HeardBy(Id),
+    /// The same disk without its last entry, of which a summary is left.
+    Damaged,
+    /// The disk as it is now, on the same machine.
+    Copy,
 }
 
 /// Whether a new incarnation's random part is above or below all of its host's earlier ones.
@@ -151,6 +174,8 @@ impl Spec {
             Step::Ask(id, peer) => self.ask(state, id, peer),
             Step::Recover(id, source) => self.recover(state, id, source),
             Step::Dismiss(id, peer) => self.dismiss(state, id, peer),
+            Step::AcceptLoss(id, peer) => self.accept_loss(state, id, peer),
+            Step::Force(id, spare) => self.force(state, id, spare),
             Step::Backup(id) => self.backup(state, id),
             Step::Fault(id, fault) => self.fault(state, id, fault),
             Step::PowerCut => self.power_cut(state),

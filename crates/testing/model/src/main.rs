@@ -26,7 +26,7 @@ fn main() -> ExitCode {
     let Options { names, without, walks, seed, threads } = Options::parse();
     let mut chosen = [scenarios::small(), scenarios::large()].concat();
     if !names.is_empty() {
-        chosen.extend([scenarios::everything(), scenarios::two_old_disks()]);
+        chosen.extend([scenarios::everything(), scenarios::backups_of_a_smaller_cell()]);
         let known: Vec<_> = chosen.iter().map(|it| it.name).collect();
         if let Some(name) = names.iter().find(|name| !known.contains(&name.as_str())) {
             eprintln!("there is no scenario {name}; there are {}", known.join(", "));

@@ -123,6 +123,9 @@ impl Spec {
 
         let mut next = state.clone();
         next.edit(id).role = Role::Leader { matched };
+        if self.admits(me, follower) {
+            next.edit(id).disk.orders.on_heard(follower.slot());
+        }
         let follower = next.edit(peer);
         follower.observe(me.disk.term);
         follower.role = Role::Follower;

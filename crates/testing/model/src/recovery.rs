@@ -5,7 +5,8 @@
 
 use crate::state::{Disk, Id, Log, Process, Role, State, Tombstone, merge, node};
 use crate::{Rule, Spec, require};
-use ironfield_core_host::inspect::{self, Answer, Holding, Position, Survey};
+use ironfield_core_host::inspect::{self, Absence, Answer, Extent, Holding, Position, Survey};
+use ironfield_protocol::NodeId;
 use std::sync::Arc;
 
 impl Spec {
@@ -60,6 +61,7 @@ impl Spec {
         if self.scenario.surveys_fence {
             other.register[me.slot()] = me.disk.incarnation.max(other.register[me.slot()]);
         }
+        other.disk.orders.on_heard(me.slot());
         if self.keeps(Rule::AskerIsSavedBeforeTheAnswer) {
             other.save_register();
         }
@@ -81,7 +83,17 @@ impl Spec {
         if self.keeps(Rule::InvitationsJoinTheRegister) {
             merge(&mut me.register, &answer.log.incarnations(answer.log.entries.len()));
         }
+        me.disk.orders.merge(answer.orders);
+        me.disk.orders.on_heard(slot);
+        let is_accused = answer.old_disks[me.slot()] && !me.disk.old_disks[me.slot()];
+        me.disk.is_in_doubt |= is_accused && self.keeps(Rule::WitnessPutsADiskInDoubt);
+        me.disk.old_disks.iter_mut().zip(answer.old_disks).for_each(|(ours, it)| *ours |= it);
         answers[slot] = Some(Arc::new(answer));
+        if self.keeps(Rule::AnswerOfADiskKnownToBeOldIsDiscarded) {
+            for (host, answer) in answers.iter_mut().enumerate() {
+                answer.take_if(|answer| me.disk.old_disks[host] && !answer.old_disks[host]);
+            }
+        }
         if self.keeps(Rule::SupersededAnswersAreDiscarded) {
             for (answer, latest) in answers.iter_mut().zip(me.register) {
                 answer.take_if(|answer| answer.incarnation < latest);
@@ -100,23 +112,26 @@ impl Spec {
         require(answers.iter().any(Option::is_some))?;
         let survey = self.survey(me, answers);
         let best = survey.best()?;
-        let asks_all = self.keeps(Rule::EmptyVoterMeansAskingEveryHost);
-        let mut needed = survey.needed(
-            (0..self.scenario.roster)
-                .filter(|_| asks_all)
-                .map(|it| (node(it), inspect::Absence::Unexplained)),
-        );
+        let is_lost = |host: &NodeId| me.disk.orders.is_lost(host.0 as usize);
+        let absence =
+            |it| (it, if is_lost(&it) { Absence::Accepted } else { Absence::Unexplained });
+        let cell = (0..self.scenario.roster).filter(|_| self.keeps(Rule::OtherHostsAreAsked));
+        let mut needed = survey.needed(cell.map(node).map(absence));
         if !self.keeps(Rule::LeavingVoterIsAsked) {
             needed.retain(|&host| best.members.leaving != Some(host));
         }
-        require(needed.iter().all(|host| survey.answers.contains_key(host)))?;
-        require(survey.known_commit() <= best.last || !self.keeps(Rule::TombstoneOutdatesALog))?;
+        needed.retain(|host| !survey.answers.contains_key(host));
+        require(needed.iter().all(is_lost))?;
+        let is_excused =
+            survey.known_commit() > best.last && !self.keeps(Rule::TombstoneOutdatesALog);
+        require(!survey.may_lack_a_committed_entry() || is_excused)?;
         require(best.members.contains(node(me.host)))?;
         require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;
 
         let keeps_its_own = me.disk.log.exists() && !self.keeps(Rule::BestLogIsCopied);
         let log = if keeps_its_own { &me.disk.log } else { &source.disk.log };
         let term = source.disk.term.max(survey.highest_term() as u8);
+        let term = if needed.is_empty() { term } else { self.new_era(me, term) };
         let mut next = state.clone();
         let me = next.edit(id);
         self.take_part(me, log.clone(), term);
@@ -154,15 +169,25 @@ impl Spec {
                     term: it.term.into(),
                 });
             let incarnation = disk.incarnation.real();
-            (node(host), Answer { incarnation, holding, tombstone, ..Answer::default() })
+            let damage = self.damage(disk);
+            (node(host), Answer { incarnation, holding, tombstone, damage, ..Answer::default() })
         };
         Survey { me: node(me.host), answers: disks.clone().map(answer).collect() }
+    }
+
+    fn damage(&self, disk: &Disk) -> Option<Extent> {
+        let lost = disk.lost_entry.filter(|_| self.keeps(Rule::KnownLossStopsTheGroup));
+        let (end, commit) = (disk.log.last(), disk.log.commit as u64);
+        let last = lost.map_or(end, |term| Position { term: term.into(), index: end.index + 1 });
+        let extent = Extent { term: disk.term.into(), last, commit, open_ended: disk.is_in_doubt };
+        (disk.is_in_doubt || lost.is_some()).then_some(extent)
     }
 
     /// Starts a Raft node on `log`.
     pub(crate) fn take_part(&self, me: &mut Process, log: Log, term: u8) {
         (me.disk.log, me.disk.term, me.disk.has_taken_part) = (log, term, true);
-        (me.role, me.loss) = (Role::Follower, None);
+        (me.disk.is_in_doubt, me.disk.lost_entry) = (false, None);
+        (me.role, me.loss, me.is_written_off) = (Role::Follower, None, false);
         self.note_invitations(me, me.disk.log.entries.len());
     }
 
@@ -179,11 +204,11 @@ impl Spec {
 fn bury(state: &State, id: Id, at: Position) -> State {
     let mut next = state.clone();
     let me = next.edit(id);
-    let Disk { incarnation, register, term, tombstone, .. } = me.disk;
+    let Disk { incarnation, register, term, tombstone, old_disks, orders, .. } = me.disk;
     let old = tombstone.unwrap_or_default();
     let (at_term, at_index) = (at.term, at.index).max((old.at_term, old.at_index));
     let tombstone = Some(Tombstone { at_term, at_index, term: term.max(old.term) });
-    me.disk = Disk { incarnation, register, tombstone, ..Disk::default() };
+    me.disk = Disk { incarnation, register, tombstone, old_disks, orders, ..Disk::default() };
     me.role = Role::STARTED;
     next
 }

@@ -4,7 +4,7 @@
 use crate::Draw::{High, Low};
 use crate::Fault::{Reboot, Restart, StartOver, Swap, Twin};
 use crate::Proposal::{Invite, Promote, Remove, Turn};
-use crate::Source::{Empty, Old};
+use crate::Source::{self, BehindItsMarker, Damaged, Empty, HeardBy, Old};
 use crate::Step::{self, *};
 use crate::state::{Id, TWIN};
 
@@ -94,6 +94,11 @@ impl Scenario {
         self.allow_any(times, |id| [0, 1, 2, 3, 4, 5, TWIN].map(|peer| Dismiss(id, peer)))
     }
 
+    /// The cell has only the three founders.
+    fn alone(self) -> Scenario {
+        Scenario { roster: 3, ..self }
+    }
+
     fn unfenced(self) -> Scenario {
         Scenario { surveys_fence: false, ..self }
     }
@@ -149,6 +154,19 @@ fn moved() -> Vec<Step> {
     [led(), first_two, last.concat()].concat()
 }
 
+/// Hosts 0 and 1 have gone on without host 2. Then host 2 has gone on without them, beside host 3,
+/// and has the shorter log.
+fn divided() -> Vec<Step> {
+    let first = [
+        vec![AcceptLoss(0, 2), Fault(1, Reboot)],
+        vec![Ask(1, 0), Recover(1, 1)],
+        elect(1, 0, &[0]),
+    ];
+    let turns = vec![decide(1, Turn, &[0]); 8].concat();
+    let orders = [Fault(2, Reboot), AcceptLoss(2, 0), AcceptLoss(2, 1), Force(2, 3)];
+    [led(), first.concat(), turns, orders.to_vec(), survey(3, &[2]), elect(2, 3, &[3])].concat()
+}
+
 /// A second process of host 1 starts on an empty disk.
 const SECOND: Step = Fault(1, Twin(Empty, High));
 
@@ -171,7 +189,45 @@ pub fn small() -> Vec<Scenario> {
     // Hosts 0, 1 and 3 are the voters, so each of the twins could make a majority.
     let contest =
         |name, opening: &[&[Step]]| new(name, opening, &[0, 1, 3, TWIN]).turns(1).elections(1);
+    let swapped = |id, source| Fault(id, Swap(source, High));
+    // Hosts 0 and 1 have committed a turn that host 2 lacks.
+    let ahead = &[led, &decide(0, Turn, &[1])].concat()[..];
+    let forgetful = |name, faults: &[Step]| {
+        new(name, &[led], &[0, 1, 2]).alone().one_survey_at_a_time().allow(2, faults).elections(1)
+    };
+    let old_disks = [swapped(0, Old), swapped(1, Old)];
     vec![
+        forgetful("two-wiped", &[wiped(0), wiped(1)]).turns(1),
+        forgetful("two-behind-their-markers", &[0, 1].map(|id| swapped(id, BehindItsMarker)))
+            .turns(1),
+        forgetful("two-witnessed", &[0, 1].map(|id| swapped(id, HeardBy(2)))).turns(1),
+        Scenario {
+            opening: ahead.to_vec(),
+            ..forgetful("damaged-beside-a-backup", &[swapped(0, Damaged), swapped(1, Old)])
+        },
+        new("twin-on-a-copy", &[led, &[Fault(2, Twin(Source::Copy, High))]], &[0, 1, 2, TWIN])
+            .alone()
+            .one_survey_at_a_time()
+            .allow(1, &[Propose(0, Turn)])
+            .allow(1, &[Campaign(1)]),
+        new("withdrawn-loss", &[led, &[AcceptLoss(0, 2), AcceptLoss(1, 2)]], &[0, 1, 2])
+            .alone()
+            .one_survey_at_a_time()
+            .allow(1, &[Fault(2, StartOver)])
+            .allow(1, &[wiped(0)])
+            .turns(1)
+            .elections(1),
+        Scenario {
+            roster: 4,
+            ..new("two-accepted-losses", &[&divided(), &[PowerCut]], &[0, 2, 3])
+        }
+        .one_survey_at_a_time()
+        .elections(1),
+        Scenario { old_disks: 2, ..new("two-old-disks", &[moved, &old_disks], &[0, 1, 2, 3, 4]) }
+            .unfenced()
+            .one_survey_at_a_time()
+            .allow(1, &[Propose(3, Turn)])
+            .allow(1, &[Campaign(2)]),
         new("lost-disk", &[led], &[0, 1, 2]).losses(1).turns(1).elections(1),
         new("lost-vote", &[led], &[0, 1, 2]).allow(1, &[wiped(0)]).elections(2),
         new("two-copies", &[&[Accept(0), Accept(1)]], &[0, 1, 2])
@@ -208,12 +264,12 @@ pub fn small() -> Vec<Scenario> {
     ]
 }
 
-/// Two former members are rolled back to before the group left them, which the design does not
-/// survive.
-pub fn two_old_disks() -> Scenario {
+/// Two former members are rolled back to before the cell had any other hosts, which no design
+/// survives.
+pub fn backups_of_a_smaller_cell() -> Scenario {
     let faults = [Fault(0, Swap(Old, High)), Fault(1, Swap(Old, High))];
-    let scenario = Scenario::new("two-old-disks", &[&moved(), &faults], &[0, 1, 2]);
-    Scenario { old_disks: 2, ..scenario }.elections(2)
+    let scenario = Scenario::new("backups-of-a-smaller-cell", &[&moved(), &faults], &[0, 1, 2]);
+    Scenario { old_disks: 2, ..scenario }.alone().elections(2)
 }
 
 /// The scenarios that take minutes.
@@ -228,7 +284,7 @@ pub fn large() -> Vec<Scenario> {
             .allow_any(1, |id| [Abandon(id)])
             .allow_any(1, |id| [Restart, Reboot, Swap(Empty, High)].map(|it| Fault(id, it)))
             .elections(2),
-        new("power-cut", &[led], &[0, 1, 2])
+        Scenario { roster: 4, ..new("power-cut", &[led], &[0, 1, 2]) }
             .one_survey_at_a_time()
             .unfenced()
             .allow(1, &[PowerCut])

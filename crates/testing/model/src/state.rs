@@ -1,5 +1,6 @@
 //! The state of one group in a cell: its processes, their disks, and what has been committed.
 
+use crate::orders::Orders;
 use ironfield_core_host::inspect::{self, Change, Members, Position};
 use ironfield_protocol::NodeId;
 use std::sync::Arc;
@@ -144,6 +145,13 @@ pub struct Disk {
     pub vote: Option<Id>,
     pub has_taken_part: bool,
     pub tombstone: Option<Tombstone>,
+    /// Set if the replica may have come further than its log shows, until it has recovered.
+    pub is_in_doubt: bool,
+    /// The term of the entry that is known to be missing from the end of the log.
+    pub lost_entry: Option<u8>,
+    /// The hosts that this one knows to be on old disks. If it names itself, it has owned up.
+    pub old_disks: [bool; HOSTS],
+    pub orders: Orders,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -166,7 +174,8 @@ impl Role {
 /// What a process lacks of its host's past. Only the model knows this, for stating the assumption.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Loss {
-    Wiped,
+    /// The disk is blank or old, and some host can tell.
+    Shown,
     RolledBack,
 }
 
@@ -178,6 +187,8 @@ pub struct Process {
     pub register: Register,
     pub role: Role,
     pub loss: Option<Loss>,
+    /// Set from when an operator gives up what its disk holds, until it has recovered.
+    pub is_written_off: bool,
 }
 
 impl Process {
@@ -215,7 +226,10 @@ pub struct State {
     pub backups: [Option<Arc<Disk>>; HOSTS],
     /// How many incarnations each host has drawn a random number for.
     pub draws: [i8; HOSTS],
+    /// An accepted loss takes out what the survivor lacks.
     pub committed: Vec<Committed>,
+    /// How many losses have been accepted, which stands for the wall clock.
+    pub date: u8,
     /// How often each of the scenario's allowances has been used.
     pub spent: [u8; 8],
     pub has_committed_since_a_fault: bool,
@@ -227,13 +241,21 @@ impl State {
         let founding = Entry { term: 1, body: Body::Founding };
         let blank = |host| {
             let (disk, register) = Default::default();
-            Arc::new(Process { host, disk, register, role: Role::STARTED, loss: None })
+            Arc::new(Process {
+                host,
+                disk,
+                register,
+                role: Role::STARTED,
+                loss: None,
+                is_written_off: false,
+            })
         };
         State {
             processes: (0..TWIN).map(blank).collect(),
             backups: Default::default(),
             draws: [0; HOSTS],
             committed: vec![Committed { entry: founding, in_term: 1 }],
+            date: 0,
             spent: [0; 8],
             has_committed_since_a_fault: false,
         }
@@ -250,7 +272,7 @@ impl State {
     /// Whether two entries are committed at one index, or a leader lacks an entry that was committed
     /// by its term.
     pub fn has_forked(&self) -> bool {
-        self.processes.iter().any(|process| {
+        self.processes.iter().filter(|it| !it.is_written_off).any(|process| {
             let (disk, leads) = (&process.disk, matches!(process.role, Role::Leader { .. }));
             self.committed.iter().enumerate().any(|(index, committed)| {
                 let must_hold = index < disk.log.commit || leads && committed.in_term <= disk.term;

@@ -23,7 +23,14 @@ fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
         LeavingVoterIsAsked => "twin-beside-a-removed-voter",
         PromotionCarriesTheRegister => "learner-invited-again",
         InvitationsJoinTheRegister => "twin-invited",
-        EmptyVoterMeansAskingEveryHost => "moved-and-wiped",
+        OtherHostsAreAsked => "two-old-disks",
+        BlankDiskIsInDoubt => "two-wiped",
+        DiskBehindItsMarkerIsInDoubt => "two-behind-their-markers",
+        WitnessPutsADiskInDoubt | AnswerOfADiskKnownToBeOldIsDiscarded => "two-witnessed",
+        KnownLossStopsTheGroup => "damaged-beside-a-backup",
+        MarkerIsLocked => "twin-on-a-copy",
+        AcceptedLossSupersedes => "withdrawn-loss",
+        EraIsDatedByItsOrder => "two-accepted-losses",
         DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",
         // No fork is known without these two. `journal/model-checking.md` says why.
         TombstoneSpendsAnInvitation | LeaderForgetsTheAskersProgress => return None,
@@ -40,9 +47,9 @@ fn a_fork_is_found_when_any_safety_rule_is_taken_out() {
     }
 }
 
-/// This is why the design assumes that only one host at a time is on an old disk.
+/// This is one of the two limits of the guarantees.
 #[test]
-fn two_former_members_on_old_disks_can_bring_a_group_back() {
-    let outcome = Spec { scenario: scenarios::two_old_disks(), without: None }.search(1);
-    assert!(outcome.fork.is_some());
+fn backups_from_before_the_cell_grew_can_bring_a_group_back() {
+    let scenario = scenarios::backups_of_a_smaller_cell();
+    assert!(Spec { scenario, without: None }.search(1).fork.is_some());
 }

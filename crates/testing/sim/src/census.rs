@@ -38,6 +38,13 @@ impl<'a> Census<'a> {
         Census { hosts, disks, groups }
     }
 
+    /// Leaves out the groups of which only lost hosts have a log.
+    pub fn write_off_lost_groups(&mut self) {
+        let disks = self.disks.iter().zip(self.hosts).filter(|(_, host)| !host.is_lost());
+        self.groups
+            .retain(|id, _| disks.clone().any(|(disk, _)| disk.intact_logs.contains_key(id)));
+    }
+
     /// Whether a host that can still work knows of the cell's founding.
     pub fn is_founded(&self) -> bool {
         let mut disks = self.disks.iter().zip(self.hosts).filter(|(_, host)| !host.is_lost());

@@ -2,7 +2,7 @@
 //! ends any of these stories.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::{Call, Refusal};
+use ironfield_core_host::{Call, Refusal, Role};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
 
 /// How a host comes back.
@@ -292,4 +292,20 @@ fn a_late_copy_of_the_order_does_not_accept_a_second_loss() {
     wipe_two(&mut cell);
     assert!(matches!(cell.call(a, order), Err(Refusal::NoEffect(_))));
     assert!(is_stopped(&mut cell, &hosts, id));
+}
+
+#[test]
+fn a_group_goes_on_from_a_learners_log_if_the_loss_of_all_its_voters_logs_is_accepted() {
+    let mut cell = Cell::new(4);
+    let (id, voters) = cell.play();
+    let hosts = [1, 2, 3, 4].map(NodeId);
+    let learner = hosts.into_iter().find(|host| !voters.contains(host)).unwrap();
+    cell.call(voters[0], Call::GiveUp { host: voters[2], given_up: true }).unwrap();
+    let has_joined = |cell: &mut Cell| {
+        let mut views = cell.overview(learner).groups.into_iter();
+        views.any(|view| view.id == id.group() && view.role == Role::Follower)
+    };
+    while !has_joined(&mut cell) {}
+    voters.into_iter().for_each(|host| come_back(&mut cell, host, Wiped, &Disk::default()));
+    assert_waits_for_the_order(&mut cell, &hosts, id);
 }

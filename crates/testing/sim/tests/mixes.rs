@@ -1,0 +1,41 @@
+//! Modes in combination, and disks that forget at once.
+
+use ironfield_sim::{Scenario, Tally, repeat_command, run};
+
+fn play(mix: &str, seeds: impl IntoIterator<Item = u64>) -> Tally {
+    let mut total = Tally::default();
+    for seed in seeds {
+        total.merge(&run(&Scenario::mixed(seed, mix).unwrap()).unwrap_or_else(|violation| {
+            panic!("seed {seed}: {violation}\n{} --mix {mix}", repeat_command(seed))
+        }));
+    }
+    total
+}
+
+#[test]
+fn no_turn_changes_without_an_order_however_many_disks_forget() {
+    let total = play("plain,forget", 0..30);
+    assert!(total.get("groups that stopped for accept-damage") > 0);
+}
+
+#[test]
+fn an_old_disk_beside_a_damaged_one_loses_no_committed_entry() {
+    let total = play("restarts,corrupt", [6_000_233, 8_000_708, 8_000_836]);
+    assert_eq!(total.get("runs that ended at a rollback with no witness"), 0);
+}
+
+#[test]
+fn hosts_that_return_after_their_loss_was_accepted_share_no_era() {
+    play("plain,gentle,losses", [2_000_099, 2_000_119, 3_000_206]);
+}
+
+#[test]
+fn the_modes_keep_every_promise_together() {
+    play("restarts,upgrade,snapshots", 0..5);
+    play("churn,damage,officials", 0..3);
+}
+
+#[test]
+fn a_mix_with_an_unknown_name_is_refused() {
+    assert!(Scenario::mixed(0, "plain,nonsense").is_err());
+}
