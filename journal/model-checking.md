@@ -28,11 +28,10 @@ passed. So the scenarios are no proof that there is not a third.
 
 Each has a story in `crates/core/host/tests/stories/identity.rs`, which failed before the mend.
 
-**The assumption was too wide.** We had assumed that former members may be rolled back at any time. But if two are restored from before
-the group left them, and the third was off all along, the three elect a leader. Nothing tells that from a power cut at the time of the
-backups, short of asking every host after every power cut. The model therefore assumes that at most one member has lost something and
-not yet recovered, *and* that at most one host, member or not, is on an old disk. Former members may be wiped at will. The scenario
-`two-old-disks` keeps this fork on record.
+**The assumption was too wide.** We had assumed that former members may be rolled back at any time. But if two were restored from before
+the group left them, and the third was off all along, the three elected a leader. A survey now [asks the other hosts](bug-former-hosts-revived-an-old-log.md).
+The model assumes that a member which is on an old disk *unnoticed* is the only one that has forgotten something. Any number of disks may be
+blank, behind their markers or known by a witness to be old. The scenario `backups-of-a-smaller-cell` keeps on record the fork that is left.
 
 ## The searches
 
@@ -42,6 +41,12 @@ visited every state within those bounds, found no fork, and found a state in whi
 
 | Scenario | After the opening | States | Seconds |
 |---|---|--:|--:|
+| `two-wiped`, `two-behind-their-markers`, `two-witnessed` | 2 disks that forget, 1 turn, 1 election | 68,005 for the first | 0.6 |
+| `damaged-beside-a-backup` | A lost last entry, an unnoticed backup, 1 election | 14,839 | 0.2 |
+| `twin-on-a-copy` | A twin on the same machine, 1 turn, 1 election | 9,160 | 0.1 |
+| `withdrawn-loss` | A host that was accepted as lost returns; 1 wipe, 1 turn, 1 election | 78,866 | 0.8 |
+| `two-accepted-losses` | Two sides have gone on without each other; a power cut, 1 election | 6,198 | 0.1 |
+| `two-old-disks` | Two former members on backups, 1 turn, 1 election | 371 | 0.1 |
 | `lost-disk` | 1 loss, 1 turn, 1 election | 37,521 | 0.2 |
 | `lost-vote` | 1 wipe, 2 elections | 10,809 | 0.1 |
 | `two-copies` | 1 wipe, reboot or abandoned founding, 2 elections | 86,596 | 0.5 |
@@ -64,7 +69,7 @@ visited every state within those bounds, found no fork, and found a state in whi
 | `removal-beside-a-twin` | 1 twin, a removal, 2 elections | 341,268 | 2.8 |
 | `moved-then-power-cut` | Six hosts boot in any order; 1 loss, 1 election | 1,120,514 | 25.4 |
 
-The first eleven ran on one thread, and are in `cargo test`. The rest ran on two. Only the `moved` scenarios involve all six hosts.
+Those down to `moved-and-forgotten` are in `cargo test`. The rest ran on two. Only the `moved` scenarios involve all six hosts.
 A whole replacement by any leader, beside a loss or a twin and an election, did not finish in 200 seconds on three threads, so it is
 split into its parts.
 
@@ -84,21 +89,27 @@ panicked when it rebuilt a path. The walks are a weak net: with a rule taken out
 | A promotion carries the register | `learner-invited-again` |
 | Incarnations in the log join the register | `twin-invited` |
 | A voter that is leaving is asked | `twin-beside-a-removed-voter` |
-| An empty voter means asking every host | `moved-and-wiped` |
+| Without a current majority, the other hosts are asked | `two-old-disks` |
+| A blank disk is in doubt; so is one that is behind its marker | `two-wiped`; `two-behind-their-markers` |
+| A witness puts a disk in doubt; until then that disk's answer is discarded | `two-witnessed` |
+| A known loss stops the group | `damaged-beside-a-backup` |
+| The marker is locked | `twin-on-a-copy` |
+| An accepted loss supersedes the host's incarnation | `withdrawn-loss` |
+| An era is dated by its order | `two-accepted-losses` |
 | A dropped replica leaves a tombstone; a later tombstone outdates a log | `moved-and-forgotten` |
 
-Each of those is taken out alone, in `cargo test`. **Two rules prevent no fork that we could find or think of.** Without either, the eleven
+Each of those is taken out alone, in `cargo test`. **Two rules prevent no fork that we could find or think of.** Without either, the
 small scenarios still pass. So does `removal` without the first, and so do `two-losses`, `replacement` and `removal-beside-a-twin` without the second.
 
 - **A tombstone spends an invitation.** A log that still names the host either ends before the tombstone, and is outdated by it, or
   holds the removal. Then a majority of its four voters, even with that host wrongly counted, meets every majority of the other three.
-  The rule stays for the tombstones of an earlier era, which outdate nothing. Eras are not modelled.
+  The rule stays for the tombstones of an earlier era, which outdate nothing. No scenario has both.
 - **The leader forgets an asker's progress.** The asker copies a log that is at least as good as the leader's, so what it had
   acknowledged is either there again or can no longer be committed. The rule keeps the leader's picture true, and stays for that.
 
 ## What is not modelled
 
-- Damaged logs and their repair, `accept-loss`, `accept-damage` and eras; compaction and segments; founding a cell; a second twin.
+- The repair of damaged logs, and `accept-damage`; when a doubt ends; ages, of which a witness simply knows the verdict; compaction and segments; founding a cell; a second twin.
 - Raft is a description of the `raft` crate, and not its code. An append carries the whole log. Entries are saved, and committed ones
   applied, at once. A pre-vote is one step.
 - A request and its reply are one step, and acting on the replies is another. So faults fall between a vote and the victory, an
