@@ -197,7 +197,7 @@ impl Worker {
                 Some(Task::Job(Job::FlushUpstreams)) => self.write_upstreams(began),
                 Some(Task::Job(Job::Accept)) => {
                     for listener in &mut self.listeners {
-                        self.clients.accept(listener, &self.config, &mut self.edge);
+                        self.clients.accept(now, listener, &self.config, &mut self.edge);
                     }
                 }
                 Some(Task::Job(Job::Transmit)) => {

@@ -10,6 +10,7 @@ mod feeds;
 mod forgetting;
 mod founding;
 mod identity;
+mod lagging;
 mod officials;
 mod placement;
 mod relays;

@@ -4,9 +4,10 @@
 //! lasts for only a few seconds, and makes way for newer ones.
 
 use super::key_shares::Slot;
+use super::streams::Streams;
 use crate::Node;
 use axum::Router;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use ironfield_server_net::{Faults, Traffic};
@@ -52,12 +53,16 @@ impl Caller {
         self.is_kept() || take_slot().is_some_and(|slot| self.slot.set(slot).is_ok())
     }
 
-    fn is_kept(&self) -> bool {
+    pub(super) fn is_kept(&self) -> bool {
         self.slot.get().is_some() || self.is_peer.load(Relaxed)
     }
 
     pub fn note_peer(&self) {
         self.is_peer.store(true, Relaxed);
+    }
+
+    pub fn is_peer(&self) -> bool {
+        self.is_peer.load(Relaxed)
     }
 
     fn traffic(&self) -> Traffic {
@@ -124,11 +129,16 @@ async fn connect(
     if !tls {
         return serve_http(socket, router, caller).await;
     }
-    let mut config = node.keys.api_tls(socket.tcp.local_addr()?.ip());
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    let handshake = tokio_rustls::TlsAcceptor::from(Arc::new(config)).accept(socket);
-    serve_http(tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??, router, caller)
-        .await
+    let local = socket.tcp.local_addr()?.ip();
+    let handshake = super::tls::accept(&node.keys, socket, local);
+    let (stream, certificate) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
+    let Some(certificate) = certificate else { return serve_http(stream, router, caller).await };
+    caller.note_peer();
+    tokio::select! {
+        biased;
+        error = super::tls::until_retired(&node.keys, &certificate) => Err(error),
+        served = serve_http(stream, router, caller) => served,
+    }
 }
 
 async fn serve_http(
@@ -136,7 +146,7 @@ async fn serve_http(
     router: Router,
     caller: Arc<Caller>,
 ) -> io::Result<()> {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+    let mut builder = auto::Builder::new(Streams::of(caller.clone()));
     builder
         .http1()
         .timer(TokioTimer::new())

@@ -12,31 +12,13 @@ use axum::middleware::Next;
 use axum::response::Response;
 use ironfield_protocol::api::ProblemCode;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use tokio::sync::Semaphore;
-
-/// The least time between two answers to `/readyz`.
-const PROBE_GAP: Duration = Duration::from_millis(5);
+use std::time::Instant;
 
 /// What keeps callers from using up the API.
+#[derive(Default)]
 pub struct Limits {
     pub(super) shares: KeyShares,
-    probes: Semaphore,
     pub(super) readiness: Readiness,
-}
-
-impl Default for Limits {
-    fn default() -> Limits {
-        let (shares, readiness) = Default::default();
-        Limits { shares, probes: Semaphore::new(1), readiness }
-    }
-}
-
-impl Limits {
-    pub(super) async fn pace_probe(&self) {
-        let _turn = self.probes.acquire().await;
-        tokio::time::sleep(PROBE_GAP).await;
-    }
 }
 
 /// Has `identify` look up the request's bearer token, and fails with a 401 if it finds nothing.
@@ -69,14 +51,18 @@ pub async fn require_api_key(
 }
 
 /// Lets through only the requests of other nodes that are meant for this one.
-pub async fn require_peer_key(
+pub async fn require_peer(
     State(node): Shared,
     Extension(caller): Extension<Arc<Caller>>,
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    authenticate(&request, |key| node.keys.accepts_peer_key(key).then_some(()))?;
-    caller.note_peer();
+    if !node.tls {
+        authenticate(&request, |key| node.keys.accepts_peer_key(key).then_some(()))?;
+        caller.note_peer();
+    } else if !caller.is_peer() {
+        return Err(Error::new(ProblemCode::Unauthorized, "this needs a node's certificate"));
+    }
     caller.until_connected(&node.faults).await;
     crate::envelope::receive(&node, request, next).await
 }

@@ -10,11 +10,14 @@ mod key_shares;
 mod public;
 mod readiness;
 mod scopes;
+mod streams;
+mod tls;
 
 pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;
 pub use guard::Limits;
 pub use scopes::forbidden;
+pub use tls::NODE_PROTOCOL;
 
 use crate::archive::peers;
 use crate::rpc::{self, Rpc};
@@ -50,7 +53,7 @@ fn router(node: Arc<Node>) -> Router {
         .route_layer(from_fn_with_state(node.clone(), guard::require_api_key));
     let internal = internal()
         .layer(DefaultBodyLimit::max(RPC_BYTES_MAX))
-        .route_layer(from_fn_with_state(node.clone(), guard::require_peer_key));
+        .route_layer(from_fn_with_state(node.clone(), guard::require_peer));
     Router::new()
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
@@ -136,10 +139,9 @@ fn rpcs() -> Vec<Route> {
     ]
 }
 
-/// Answers `/readyz`. It needs no key and costs the replica thread a little, so its rate is
-/// limited.
+/// Answers `/readyz`. It needs no key and costs the replica thread a little, so its answer is
+/// cached.
 async fn ready(State(node): Shared) -> (StatusCode, &'static str) {
-    node.limits.pace_probe().await;
     let look = async { health::GetReport.handle(&node).await.ok().map(|it| it.status.state) };
     match node.limits.readiness.get(look).await {
         Some(NodeState::Ready) => (StatusCode::OK, "ready\n"),

@@ -225,7 +225,11 @@ fn a_removed_player_is_out_for_good_and_bad_orders_are_refused_in_words() {
         created.passes.iter().map(|pass| play(pass, Conduct::Honest, &play_on)).collect();
     api.status_once(id, |status| status.room.turns > 0);
 
-    let _: MatchStatus = order(&api, id, "seats/2/remove", json!({}));
+    // A request that names the state which its caller saw has no effect in a later one.
+    let _: MatchStatus = order(&api, id, "resume", json!({ "pause_orders": 0 }));
+    post("pause", json!({ "pause_orders": 0 })).assert_refused(409, Conflict, "came first");
+    post("pause", json!({ "pause_orders": 2 })).assert_refused(409, Conflict, "as many orders");
+    let _: MatchStatus = order(&api, id, "seats/2/remove", json!({ "pass_generation": 0 }));
     let sent_away = players.pop().unwrap().join().unwrap();
     assert_eq!(sent_away, Some(Failure::Closed(CloseReason::BadTicket)));
     assert_dead_at_every_edge(&created.passes[2]);
@@ -235,6 +239,9 @@ fn a_removed_player_is_out_for_good_and_bad_orders_are_refused_in_words() {
     post("seats/3/remove", json!({})).assert_refused(400, BadRequest, "3 seats");
     post("seats/x/remove", json!({})).assert_refused(400, BadRequest, "x");
     post("seats/0/reissue", json!({ "player": "" })).assert_refused(400, BadRequest, "player's id");
+    for misplaced in ["pause?limit_s=2", "seats/0/reissue?player=max", "passes?seat=0"] {
+        post(misplaced, json!({})).assert_refused(400, BadRequest, "unknown field");
+    }
     post("pause", json!({ "limit_s": 0 })).assert_refused(400, BadRequest, "`limit_s`");
     api.post("/v1/matches", json!({ "players": ["ann"] }))
         .assert_refused(400, BadRequest, "2 seats");
