@@ -41,6 +41,9 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 /// A host must have been well for this long before it is given work, since it may fail again.
 pub const SETTLED_AFTER: Duration = Duration::from_secs(3);
 
+/// A running host has connected to one that has just started within this time.
+const DIALLED_WITHIN: Duration = Duration::from_secs(2);
+
 /// A host whose every round trip is this long should not lead. Edges take a host for dead after
 /// about 500 ms, and a leader stops closing turns when one has waited that long to be saved.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(400);
@@ -311,6 +314,15 @@ impl Cell {
     /// Whether that host has been heard lately, or has not yet had the time to be heard.
     pub fn may_be_alive(&self, now: Time, host: NodeId) -> bool {
         self.get(host).is_some_and(|peer| now - peer.heard <= peer.silent_after())
+    }
+
+    /// Whether that host seems well, or may be running without having got through to this one yet. A
+    /// host answers a survey only once its disk has taken a write, so a degraded one may never.
+    pub fn is_about_to_answer(&self, now: Time, host: NodeId) -> bool {
+        self.get(host).is_some_and(|peer| match peer.ever_heard {
+            true => self.may_be_alive(now, host) && !peer.status.degraded,
+            false => now - peer.heard <= DIALLED_WITHIN,
+        })
     }
 
     /// Whether this host hears from any other.

@@ -257,13 +257,10 @@ impl Recovery {
 
     /// Whether the survey is complete. If it is not, this asks the hosts that have yet to answer.
     fn has_all_answers(&mut self, survey: &Survey, cx: &mut Context) -> bool {
-        let absence = |host| match cx.cell.get(host) {
-            // A host answers only once its disk has taken a write.
-            Some(peer) if cx.cell.may_be_alive(cx.now, host) && !peer.status.degraded => {
-                Absence::Brief
-            }
-            _ if cx.cell.is_lost(host) => Absence::Accepted,
-            _ => Absence::Unexplained,
+        let absence = |host| match cx.cell.is_about_to_answer(cx.now, host) {
+            _ if cx.cell.is_lost(host) && !cx.cell.may_be_alive(cx.now, host) => Absence::Accepted,
+            true => Absence::Brief,
+            false => Absence::Unexplained,
         };
         let mut missing = survey.needed(cx.cell.others().map(|host| (host, absence(host))));
         missing.retain(|host| !survey.answers.contains_key(host));

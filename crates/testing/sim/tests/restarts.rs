@@ -215,7 +215,7 @@ fn a_loss_is_accepted_once_however_often_the_survivors_lose_power() {
 
 #[test]
 fn a_leader_that_was_taken_for_lost_with_its_follower_gives_way_when_it_is_heard_again() {
-    cov_mark::check!(replica_was_left_behind_by_an_era);
+    cov_mark::check!(incarnation_was_superseded);
     sweep(5, 8, |cell, step| {
         cell.edges = vec![5];
         if step >= 4 {

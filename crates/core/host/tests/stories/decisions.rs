@@ -253,3 +253,31 @@ fn a_late_copy_of_an_order_does_not_undo_a_later_one() {
         }
     }
 }
+
+/// The survivor's disk is too old to know the two's incarnations, so its orders do not supersede them.
+#[test]
+fn two_hosts_that_were_taken_for_lost_by_an_old_disk_give_way_to_its_era() {
+    cov_mark::check!(replica_was_left_behind_by_an_era);
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    let (old, spare) = (cell.disks[&c].clone(), NodeId(4));
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    assert_turns_flow(&mut cell);
+
+    cell.stop_watching();
+    cell.cut_links.extend([[a, c], [a, spare], [b, c], [b, spare]]);
+    cell.disks.extend([(c, old), (spare, Disk::default())]);
+    [c, spare].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(1000);
+    [a, b].into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(5000);
+    assert_eq!(cell.raft_leaders(id).len(), 2);
+
+    // The news of the era gets through before the word that they have been removed.
+    cell.loses_notices = true;
+    cell.cut_links.clear();
+    cell.run_ms(3000);
+    cell.loses_notices = false;
+    cell.run_ms(3000);
+    assert!(cell.raft_leaders(id).iter().all(|leader| [c, spare].contains(leader)));
+}

@@ -134,7 +134,7 @@ fn a_loss_with_no_summary_leaves_doubt_until_the_next_record_or_inventory() {
 fn a_host_that_may_have_lost_a_whole_group_remembers_that_until_told_otherwise() {
     let mut disk = Disk::with_entries_to(2);
     assert!(
-        disk.without(&[1, 2]).find_doubt().is_some() && !disk.without(&[1]).find_doubt().is_some()
+        disk.without(&[1, 2]).find_doubt().is_some() && disk.without(&[1]).find_doubt().is_none()
     );
     let unheard_of = GroupId([3; _]);
     for (may_lack_groups, newest) in [(true, 3), (false, 4)] {
