@@ -121,11 +121,16 @@ impl Sim<'_> {
             }
         }
         if now > self.heal_at + END_AFTER {
-            self.matchmakers.iter_mut().for_each(|it| it.end_at = it.end_at.min(now));
+            for (matchmaker, official) in self.matchmakers.iter_mut().zip(&self.officials) {
+                if official.is_done() || self.world.oracle.has_accepted_a_loss {
+                    matchmaker.end_at = matchmaker.end_at.min(now);
+                }
+            }
         }
         self.finished = problem.is_none() && now > self.heal_at + RUN_MIN;
         if let Some(problem) = problem.filter(|_| now > self.heal_at + RUN_MAX) {
-            self.world.oracle.fail("whole", problem);
+            let states: Vec<_> = self.matchmakers.iter().map(|it| it.state).collect();
+            self.world.oracle.fail("whole", format!("{problem}; the matches are in {states:?}"));
         }
     }
 

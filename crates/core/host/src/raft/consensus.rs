@@ -14,7 +14,7 @@ use crate::raft::catch_up::LIVE_WINDOW;
 use crate::raft::election::ElectionTimer;
 use crate::raft::log::{Body, Entry, HardState, Log};
 use crate::raft::members::{Change, Members};
-use crate::raft::position::{NUMBER_MAX, Position};
+use crate::raft::position::{NUMBER_MAX, Position, era};
 use crate::schedule::pace::Arrivals;
 use crate::wire::{GroupMessage, Kind, RaftMessage};
 use ironfield_protocol::format::Format;
@@ -242,6 +242,11 @@ impl Consensus {
         let log = &self.node.raft.raft_log;
         // The crate takes term 0 for a local message, and trusts the numbers that it is given.
         if message.term == 0 || message.term.max(message.at.index) > NUMBER_MAX || from == cx.me() {
+            return false;
+        }
+        // A host that was taken for lost must not learn this era's term, and be elected in it by
+        // another such host.
+        if era(message.term) < era(self.term()) && !self.members.contains(from) {
             return false;
         }
         match message.kind {
