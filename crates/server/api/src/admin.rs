@@ -39,6 +39,7 @@ pub enum AdminCommand {
     AcceptDamage { group: GroupId, as_of: u64 },
     Remove(NodeId),
     RetireCell(CellId),
+    AcceptArchive,
 }
 
 impl Rpc for AdminCommand {
@@ -55,7 +56,10 @@ impl Rpc for AdminCommand {
                 node.command_hosts(Call::GiveUp { host, given_up }, as_of, Some(host)).await?;
             }
             AdminCommand::AcceptLoss { host: id, as_of } => {
-                ensure_host(node, id)?;
+                // An old log may still name a host that has been removed.
+                if !node.membership.view().removed().any(|removed| removed == id) {
+                    ensure_host(node, id)?;
+                }
                 ensure_stopped(node, id).await?;
                 node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
@@ -64,6 +68,7 @@ impl Rpc for AdminCommand {
                 node.command_hosts(Call::AcceptDamage(group), as_of, None).await?;
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
+            AdminCommand::AcceptArchive => node.accept_archive().await?,
             AdminCommand::Remove(id) => remove(node, id).await?,
             AdminCommand::RetireCell(cell) => retire(node, cell).await?,
         }
@@ -86,14 +91,14 @@ impl Rpc for ReadVersion {
     async fn handle(self, node: &Node) -> Result<u64> {
         let evidence = Evidence::gather(node).await;
         let version = |(_, core): (_, &Overview)| match self {
-            ReadVersion::Host(id) => core.hosts.iter().find(|it| it.id == id).map(|it| it.version),
+            ReadVersion::Host(id) => core.versions.iter().find(|it| it.0 == id).map(|it| it.1),
             ReadVersion::Group(id) => core.groups.iter().find(|it| it.id == id).map(|it| it.term),
         };
         Ok(evidence.cores().filter_map(version).max().unwrap_or(0))
     }
 }
 
-fn nothing_changed(why: impl Display) -> Error {
+pub fn nothing_changed(why: impl Display) -> Error {
     Error::conflict(format_args!("nothing changed: {why}"))
 }
 
@@ -149,12 +154,8 @@ async fn add(node: &Node, url: &str) -> Result<()> {
 async fn remove(node: &Node, id: NodeId) -> Result<()> {
     node.own_member(id)?;
     ensure_stopped(node, id).await?;
-    let cluster = CheckHealth.handle(node).await?;
-    let held = cluster.groups.iter().filter(|group| group.replicas.contains(&id)).count();
-    if held > 0 {
-        return Err(nothing_changed(format_args!(
-            "{held} group(s) still count on host {id}; give it up, and let them be replaced first"
-        )));
+    if node.own_host(id).is_some() {
+        crate::removal::check(node, id).await.map_err(nothing_changed)?;
     }
     node.membership.update(|view| view.remove(id));
     Ok(())

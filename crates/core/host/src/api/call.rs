@@ -84,7 +84,7 @@ pub enum Call {
     /// sends this to every host. The answer is `Reply::Done`.
     AcceptDamage(GroupId),
     /// A `GiveUp`, `AcceptLoss` or `AcceptDamage` that may be held up on its way. It is refused if
-    /// something has been decided since the caller read this [`HostView::version`], or this term of
+    /// something has been decided since the caller read this one of [`Overview::versions`], or this term of
     /// the group.
     AsOf(u64, Box<Call>),
     /// Gives an official's order about a match. The answer is `Reply::Status`, once the order's
@@ -170,6 +170,8 @@ pub struct Overview {
     /// Whether the cell has no key group, and cannot found one by itself as things stand.
     pub awaits_init: bool,
     pub hosts: Vec<HostView>,
+    /// A number that rises with each order about a host, even one that has been removed.
+    pub versions: Vec<(NodeId, u64)>,
     /// The groups with a replica on this host.
     pub groups: Vec<GroupView>,
     /// Segments that this host should have, and of which it has no sound copy.
@@ -185,8 +187,12 @@ pub struct HostView {
     pub deaf: bool,
     /// Whether its status messages are arriving. A host that was given up may still be heard.
     pub heard: bool,
-    /// It rises with each order about the host.
-    pub version: u64,
+    /// Whether an operator has accepted the loss of its disk.
+    pub lost: bool,
+    /// Whether the register names it, as it does every host that has run in the cell.
+    pub has_run: bool,
+    /// Whether an operator has given it up, and it held no replica when it was last heard.
+    pub vacated: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,

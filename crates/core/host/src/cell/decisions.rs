@@ -43,6 +43,10 @@ impl Decisions {
         self.hosts.get(&host).map_or(0, |&(version, _)| version)
     }
 
+    pub fn versions(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.hosts.iter().map(|(&host, &(version, _))| (host, version))
+    }
+
     pub fn date_loss(&mut self, unix_s: u64) {
         self.last_loss_unix_s = self.last_loss_unix_s.max(unix_s);
     }

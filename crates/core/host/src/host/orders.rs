@@ -62,8 +62,9 @@ impl Host {
             decisions.date_loss(self.cx.unix_s);
             // Should the host come back, it then counts only once every voter has heard it, and so
             // has withdrawn the loss.
-            let fence = cell.incarnation_of(host).successor(0);
-            cell.register.incarnations.merge([(host, fence)]);
+            let has_run = cell.register.incarnations.has(host);
+            let fence = (host, cell.incarnation_of(host).successor(0));
+            cell.register.incarnations.merge(has_run.then_some(fence));
         }
         Ok(())
     }

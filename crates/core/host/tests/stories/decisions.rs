@@ -228,8 +228,8 @@ fn of_two_sides_that_each_took_the_other_for_lost_the_later_order_stands() {
 
 /// The order as the API gives it, with the version that it has just read.
 fn as_of_now(cell: &mut Cell, host: NodeId, order: Call) -> Call {
-    let view = cell.overview(NodeId(1)).hosts.into_iter().find(|view| view.id == host);
-    Call::AsOf(view.unwrap().version, Box::new(order))
+    let known = cell.overview(NodeId(1)).versions.into_iter().find(|known| known.0 == host);
+    Call::AsOf(known.map_or(0, |known| known.1), Box::new(order))
 }
 
 #[test]

@@ -10,11 +10,13 @@ const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 /// Three hosts that share one group, which host 1 leads.
 fn sound_cell() -> Evidence {
     let host_view = |id| HostView {
-        version: 0,
         id,
         health: Health::Up,
         heard: true,
         deaf: false,
+        lost: false,
+        has_run: true,
+        vacated: false,
         rooms_led: 0,
         rooms_held: 5,
         groups_recovering: 0,
@@ -43,6 +45,7 @@ fn sound_cell() -> Evidence {
             core: Some(Overview {
                 ready: true,
                 awaits_init: false,
+                versions: Vec::new(),
                 hosts: HOSTS.map(host_view).into(),
                 groups: vec![group],
                 segments_missing: 0,

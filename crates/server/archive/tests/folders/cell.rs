@@ -76,10 +76,28 @@ pub async fn results(store: &Store) -> Vec<MatchStatus> {
     results
 }
 
+/// The limit is only so that a broken test ends.
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let began = std::time::Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < Duration::from_secs(40), "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+pub async fn in_a_cell(story: impl AsyncFnOnce(&Cell)) {
+    Cell::run(tempfile::tempdir().unwrap().path(), story).await;
+}
+
 impl Cell {
     /// Runs `story` once the hosts have compared clocks, which they must do before they store.
     pub async fn run(root: &Path, story: impl AsyncFnOnce(&Cell)) {
-        let archives = (0..3).map(|index| Archive::new(open_store(root, index), None)).collect();
+        let archive = |index| {
+            let data = root.join(format!("data-{index}"));
+            std::fs::create_dir_all(&data).unwrap();
+            Archive::new(open_store(root, index), Home { cluster: String::new(), data }, None)
+        };
+        let archives = (0..3).map(archive).collect();
         let cell = &Cell { root: root.into(), archives, silent: Mutex::default() };
         let hosts = [0, 1, 2].map(|index| cell.host(index));
         let story = async {
@@ -114,6 +132,14 @@ impl Host<'_> {
         self.cell.root.join(format!("{}/replays/0/{}/{ID}.{extension}", self.index, ID.group()))
     }
 
+    pub fn path(&self, name: Name) -> PathBuf {
+        self.cell.root.join(self.index.to_string()).join(match name {
+            Name::Replay(id) => format!("replays/0/{}/{id}.replay", id.group()),
+            Name::Status(id) => format!("replays/0/{}/{id}.json", id.group()),
+            Name::Batch { stream, number } => format!("feed/0/{stream}/0/{number}.json"),
+        })
+    }
+
     pub async fn add(&self, turns: u32) -> Result<()> {
         let (status, replay) = version(turns);
         self.archive().add_match(self, status, Some(replay)).await
@@ -126,12 +152,21 @@ impl ironfield_server_archive::Cell for Host<'_> {
     }
 
     fn keepers(&self) -> Vec<Keeper> {
-        let keeper = |id| Keeper { id: NodeId(id), machine: id.to_string(), is_suspect: false };
+        let keeper = |id| Keeper {
+            id: NodeId(id),
+            machine: id.to_string(),
+            is_suspect: false,
+            is_leaving: false,
+        };
         (0..3).map(keeper).collect()
     }
 
     async fn probe(&self, host: NodeId, probe: Probe) -> Result<ProbeAnswer> {
         Ok(self.cell.reach(host)?.answer_probe(probe))
+    }
+
+    async fn whereabouts(&self, host: NodeId, afresh: bool) -> Result<Whereabouts> {
+        Ok(self.cell.reach(host)?.whereabouts(afresh).await)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {
