@@ -70,5 +70,7 @@ fn a_corrupt_log_and_corrupt_segments_are_repaired_from_peers() {
     cell.cluster.kill(others[1]);
     others.iter().for_each(|&other| disk::wipe(&cell.data(other)).unwrap());
     cell.restart(&others);
+    // The survivor cannot know that the other two saved nothing without it.
+    until("the loss is accepted", || crate::damage::accept_damage(&cell, game.id).status.success());
     game.check(&ask(|| cell.api.replay(game.id)));
 }
