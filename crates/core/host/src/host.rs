@@ -4,6 +4,7 @@
 mod allocation;
 mod api;
 mod disbanding;
+mod doubts;
 mod edges;
 mod founding;
 mod jobs;
@@ -12,6 +13,7 @@ mod late_reports;
 mod lookup;
 mod losses;
 mod membership;
+mod orders;
 mod overview;
 mod peers;
 mod periodic;
@@ -23,7 +25,7 @@ pub mod state;
 use crate::context::Context;
 use crate::host::replicas::{Replica, Replicas};
 use crate::host::state::{Allocations, Founding, Host, Lookups, PeriodicTasks, RoomCounts};
-use crate::inspect::ActiveReplica;
+use crate::inspect::{ActiveReplica, Age, Incarnation};
 use crate::interface::{Config, Effect, GroupSize, Input, Stats};
 use crate::raft::log::Log;
 use crate::recovery::Recovery;
@@ -56,10 +58,10 @@ impl Host {
     fn resume(config: Config, mut restored: Restored, now: Time) -> Host {
         let mut cx = Context::new(config, std::mem::take(&mut restored.segments), now);
         cx.formats.resume(&restored, &mut cx.wal, &mut cx.out);
-        cx.resume_identity(std::mem::take(&mut restored.notes));
+        let doubt = restored.find_doubt();
+        cx.resume_identity(std::mem::take(&mut restored.notes), doubt);
         restored.tombstones.iter().for_each(|&group| _ = cx.cell.note_disbanded(group));
         restored.groups.retain(|&group, _| !cx.cell.tombstones().contains(group));
-        cx.wal.set_may_lack_groups(restored.may_lack_groups);
         cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
         let (mut replicas, mut founding) = (Replicas::default(), Founding::default());
         for (group, found) in restored.groups {
@@ -95,7 +97,7 @@ impl Host {
         self.in_format(|host| host.route(now, input));
     }
 
-    /// Sets the wall clock. It gives matches their dates, and nothing depends on it.
+    /// Sets the wall clock. It dates matches, and the losses that operators accept.
     pub fn set_unix_s(&mut self, unix_s: u64) {
         self.cx.unix_s = unix_s;
     }
@@ -117,7 +119,10 @@ impl Host {
             }
             Input::Edge { from, frame } => self.on_edge(from, frame),
             Input::EdgeClosed(edge) => self.on_edge_closed(edge),
-            Input::Logged(batch) => self.cx.wal.on_logged(now, batch, &mut self.replicas.woken),
+            Input::Logged(batch) => {
+                self.cx.wal.on_logged(now, batch, &mut self.replicas.woken);
+                self.cx.announce_age();
+            }
             Input::DiskFailing(failing) => self.cx.wal.failing = failing,
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),
@@ -192,6 +197,11 @@ impl Host {
             leads: group.consensus.is_leader(),
             log: group.consensus.log(),
         })
+    }
+
+    /// The incarnation that last synced a batch, and its age. For tests.
+    pub fn saved_age(&self) -> (Incarnation, Age) {
+        self.cx.wal.saved_age
     }
 
     /// Whether a replica here has let go of the match, trusting the archive to have it. For tests.

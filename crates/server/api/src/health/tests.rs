@@ -47,6 +47,7 @@ fn sound_cell() -> Evidence {
             core: Some(Overview {
                 ready: true,
                 awaits_init: false,
+                versions: Vec::new(),
                 hosts: HOSTS.map(host_view).into(),
                 groups: vec![group],
                 segments_missing: 0,

@@ -115,6 +115,7 @@ fn rpcs() -> Vec<Route> {
     vec![
         route::<admin::Drain>(),
         route::<admin::AdminCommand>(),
+        route::<admin::ReadVersion>(),
         route::<admission::Reserve>(),
         route::<archive::AcceptGaps>(),
         route::<crate::clocks::ReadClock>(),
