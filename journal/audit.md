@@ -331,3 +331,130 @@ both schedules fail on a build from before first input numbers were saved. It fo
   The room now saves a whole window within a second, whatever the rate. The cost is a larger record at low rates, of up to 112 KB for each seat.
 - **The load tester blamed the server for a state that its own bot had spoilt.** In a duel, one seat had both `restart` and `desync`. It loaded a
   true snapshot, went wrong, and was outvoted by its opponent and its own earlier reports. A bot that has spoilt its state now reports no bad snapshot.
+
+## The check of the promises, at 523b1cd
+
+An independent review ran [the check of the promises](../audit/promises/README.md) with new seeds, and added nine scenarios to it. These
+are all 66 runs, and each was on 523b1cd. They found two new bugs, N1 and N2. Turns forked or were lost only in `two-wiped`,
+`two-old`, `unreadable-log` and `removals`, through known bugs.
+
+The machine had 32 cores, and builds ran beside the check, which had a lowered priority. *Load* is the range of the one-minute load
+average during a run. So this is weak evidence about the time limits. 887 late turns or inputs were set aside, because the witness saw
+a stall long enough to explain all of the excess. **Every late turn that it did not explain was in `edge`, `reboot`, `hung-disk` or
+`slow-links`,** where a match stood still during the fault behind A4, A6, S9 or D7.
+A breach is put down to a known bug by its symptoms; no fix was tried to confirm that.
+
+### The first seventeen scenarios, as they were written
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `lasting` | 101 | 12 to 50 | Held |  |  |
+| `one` | 101 | 12 to 50 | Held |  |  |
+| `sick` | 101 | 12 to 50 | **Broke** Q1 | **New:** N1 |  |
+| `seven` | 101 | 28 to 72 | Held |  |  |
+| `three` | 101 | 28 to 72 | Held |  |  |
+| `two-wiped` | 101 | 72 to 79 | **Broke** P1, P2, P19, Q6, Q7 | A1 |  |
+| `cells` | 101 | 31 to 79 | Held |  |  |
+| `two-old` | 101 | 77 to 79 | **Broke** P1, P2, P19, Q6, Q7 | A1 |  |
+| `stale` | 101 | 71 to 79 | Held |  |  |
+| `reboot` | 101 | 58 to 78 | **Broke** P8, Q24 | A6 (a) |  |
+| `edge` | 101 | 58 to 78 | **Broke** P8, P10 | A4 |  |
+| `api-port` | 101 | 58 to 71 | **Broke** Q5, Q12 | A5 |  |
+| `orders` | 101 | 36 to 63 | **Broke** Q14 | A2 |  |
+| `reports` | 101 | 29 to 63 | **Broke** P17 | A3 |  |
+| `snapshots` | 101 | 29 to 63 | **Broke** P15 | A7 |  |
+| `crowd` | 101 | 29 to 59 | Held |  |  |
+| `return` | 101 | 29 to 59 | Held |  | 27 |
+
+### The new scenarios, their controls, and the check as the project keeps it
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `rotation` | 101 | 43 to 79 | **Broke** Q25, Q35 | K12 (Q25); L13 and L14 (Q35) |  |
+| `unreadable-log` | 101 | 77 to 79 | **Broke** P1, P2, P19, Q6, Q7 | S2 |  |
+| `lone-copy` | 101 | 58 to 79 | **Broke** Q1 | **New:** N1 |  |
+| `slow-links` | 101 | 58 to 78 | **Broke** P8 | D7 |  |
+| `rack` | 101 | 41 to 59 | **Broke** Q61 | R6 |  |
+| `hung-disk` | 101 | 29 to 63 | **Broke** P7, P8, P10, Q12, Q25, Q32 | S9 (P7, P8, P10); S3 and L1 (the rest) |  |
+| `read-errors` | 101 | 24 to 59 | **Broke** P13, Q1, Q25 | **New:** N2 (P13). S6 (Q1, Q25) |  |
+| `removals` | 101 | 13 to 24 | **Broke** Q1, Q4, Q6, Q11 | S11 and L7 |  |
+| `far` | 101 | 22 to 94 | Held |  | 12 |
+| `stale`, for `doctor` | 102 | 28 to 43 | Held | All 30 doctored records were caught |  |
+| `seven` | 102 | 13 to 94 | Held |  |  |
+| `rack`, control | 102 | 30 to 43 | Held |  |  |
+| `lone-copy`, control | 102 | 25 to 31 | Held |  |  |
+| `unreadable-log`, control | 102 | 22 to 25 | Held |  |  |
+| `hung-disk`, control | 102 | 17 to 43 | Held |  |  |
+| `slow-links`, control | 102 | 17 to 24 | Held |  |  |
+| `rotation`, control | 102 | 13 to 62 | Held |  |  |
+| `read-errors`, control | 102 | 13 to 78 | Held |  |  |
+| `removals`, control | 102 | 65 to 94 | Held |  |  |
+
+### One whole run of that, four scenarios at a time
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `lasting` | 103 | 48 to 66 | Held |  |  |
+| `sick` | 103 | 48 to 66 | Held |  |  |
+| `one` | 103 | 48 to 66 | **Broke** Q14 | A2, by chance (b) |  |
+| `three` | 103 | 48 to 66 | Held |  |  |
+| `two-wiped` | 103 | 57 to 61 | **Broke** P1, P2, P19, Q7 | A1 |  |
+| `stale` | 103 | 48 to 61 | Held |  |  |
+| `two-old` | 103 | 42 to 57 | **Broke** P1, P2, P19, Q6, Q7 | A1 |  |
+| `reboot` | 103 | 26 to 48 | **Broke** P8 | A6 |  |
+| `edge` | 103 | 26 to 42 | **Broke** P8, P10 | A4 |  |
+| `cells` | 103 | 26 to 66 | Held |  |  |
+| `seven` | 103 | 26 to 66 | Held |  |  |
+| `api-port` | 103 | 37 to 67 | **Broke** Q5, Q12 | A5 |  |
+| `orders` | 103 | 37 to 67 | **Broke** Q14 | A2 | 28 |
+| `snapshots` | 103 | 66 to 74 | **Broke** P15 | A7 |  |
+| `crowd` | 103 | 67 to 74 | Held |  |  |
+| `reports` | 103 | 66 to 81 | **Broke** P17 | A3 |  |
+| `unreadable-log` | 103 | 81 to 84 | **Broke** P1, P2, P19, Q7 | S2 |  |
+| `return` | 103 | 66 to 86 | Held |  | 153 |
+| `hung-disk` | 103 | 70 to 100 | **Broke** P7, P8, P10, Q12, Q25, Q32 | S9 (P7, P8, P10); S3 and L1 (the rest) | 353 |
+| `removals` | 103 | 84 to 100 | **Broke** Q1, Q4, Q6, Q11 | S11 and L7 |  |
+| `rack` | 103 | 95 to 99 | **Broke** Q61 | R6 |  |
+| `lone-copy` | 103 | 84 to 100 | **Broke** Q1 | **New:** N1 | 42 |
+| `read-errors` | 103 | 73 to 107 | **Broke** P13, Q1, Q25 | **New:** N2 (P13). S6 (Q1, Q25) | 71 |
+| `rotation` | 103 | 80 to 107 | **Broke** Q25, Q35 | K12 (Q25); L13 and L14 (Q35) | 4 |
+| `slow-links` | 103 | 67 to 107 | **Broke** P8, Q30 | D7 (P8); the recorder (Q30) (c) |  |
+| `far` | 103 | 67 to 107 | Held |  | 19 |
+
+### After the change to the recorder's client (c)
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `slow-links`, control | 103 | 57 to 123 | Held |  |  |
+| `slow-links` | 103 | 57 to 158 | **Broke** P8 | D7 |  |
+| `stale` | 104 | 57 to 158 | Held |  |  |
+| `far` | 104 | 57 to 158 | Held |  | 178 |
+
+- (a) Q24 broke because the load tester gave up on three replays. They were in two of the groups that stood still for 30 s.
+- (b) A pause was sent as host 2 went mute, and was answered with 200, as were its retry and the resume that followed. About a second after the
+  resume, once the host was heard again, the match paused with no new order.
+- (c) Two new matches never started while the hosts were 0.8 s apart, because their players kept displacing themselves. The recorder's client
+  lacked a rule of [the protocol](../docs/protocol.md#9-failover): after a second displacement, dial the same edge and race no other. It now keeps
+  that rule, in the two scenarios that have a delay line. No check, limit or seed was changed, and somebody else has compared the change with the protocol.
+
+### N1. A torn batch that was never copied fails `health` and the feed until an operator deletes it
+
+- **Broken:** Q1. One machine's fault needs an operator, though nothing was lost.
+- **It takes** a host that has written a batch of the feed to its own folder and cannot copy it, as while its API's port is cut. It is then
+  killed, and that file is damaged.
+- **It shows** as `Host 1 has damaged files in its archive, not yet replaced: 2`, for the two minutes that were watched and through a restart.
+  In `lone-copy`, `GET /v1/feed` also answers 503 in place of every empty page, so a backend never learns that it has caught up. Results still come.
+- **Reproduced** by `audit/promises/run lone-copy`, in 2 of 2 runs. Its control leaves the file whole, and held. It was first met by chance, in `sick`
+  with seed 101, where the feed went on answering.
+- **Cause,** by reading: a batch whose copying failed stays in the folder, and its events are written again under another name. Nobody ever writes that
+  name again, so `Archive::replace` looks for a good copy for ever, and `fetch_batch` takes the file for a part of the feed that is out of reach.
+
+### N2. A leader that cannot read its segments keeps its matches, and late joiners get no turns
+
+- **Broken:** P13, and the runbook's "A host that runs but does not work well costs only itself".
+- **It takes** one host whose reads under `data/segments` give EIO, those of repaired copies too, while its log works. The other two replicas are sound.
+- **It shows** as a joiner that gets `Overloaded`, "this edge has made no progress for the client", from one edge after another. It was still without
+  its turns when the fault ended, after 12 s. A longer fault was not tried.
+- **Reproduced** by `audit/promises/run read-errors`, in 2 of 2 runs, with four joiners and with one. Its control kills the host instead, and held.
+- **Cause,** inferred: old turns are served only from the leader's disk. A failed read starts a repair, but does not count the host as degraded, so
+  it hands nothing over. S9 and S14 are the same gap for writes.

@@ -1,0 +1,236 @@
+"""check.py FOLDER: checks a record against LIST.md, prints the table, and leaves verdict.json in the folder.
+
+history.jsonl goes to audit/check-history, unchanged. calls.jsonl is checked here. A call may have its
+effect at any moment between its asking and its answer.
+"""
+
+import gc
+import json
+import re
+import runpy
+import sys
+from collections import Counter, defaultdict
+from math import inf
+from pathlib import Path
+
+from match_checks import Match, describe, is_done
+
+HERE = Path(__file__).resolve().parent
+CHECKER = HERE.parent / "check-history"
+TITLES = {
+    "P1": "saved before seen",
+    "P2": "identical turns",
+    "P3": "no gaps",
+    "P4": "exactly once",
+    "P5": "order",
+    "P6": "only checked inputs",
+    "P7": "refusals only in failover",
+    "P8": "failover in time",
+    "P9": "never faster",
+    "P10": "keeps the rate",
+    "P11": "a slow player stalls nobody",
+    "P12": "no missed deadlines elsewhere",
+    "P13": "late joiners catch up",
+    "P14": "same hash",
+    "P15": "only attested snapshots",
+    "P16": "colluders do not win",
+    "P17": "divergence flagged",
+    "P18": "nothing saved is lost",
+    "P19": "stale nodes wait",
+    "P20": "league scale",
+    "Q1": "recovers by itself",
+    "Q2": "no node crashes",
+    "Q3": "the table of restarts",
+    "Q4": "one key, one match",
+    "Q5": "creates with one host out",
+    "Q6": "a match is never denied",
+    "Q7": "a status is current",
+    "Q8": "end waits for the last turn",
+    "Q9": "a replay is whole",
+    "Q10": "a result never changes",
+    "Q11": "the feed misses nothing",
+    "Q12": "no error for a right request",
+    "Q13": "a revoked pass is dead",
+    "Q14": "an official's pause holds",
+    "Q15": "a result says what was said",
+    "Q16": "the table of endings",
+    "Q17": "spectators are kept behind",
+    "Q18": "edges keep to the protocol",
+    "Q19": "a planned stop is smooth",
+    "Q20": "a lost host is replaced",
+    "Q21": "audit lines",
+    "Q22": "no key shuts another out",
+    "Q23": "a match goes on from its replay",
+    "Q24": "the Rust SDK over UDP",
+    "Q25": "health means that a host can go",
+    "Q30": "slow links stop nothing",
+    "Q32": "a sick host costs only itself",
+    "Q35": "keys are rotated",
+    "Q61": "the runbook's commands work",
+}
+TIMING = {"P7": 2000, "P8": 2100, "P10": 250, "P11": 250, "P12": 250, "Q19": 300}  # and what each allows, in ms
+
+
+def lines_of(path):
+    with open(path) as file:
+        return [json.loads(line) for line in file]
+
+
+class Verdict:
+    def __init__(self, folder):
+        self.folder, self.checker = folder, runpy.run_path(str(CHECKER))
+        self.results = {promise: {"cases": 0, "breaches": [], "in stalls": []} for promise in TITLES}
+        self.of, self.by_room = defaultdict(list), defaultdict(lambda: defaultdict(list))
+        for line in lines_of(folder / "calls.jsonl"):
+            self.of[line["e"]].append(line)
+            self.by_room[line.get("room")][line["e"]].append(line)
+        self.record = self.checker["Record"]([folder / "history.jsonl"])
+
+    def expect(self, promise, holds, text):
+        self.results[promise]["cases"] += 1
+        if not holds:
+            self.results[promise]["breaches"].append(text() if callable(text) else text)
+
+    def late(self, promise, text, since, until, by):
+        """A late turn is set aside only if it would have been in time but for the stalls of the machine or the
+        recorder.
+        """
+        stalled, reached = 0, since - 100
+        for stall in sorted(
+            (s for s in self.of["stall"] if s["t"] < until and s["until"] > reached), key=lambda s: s["t"]
+        ):
+            stalled += max(0, min(stall["until"], until) - max(stall["t"], reached))
+            reached = max(reached, stall["until"])
+        is_noise = stalled > 0 and by - stalled <= TIMING[promise]
+        self.results[promise]["in stalls" if is_noise else "breaches"].append(text)
+
+    def run(self):
+        for name, room in self.record.rooms.items():
+            match = Match(self, name, room, self.audit(room, self.record.faults, self.on_failure, self.results))
+            match.run()
+        for line in self.of["seen"]:
+            self.expect(line["promise"], line["holds"], f"{line['text']} (t={line['t']:.0f})")
+        self.check_nodes()
+        self.check_waits()
+        self.check_load()
+        judged = self.of["scenario"][0]["judged"] or TITLES
+        return {promise: result for promise, result in self.results.items() if promise in judged}
+
+    def audit(self, room, faults, on_failure, results):
+        counts = {promise: self.checker["Result"]() for promise in self.checker["PROMISES"]}
+        audit = self.checker["Audit"](room, faults, counts)
+        audit.fail = lambda promise, text: on_failure(room, promise, f"room {room.name}: {text}")
+        audit.run()
+        for promise, count in counts.items():
+            results[promise]["cases"] += count.cases
+        return audit
+
+    def on_failure(self, room, promise, text):
+        if found := re.search(r"was (\d+) ms behind.*t=(\d+)", text):
+            by, t = map(int, found.groups())
+            return self.late(promise, text, t - by, t, by)
+        if promise == "P7" and (found := re.search(r"input \((\d+), (\d+), '(\w+)'\) was left", text)):
+            item = room.inputs[int(found[1]), int(found[2]), found[3]]
+            sent, saved = item.sends[0].t, item.acks[0].t if item.acks else inf
+            return self.late(promise, f"{text} (t={sent:.0f}, for {saved - sent:.0f} ms)", sent, saved, saved - sent)
+        self.results[promise]["breaches"].append(text)
+
+    def check_nodes(self):
+        for stop in self.of["exit"]:
+            # A process that has only just begun has no handler for SIGTERM yet.
+            fine = {"SIGKILL": (-9,), "SIGTERM": (0, -15), None: ()}[stop["asked"]]
+            self.expect(
+                "Q2",
+                stop["code"] in fine,
+                f"node {stop['node']}, asked by {stop['asked']}, ended with status "
+                f"{stop['code']} (t={stop['t']:.0f}) {stop.get('words', '')}",
+            )
+        orders = Counter((call["node"], call["path"]) for call in self.of["call"] if "path" in call and is_done(call))
+        for log in self.of["log"]:
+            self.expect("Q2", not log["panics"], f"node {log['node']} {log['panics']}")
+            for (node, path), count in orders.items():
+                if node == log["node"]:
+                    self.expect(
+                        "Q21", log["audited"].get(path, 0) >= count, f"node {node} answered {path} with no audit line"
+                    )
+
+    def check_waits(self):
+        def faults(call, node=None):
+            return any(
+                f["t"] < call["until"] and call["t"] < f["until"] + 5000 and (node is None or node in f["nodes"])
+                for f in self.of["fault"]
+            )
+
+        for call in self.of["call"]:
+            if call["until"] is not None and not faults(call, call["node"]) and not self.of["scenario"][0]["judged"]:
+                self.expect(
+                    "Q12",
+                    call["until"] - call["t"] < 30_000,
+                    lambda: f"{describe(call)}, from a node that had no fault",
+                )
+            for crowd in self.of["crowd"]:
+                if call["until"] is not None and crowd["t"] < call["t"] < crowd["until"] and not faults(call):
+                    self.expect("Q22", call["code"] not in (None, 503), lambda: f"beside the crowd, {describe(call)}")
+
+    def check_load(self):
+        """The load tester's own record, less the promises about time, of which its bots know nothing."""
+        for said in self.of["load said"]:
+            for violation in said["violations"]:
+                self.expect("Q24", False, f"the load tester says: {violation}")
+        packed = self.folder / "league" / "history.jsonl.zst"
+        if not self.of["load ended"] or self.of["load ended"][0]["code"] is None or not packed.exists():
+            return
+        import zstandard
+
+        plain = self.folder / "league" / "history.jsonl"
+        with open(packed, "rb") as source, open(plain, "wb") as target:
+            target.write(zstandard.ZstdDecompressor().stream_reader(source, read_across_frames=True).read())
+        try:
+            record = self.checker["Record"]([plain])
+        except self.checker["Malformed"] as problem:
+            return print(f"the load tester's record cannot be used: {problem}", file=sys.stderr)
+        finally:
+            plain.unlink()
+        safety, counts = ("P2", "P3", "P4", "P5", "P6", "P9", "P14", "P15", "P18"), defaultdict(lambda: {"cases": 0})
+        for room in record.rooms.values():
+            self.audit(
+                room,
+                [],
+                lambda _, p, text: p in safety and self.expect("Q24", False, f"{p} in the load's {text}"),
+                counts,
+            )
+        self.results["Q24"]["cases"] += sum(counts[promise]["cases"] for promise in safety)
+
+
+def show(verdicts):
+    print()
+    for promise, title in TITLES.items():
+        results = {name: verdict[promise] for name, verdict in verdicts.items() if promise in verdict}
+        cases, noise = sum(r["cases"] for r in results.values()), sum(len(r["in stalls"]) for r in results.values())
+        broken = {name: r["breaches"] for name, r in results.items() if r["breaches"]}
+        print(
+            f"{promise:<5}{'BROKEN' if broken else 'held' if cases else 'not exercised':<14}{cases:>9} cases  {title}"
+            + (f" ({noise} were late during a stall of the machine, and are not counted)" if noise else "")
+        )
+        for name, breaches in broken.items():
+            print(
+                *(f"       {name}, {n + 1} of {len(breaches)}: {text[:330]}" for n, text in enumerate(breaches[:2])),
+                sep="\n",
+            )
+    print("From Q25 on, the record checks only these promises, and only in part; see LIST.md")
+
+
+def main():
+    gc.disable()
+    folder = Path(sys.argv[1])
+    verdict = Verdict(folder)
+    results = verdict.run()
+    (folder / "verdict.json").write_text(json.dumps(results, indent=1))
+    show({verdict.of["scenario"][0]["name"]: results})
+    if any(result["breaches"] for result in results.values()):
+        return 1
+    return 2 if verdict.of["troubles"][0]["count"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,213 @@
+"""Scenarios about disks, most of which make system calls hang or fail through failing_disk.c."""
+
+import asyncio
+import os
+import stat
+from asyncio import gather, sleep
+from contextlib import asynccontextmanager
+from typing import NamedTuple
+
+from backend import Room
+from clients import Client, Diverger
+from record import calls, expect, note, now, say, wait_for
+
+
+class Rule(NamedTuple):
+    """A line of failing_disk.c's rules. `part` is a path within the host's disk, or the beginning of one."""
+
+    call: str
+    part: str
+    how: str
+    from_offset: int = 0
+    per_mille: int = 1000
+
+
+def set_rules(cell, host, rules):
+    draft = cell.memory / "draft"
+    draft.write_text(
+        "".join(f"{call} {cell.disk(host)}/{part} {how} {offset} {rate}\n" for call, part, how, offset, rate in rules)
+    )
+    draft.replace(cell.disk_rules(host))
+
+
+@asynccontextmanager
+async def failing(nemesis, host, *rules):
+    """A control kills the host instead, which the cell is known to bear."""
+    if nemesis.is_control:
+        async with nemesis.during("kill", host):
+            yield
+        return
+    cell, began = nemesis.cell, now()
+    hit = cell.disk_rules(host).with_suffix(".hit")
+    hit.unlink(missing_ok=True)
+    say(f"  host {host}: " + ", ".join(f"{r.call} of /{r.part} will {r.how} ({r.per_mille / 10:.0f}%)" for r in rules))
+    set_rules(cell, host, rules)
+    yield
+    cell.disk_rules(host).unlink()
+    note("fault", began, until=now(), what=f"disk_{rules[0].how}", nodes=[host])
+    assert hit.exists() or rules[0].per_mille < 1000, f"no call of host {host} met its fault"
+
+
+def is_in_feed(room):
+    events = (event for call in reversed(calls) if call.get("op") == "feed" for event in call.get("events", []))
+    return any(event["room"] == room.name and "status" in event for event in events)
+
+
+async def expect_a_result(nemesis, name, beside):
+    """A new match is made, played and ended, and the backend's reader of the feed gets its result."""
+    backend = nemesis.backend
+    room = Room(backend, name, [Client] * 2)
+    opening = backend.spawn(room.open())
+    await asyncio.wait([opening], timeout=30)
+    if expect("Q5", opening.done(), f"no match could be made in 30 s, beside {beside}"):
+        await sleep(2)
+        backend.lives.append(backend.spawn(room.end()))
+        is_there = await wait_for(lambda: is_in_feed(room), 30, every=1)
+        expect("Q32", is_there, f"30 s after a match was ended, its result had not come in the feed, beside {beside}")
+
+
+async def hung_disk(nemesis):
+    """A leader's whole disk hangs; then only its segments' writes; then only its archive. Each must cost only that
+    host.
+    """
+    for name, rule in {
+        "disk": Rule("all", "", "hang"),
+        "segments": Rule("sync", "data/segments", "hang"),
+        "archive": Rule("all", "archive", "hang"),
+    }.items():
+        host, *_ = await nemesis.backend.rooms["eight"].locate()
+        beside = f"host {host}'s hung {name}"
+        async with nemesis.single(host), failing(nemesis, host, rule):
+            await sleep(2)
+            await gather(sleep(33), expect_a_result(nemesis, f"beside hung {name}", beside))
+            sound = nemesis.random.choice([other for other in nemesis.cell.hosts if other != host])
+            code, view = await nemesis.cell.http(sound, "GET", "/v1/cluster")
+            expect("Q25", code != 200 or view["problems"], f"health passed after 35 s, beside {beside}")
+        await sleep(2)
+
+
+async def read_errors(nemesis):
+    """One host at a time cannot read what it has written. Then two hosts cannot open their copies of some replays."""
+    cell, chance = nemesis.cell, nemesis.random
+    await sleep(8)  # Now there are segments, and archived matches.
+    for part, per_mille in chance.sample([("data/segments", 1000), ("archive", 1000), ("", 1000), ("", 200)], 4):
+        host, *_ = await nemesis.backend.rooms["eight"].locate()
+        async with nemesis.single(host), failing(nemesis, host, Rule("read", part, "fail", per_mille=per_mille)):
+            from_the_seed = (room.visit(12) for room in nemesis.backend.live() if room.leader == host)
+            await gather(
+                sleep(12),
+                *from_the_seed,
+                expect_a_result(
+                    nemesis, f"beside errors {len(nemesis.backend.rooms)}", f"read errors in host {host}'s /{part}"
+                ),
+            )
+    for per_mille in () if nemesis.is_control else (1000, 100):
+        host = nemesis.pick(cell.hosts)
+        rule = Rule(
+            "read", "data/wal/0", "fail", chance.choice([0, 65536]), per_mille
+        )  # The log's files, and not its floor.
+        async with nemesis.single(host), failing(nemesis, host, rule):
+            await nemesis.harm(chance.choice(["kill", "power"]), host, 0.5)
+            await sleep(5)
+    await unopenable_copies(nemesis)
+
+
+async def unopenable_copies(nemesis):
+    """If health passes beside two bad copies of three, the third disk is lost, and the replays must still be there."""
+    cell, backend = nemesis.cell, nemesis.backend
+    *spoilt, sound = nemesis.random.sample(cell.hosts, 3)
+
+    def copies(host, room):
+        return list(cell.disk(host).glob(f"archive/replays/*/*/{room.id}.*"))
+
+    rooms = [
+        room
+        for room in list(backend.rooms.values())[:30]
+        if room.id and all(len(copies(h, room)) == 2 for h in cell.hosts)
+    ][:4]
+    assert rooms, "no match has been archived"
+    for host in spoilt:
+        for path in [] if nemesis.is_control else [path for room in rooms for path in copies(host, room)]:
+            path.chmod(path.stat().st_mode | stat.S_ISVTX)
+        set_rules(cell, host, [Rule("open_marked", "archive", "fail")])
+    for host in spoilt:  # A start begins a scrub.
+        async with nemesis.several():
+            await nemesis.harm("sigterm", host, 0.2)
+            problems = await nemesis.complaints(20)
+        if problems:
+            break
+    await sleep(8)
+    if not (problems or await nemesis.complaints(0)):
+        async with nemesis.single(sound):
+            await nemesis.harm("wipe", sound, 0.5)
+        for room in rooms:
+            fetch = backend.spawn(backend.insist(*room.download("replay")))
+            await asyncio.wait([fetch], timeout=5)
+            expect(
+                "Q25",
+                fetch.done() and fetch.result()[0] == 200,
+                f"health passed, host {sound} got an empty disk, and then the replay of {room.name} could not be had",
+            )
+    for host in spoilt:
+        cell.disk_rules(host).unlink()
+    await nemesis.recovery()
+
+
+async def unreadable_log(nemesis):
+    """Only A and B have the newest turns, since C is cut off. After a power cut, those turns give EIO on both."""
+    cell, backend = nemesis.cell, nemesis.backend
+    a, b, c = nemesis.random.sample(cell.hosts, 3)
+    unreadable = (b,) if nemesis.is_control else (a, b)
+
+    def log_files(host):
+        return sorted(cell.disk(host).glob("data/wal/*.wal"))
+
+    def end_of_log(host):
+        newest = log_files(host)[-1]
+        return newest, -(-len(newest.read_bytes().rstrip(b"\0")) // 4096) * 4096
+
+    async with nemesis.several():
+        async with nemesis.during("isolate", c):
+            await sleep(2)
+            ends = {host: end_of_log(host) for host in unreadable}
+            await sleep(2)
+            say(f"  the log's last 2 s give EIO on {unreadable}")
+            await gather(cell.cut_power(a), cell.cut_power(b))
+            for host, (newest, end) in ends.items():
+                tails = [(path, end if path == newest else 0) for path in log_files(host) if path >= newest]
+                set_rules(cell, host, [Rule("read", f"data/wal/{path.name}", "fail", start) for path, start in tails])
+        async with nemesis.sealed():
+            await gather(*map(cell.start, unreadable))
+            await sleep(3)
+            await gather(
+                sleep(7), *(asyncio.wait([backend.spawn(room.visit(5))], timeout=7) for room in backend.live())
+            )
+        note("fault", now() - 16_000, until=now(), what="disk_fail", nodes=[a, b])
+    assert all(cell.disk_rules(host).with_suffix(".hit").exists() for host in unreadable), "no read met the fault"
+
+
+async def lone_copy(nemesis):
+    """A host writes a batch of the feed that it cannot copy, is killed, and comes back with that one file torn."""
+    cell = nemesis.cell
+
+    def batches(host):
+        return {path.relative_to(cell.disk(host)) for path in cell.disk(host).glob("archive/feed/*/*/*/*.json")}
+
+    def lone_batches(host):
+        return batches(host).difference(*(batches(other) for other in cell.hosts if other != host))
+
+    room = await Room(nemesis.backend, "diverges beside a closed port", [Client, Diverger]).open()
+    host, *_ = await room.locate()
+    async with nemesis.several():
+        async with nemesis.during("api_port", host):
+            await sleep(5)  # The divergence of turn 29 goes to the feed at once.
+            await cell.stop(host)
+            lone = lone_batches(host)
+        say(f"  host {host} is killed, and it alone has {len(lone)} batch(es)")
+        for path in [] if nemesis.is_control else lone:
+            os.truncate(cell.disk(host) / path, 40)
+        began = now()
+        await cell.start(host)
+        note("fault", began, until=now(), what="tear", nodes=[host])
+    await sleep(5)
+    await nemesis.recovery()

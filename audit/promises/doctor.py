@@ -1,0 +1,166 @@
+"""doctor.py FOLDER: alters a sound record in one way at a time, and makes sure that check.py then finds the breach."""
+
+import copy
+import gc
+import sys
+import tempfile
+from pathlib import Path
+
+import check
+import record
+
+
+def first(lines, test=lambda line: True, **fields):
+    return next(line for line in lines if all(line.get(k) == v for k, v in fields.items()) and test(line))
+
+
+def call(calls, op, test=lambda line: True, **fields):
+    return first(reversed(calls), test, e="call", op=op, **fields)
+
+
+def edit_turns(history, room, change):
+    for line in history:
+        if line["e"] == "turn" and line["room"] == room:
+            line["inputs"] = change(line["n"], line["inputs"])
+
+
+def swap_inputs(history, _):
+    a, b = [line for line in history if line["e"] == "ack" and line["room"] == "eight" and line["input"][0] == 0][10:12]
+    edit_turns(
+        history,
+        "eight",
+        lambda n, inputs: [b["input"] if i == a["input"] else a["input"] if i == b["input"] else i for i in inputs],
+    )
+
+
+def lose_input(history, _):
+    gone = first(history, e="ack", room="eight")["input"]
+    edit_turns(history, "eight", lambda n, inputs: [i for i in inputs if i != gone])
+
+
+def hurry(history, _):
+    first(history, e="room", room="eight")["rate"] = 9
+
+
+def hide_faults(history, calls):
+    history[:] = [line for line in history if line["e"] != "fault"]
+    calls[:] = [line for line in calls if line["e"] != "stall"]
+
+
+def shrink_faults(history, calls):
+    calls[:] = [line for line in calls if line["e"] != "stall"]
+    for line in history:
+        if line["e"] == "fault":
+            line.update(majority=True, machines=1)
+
+
+def false_seal(history, calls):
+    history.insert(1, {"e": "outage", "t": 7000, "until": 9000, "room": "eight"})
+    calls.append({"e": "sealed", "t": 7000, "until": 9000, "tops": {"eight": 5}})
+
+
+def unflag(_, calls):
+    for line in calls:
+        if line["e"] == "file" and line["room"] == "hoarder" and "events" in line:
+            line["events"] = [event for event in line["events"] if event[1] != "Diverged"]
+
+
+def unfeed(_, calls):
+    for line in calls:
+        if line["e"] == "call" and line.get("reader") == "steady" and "events" in line:
+            line["events"] = [event for event in line["events"] if event["room"] != "eight"]
+
+
+def welcome_thief(_, calls):
+    order = call(calls, "reissue", code=200)
+    first(calls, e="welcome", room=order["room"], seat=0)["asked"] = order["until"] + 1
+
+
+def ignore_pause(_, calls):
+    for line in calls:
+        if line.get("op") == "pause" and line["code"] == 200:
+            line["status"]["room"]["turns"] -= 3
+
+
+def peek(_, calls):
+    first(calls, e="room", room="delayed")["spec"]["spectator_delay_turns"] += 10
+
+
+def ended(line):
+    return line["code"] == 200 and line["status"]["room"]["phase"] == "ended"
+
+
+def misreport(_, calls):
+    room = first(calls, e="outcome")["room"]
+    for line in calls:
+        if line["e"] == "outcome" and line["room"] == room:
+            line["outcome"] = "ff"
+
+
+DOSES = [
+    ("P1 P19", false_seal),
+    ("P2", lambda h, c: first(h, e="turn", room="eight", n=50).update(digest="0")),
+    ("P3", lambda h, c: h.remove(first(h, e="turn", room="late lies", n=50))),
+    ("P4", lose_input),
+    ("P5", swap_inputs),
+    ("P6", lambda h, c: edit_turns(h, "eight", lambda n, inputs: inputs + [[0, 0, "forged"]] * (n == 0))),
+    ("P7 P10", hide_faults),
+    ("P8", shrink_faults),
+    ("P9", hurry),
+    ("P14", lambda h, c: first(h, e="hash", room="eight", c="replay").update(hash="0")),
+    ("P15", lambda h, c: first(h, e="snapshot").update(hash="0")),
+    ("P17", unflag),
+    ("P18", lambda h, c: h.remove(first(reversed(h), e="turn", room="eight", c="replay"))),
+    ("Q2", lambda h, c: c.append({"e": "exit", "t": 1, "node": 1, "code": 101, "asked": None})),
+    ("Q4", lambda h, c: call(c, "create", code=201)["status"].update(id="0")),
+    ("Q6", lambda h, c: call(c, "status", code=200).update(code=404)),
+    (
+        "Q7",
+        lambda h, c: call(c, "status", lambda l: l["code"] == 200 and l["status"]["room"]["phase"] == "playing")[
+            "status"
+        ]["room"].update(turns=0),
+    ),
+    ("Q8", lambda h, c: call(c, "end", code=200)["status"]["room"].update(phase="ending")),
+    ("Q9", lambda h, c: call(c, "replay", code=200).update(code=409)),
+    ("Q10", lambda h, c: call(c, "status", ended)["status"]["result"].update(ended_unix_s=1)),
+    ("Q11", unfeed),
+    ("Q12", lambda h, c: call(c, "passes", code=200).update(code=500)),
+    ("Q13", welcome_thief),
+    ("Q14", ignore_pause),
+    ("Q15", misreport),
+    (
+        "Q16",
+        lambda h, c: c.__setitem__(slice(None), [l for l in c if (l.get("op"), l.get("room")) != ("end", "eight")]),
+    ),
+    ("Q17", peek),
+    ("Q18", lambda h, c: first(c, e="welcome").update(fits=False)),
+    ("Q21", lambda h, c: first(c, e="log")["audited"].clear()),
+    ("Q23", lambda h, c: first(c, lambda l: l.get("prefix"), e="file").update(prefix=False)),
+]
+
+
+def broken(history, calls):
+    with tempfile.TemporaryDirectory() as folder:
+        record.save(Path(folder, "history.jsonl"), history)
+        record.save(Path(folder, "calls.jsonl"), calls)
+        return {promise: len(result["breaches"]) for promise, result in check.Verdict(Path(folder)).run().items()}
+
+
+def main():
+    gc.disable()
+    history, calls = (check.lines_of(Path(sys.argv[1], name)) for name in ("history.jsonl", "calls.jsonl"))
+    before, missed = broken(history, calls), 0
+    for promises, dose in DOSES:
+        sick = [dict(line) for line in history], copy.deepcopy(calls)
+        dose(*sick)
+        after = broken(*sick)
+        gc.collect()
+        for promise in promises.split():
+            missed += after[promise] <= before[promise]
+            print(f"{promise:<5}{'caught' if after[promise] > before[promise] else 'MISSED'}", flush=True)
+    print(f"{missed} doctored breaches were missed")
+    return int(missed > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,473 @@
+"""The checks of one match: what the API and the edges said about it, against what its clients got."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from itertools import accumulate
+from math import inf
+
+REASONS = "requested", "finished", "abandoned"
+
+
+def closed(call):
+    """When its caller had an answer, or had waited for over 30 s. A later order must not be undone by it."""
+    return call["until"] if call["until"] is not None and (call["code"] or call["until"] - call["t"] > 30_000) else inf
+
+
+def is_done(call):
+    return call["code"] in (200, 201)
+
+
+def describe(call):
+    return (
+        f"{call['op']} of {call['room']} at node {call['node']} (t={call['t']:.0f} to {call['until']:.0f}) "
+        f"got {call['code']} {call.get('error', '')}"
+    ).strip()
+
+
+class Match:
+    """Everything that was asked and said about one match."""
+
+    def __init__(self, verdict, name, room, audit):
+        self.verdict, self.name, self.room, self.audit = verdict, name, room, audit
+        self.of = verdict.by_room[name]
+        self.calls = [call for call in self.of["call"] if call["until"] is not None]
+        self.spec, self.preloaded = self.of["room"][0]["spec"], self.of["room"][0]["preloaded"]
+        self.created = min((call for call in self.tries("create") if is_done(call)), key=lambda call: call["until"])
+        self.ending_at = min((line["t"] for line in self.of["ending"]), default=inf)
+        self.replay = next((file for file in self.of["file"] if "turns" in file), None)
+        self.events = defaultdict(list)
+        for n, event, value in self.replay["events"] if self.replay else []:
+            self.events[event].append((n, value))
+        arrivals = sorted(a for c in room.clients.values() if c.role != "replay" for a in c.arrivals)
+        self.times, self.tops = [t for t, _ in arrivals], [-1, *accumulate((n for _, n in arrivals), max)]
+        self.feed = [
+            (call, event) for call in verdict.of["call"] for event in call.get("events", []) if event["room"] == name
+        ]
+        self.revocations = [call for call in self.tries("reissue", "remove") if is_done(call)]
+        ends = [call["until"] for call in self.calls if call.get("status", {}).get("room", {}).get("phase") == "ended"]
+        ends += [t for t, n in arrivals if self.replay and n == self.replay["turns"] - 1]
+        self.ended_by = min(ends, default=inf)
+
+    def tries(self, *ops):
+        return [call for call in self.of["call"] if call["op"] in ops]
+
+    def top_at(self, t):
+        """The highest turn that any client had."""
+        return self.tops[bisect_right(self.times, t)]
+
+    def expect(self, promise, holds, text):
+        self.verdict.expect(promise, holds, lambda: f"room {self.name}: {text() if callable(text) else text}")
+
+    def is_revoked(self, seat, generation, t):
+        return any(
+            order["seat"] == seat
+            and order["until"] < t
+            and (order["op"] == "remove" or generation < order["status"]["result"]["seats"][seat]["pass_generation"])
+            for order in self.revocations
+        )
+
+    def run(self):
+        self.generations = {line["c"]: line["generation"] for line in self.of["welcome"]}
+        for check in (
+            self.check_codes,
+            self.check_identity,
+            self.check_statuses,
+            self.check_pauses,
+            self.check_edges,
+            self.check_snapshots,
+            self.check_seals,
+            self.check_gaps,
+        ):
+            check()
+        if self.replay:
+            self.check_replays()
+            self.check_flags()
+            self.check_result()
+
+    def check_codes(self):
+        for call in self.calls:
+            op, code = call["op"], call["code"]
+            if code in (None, 503):
+                continue
+            self.expect("Q6", code != 404, lambda: describe(call))
+            if op in ("replay", "result") and code == 409:
+                self.expect("Q9", call["t"] < self.ended_by, lambda: f"after the end, {describe(call)}")
+            elif op in ("clash", "create"):
+                self.expect("Q4", code == (409 if op == "clash" else 201), lambda: describe(call))
+            elif code != 404:
+                too_late = op in ("pause", "resume", "passes", "reissue", "remove") and call["until"] > self.ending_at
+                raced = op in ("reissue", "remove") and len(self.tries(op)) > 1
+                self.expect("Q12", code == 200 or code == 409 and (too_late or raced), lambda: describe(call))
+
+    def check_identity(self):
+        wanted = self.created["status"]["id"]
+        for call in self.calls:
+            if call["op"] == "create" and is_done(call):
+                self.expect(
+                    "Q4",
+                    (call["status"]["id"], call["status"]["seed"]) == (wanted, self.spec["seed"]),
+                    lambda: f"it is {wanted}, but {describe(call)} and made {call['status']['id']}",
+                )
+        others = {event.get("id") or event["status"]["id"] for _, event in self.feed}
+        others |= {
+            found for call in self.verdict.of["call"] for name, found in call.get("listed", []) if name == self.name
+        }
+        self.expect("Q4", others <= {wanted}, f"it is {wanted}, but its label is also on {others - {wanted}}")
+
+    def statuses(self):
+        wanted = self.created["status"]["id"]
+        return [(call, call["status"]) for call in self.calls if call.get("status", {}).get("id") == wanted]
+
+    def check_statuses(self):
+        for call, status in self.statuses():
+            room, had = status["room"], self.top_at(call["t"]) + 1
+            self.expect(
+                "Q7",
+                room["turns"] >= had,
+                lambda: (
+                    f"{describe(call)} with {room['turns']} turns from leader {status['leader']}, but a client had {had} before it was asked"
+                ),
+            )
+            if self.replay:
+                self.expect(
+                    "Q7",
+                    room["turns"] <= self.replay["turns"],
+                    lambda: f"{describe(call)} with more turns than the replay has",
+                )
+            if call["t"] > self.ended_by:
+                self.expect(
+                    "Q7",
+                    room["phase"] == "ended",
+                    lambda: f"after the end, {describe(call)} with the phase {room['phase']}",
+                )
+            for seat, result in enumerate(status["result"]["seats"] if self.revocations else []):
+                self.expect(
+                    "Q7",
+                    result["removed"] or not self.is_revoked(seat, result["pass_generation"], call["t"]),
+                    lambda: f"{describe(call)} without an order about seat {seat} that had been answered",
+                )
+            if call["op"] == "end":
+                self.expect(
+                    "Q8",
+                    room["phase"] == "ended" and (not self.replay or room["turns"] == self.replay["turns"]),
+                    lambda: f"{describe(call)} with {room['phase']} at {room['turns']} turns",
+                )
+            self.expect("P18", not status["turns_lost"], lambda: f"{describe(call)} with turns_lost")
+
+    def check_pauses(self):
+        for pause in filter(is_done, self.tries("pause")):
+            # An earlier pause may still be in force, and its limit with it.
+            undone = [
+                min(p["t"] for p in self.tries("pause") if p["cycle"] == pause["cycle"]) + 1000 * pause["limit_s"],
+                self.ending_at,
+            ]
+            undone += [resume["t"] for resume in self.tries("resume") if closed(resume) > pause["t"]]
+            if pause["until"] < min(undone):
+                turns, top = pause["status"]["room"]["turns"], self.top_at(min(undone))
+                self.expect(
+                    "Q14",
+                    pause["status"]["room"]["phase"] == "paused" and top < turns,
+                    lambda: (
+                        f"{describe(pause)} with {pause['status']['room']['phase']} at {turns} turns, and turn {top} came with no new resume"
+                        f" (earlier ones got {[r['code'] for r in self.tries('resume') if r['t'] < pause['t']]})"
+                    ),
+                )
+                for call, status in self.statuses() if top < turns else []:
+                    if pause["until"] < call["t"] and call["until"] < min(undone):
+                        self.expect(
+                            "Q7",
+                            status["room"]["phase"] == "paused",
+                            lambda: f"in a pause, {describe(call)} with {status['room']['phase']}",
+                        )
+        for resume in filter(is_done, self.tries("resume")):
+            again = min([pause["t"] for pause in self.tries("pause") if closed(pause) > resume["t"]] + [self.ending_at])
+            if resume["until"] < again:
+                late = [
+                    n for n, _ in self.events["Paused"] if resume["status"]["room"]["turns"] <= n <= self.top_at(again)
+                ]
+                self.expect(
+                    "Q14",
+                    not late,
+                    lambda: (
+                        f"{describe(resume)}, and turn {late[0]} paused the match with no new order"
+                        f" (earlier ones got {[p['code'] for p in self.tries('pause') if p['t'] < resume['t']]})"
+                    ),
+                )
+
+    def check_edges(self):
+        for welcome in self.of["welcome"]:
+            who = f"{welcome['c']} at node {welcome['node']} (t={welcome['t']:.0f})"
+            self.expect("Q18", welcome["fits"], f"{who} was welcomed to another seat or match")
+            if welcome["first_seq"] is not None and welcome["seat"] is not None:
+                used = [
+                    key[1]
+                    for key, item in self.room.inputs.items()
+                    if key[0] == welcome["seat"] and item.sends[0].t < welcome["asked"]
+                ]
+                self.expect(
+                    "Q18", welcome["first_seq"] > max(used, default=-1), f"{who} got a first_seq that had been used"
+                )
+            if self.revocations:
+                self.expect(
+                    "Q13",
+                    not self.is_revoked(welcome["seat"], welcome["generation"], welcome["asked"]),
+                    f"{who} was welcomed with a revoked pass",
+                )
+        for bye in self.of["bye"]:
+            text = f"{bye['c']} got {bye['why']} from node {bye['node']} (t={bye['t']:.0f}): {bye['detail']}"
+            orders = [
+                call for call in self.tries("reissue", "remove") if call["seat"] == bye["seat"] and call["t"] < bye["t"]
+            ]
+            if bye["why"] == "NoSuchMatch":
+                self.expect("Q6", bye["t"] > self.ending_at, text)
+            elif bye["why"] == "BadTicket":
+                self.expect("Q13" if orders else "Q18", len(orders) > bye["generation"], text)
+            else:
+                self.expect(
+                    "Q18",
+                    bye["explained"] and bye["why"] in ("Unreachable", "Overloaded", "TimedOut", "Displaced"),
+                    text,
+                )
+        for n, key in self.audit.log if self.revocations else []:
+            if key in self.room.inputs:
+                sent = self.room.inputs[key].sends[0]
+                self.expect(
+                    "Q13",
+                    not self.is_revoked(key[0], self.generations[sent.client.name], sent.t),
+                    f"turn {n} holds {key}, which {sent.client.name} first sent after its pass was revoked",
+                )
+        delay = self.spec["spectator_delay_turns"]
+        for c in self.room.clients.values() if delay else []:
+            for t, n in c.arrivals if c.role == "spectator" else []:
+                if t < self.ending_at:
+                    self.expect(
+                        "Q17",
+                        t > self.audit.earliest_close(c, n + delay),
+                        f"{c.name} got turn {n} before turn {n + delay} closed",
+                    )
+
+    def check_snapshots(self):
+        for got in self.of["snapshot"]:
+            backers, who = (
+                self.audit.backers(got["n"], got["hash"]),
+                f"{got['c']} at node {got['node']} (t={got['t']:.0f})",
+            )
+            if self.revocations and got["n"] >= self.preloaded:
+                seats = {
+                    r.client.seat
+                    for r in backers
+                    if r.t < got["t"]
+                    and not self.is_revoked(r.client.seat, self.generations[r.client.name], got["asked"])
+                }
+                self.expect(
+                    "P15",
+                    len(seats) > 1,
+                    f"{who} asked after a revocation was answered, and got the snapshot of turn "
+                    f"{got['n']}, which only {len(seats)} good pass backs",
+                )
+            if self.audit.colluded(got["n"], got["hash"]) and any(
+                c.name.startswith("Colluder") for c in self.audit.players
+            ):
+                # check-history excuses honest seats that a server's fault made late. LIST.md's rule U does not.
+                honest = {c.seat for c in self.audit.players if c.steady}
+                self.expect(
+                    "P16",
+                    len(honest) < len({r.client.seat for r in backers}),
+                    f"{who} got the colluders' snapshot of turn {got['n']}, though {len(honest)} honest seats were playing",
+                )
+
+    def check_seals(self):
+        for seal in self.verdict.of["sealed"]:
+            if self.name in seal["tops"]:
+                top = seal["tops"][self.name]
+                fresh = sum(
+                    t > seal["t"]
+                    for c in self.room.clients.values()
+                    for t, n in c.arrivals
+                    if c.role != "replay" and t < seal["until"] and n > top + 2
+                )
+                forks = sum(seal["t"] < b.now and b.role != "replay" for _, _, b in self.room.clashes)
+                self.expect(
+                    "P19",
+                    not fresh and not forks,
+                    f"while no up-to-date replica ran, {fresh} turns after turn {top} "
+                    f"were delivered, and {forks} that differ from what had been",
+                )
+                for call, status in self.statuses():
+                    if seal["t"] < call["t"] and call["until"] < seal["until"]:
+                        self.expect("P19", status["room"]["turns"] > top, lambda: f"{describe(call)} from a stale copy")
+
+    def check_gaps(self):
+        if self.verdict.of["scenario"][0]["name"] != "one" or self.spec["turn_hz"] != 10 or self.room.pauses:
+            return
+        for fault in self.verdict.of["fault"]:
+            for c in self.audit.players if fault["what"] in ("drain", "sigterm", "reboot") else []:
+                for (before, _), (t, n) in zip(c.arrivals, c.arrivals[1:]) if c.steady else []:
+                    if max(fault["t"], c.live_at) < t and before < min(fault["until"], self.ending_at):
+                        self.verdict.results["Q19"]["cases"] += 1
+                        if t - before > 300:
+                            self.verdict.late(
+                                "Q19",
+                                f"room {self.name}: in a {fault['what']} of {fault['nodes']}, {c.name} waited "
+                                f"{t - before:.0f} ms for turn {n} (t={t:.0f})",
+                                before,
+                                t,
+                                t - before,
+                            )
+
+    def check_replays(self):
+        for file in self.of["file"]:
+            self.expect("Q9", "problem" not in file, f"a replay was not whole: {file.get('problem')}")
+            if "turns" in file:
+                self.expect(
+                    "Q9",
+                    (file["id"], file["fits"]) == (self.created["status"]["id"], True),
+                    "its replay is of another match",
+                )
+        for call in self.calls:
+            if call["op"] == "replay" and is_done(call):
+                self.expect(
+                    "Q9",
+                    call["file"] == self.replay["file"],
+                    lambda: f"{describe(call)} and other bytes than the first copy",
+                )
+        if self.preloaded:
+            self.expect("Q23", self.replay["prefix"], "its replay does not begin with the turns that it was made from")
+
+    def check_flags(self):
+        """P17 with no clock: a report has arrived once an input that its client sent after it is in a turn."""
+        saved, last_copy = defaultdict(list), {}
+        for n, key in self.audit.log:
+            if key in self.room.inputs:
+                saved[self.room.inputs[key].sends[0].client].append((self.room.inputs[key].sends[0].t, n))
+        for reports in self.room.reports.values():
+            for report in reports:
+                last_copy[report] = max(r.t for r in reports if r.client is report.client and r.value == report.value)
+
+        def heard_by(report):
+            inputs = saved[report.client]
+            at = bisect_right(inputs, (last_copy[report], inf))
+            return inputs[at][1] if at < len(inputs) else inf
+
+        self.audit.heard_by = heard_by
+        for lo, n, hi, deadline in set(self.audit.divergences()):
+            if deadline < self.replay["turns"]:
+                flagged = min((at for at, (turn, _, _) in self.events["Diverged"] if lo < turn < hi), default=None)
+                self.expect(
+                    "P17",
+                    flagged is not None and flagged <= deadline,
+                    f"reports for turn {n} differ, and both had "
+                    f"arrived by turn {deadline - 40}, but "
+                    + (f"the flag came in turn {flagged}" if flagged else "it was never flagged"),
+                )
+
+    def check_result(self):
+        (ending_turn, reason), (_, final_hashes) = self.events["Ending"][0], self.events["Ended"][0]
+        for n, pairs in [
+            (ending_turn, final_hashes),
+            *((turn, pairs) for _, (turn, _, pairs) in self.events["Diverged"]),
+        ]:
+            reported = {(r.client.seat, r.value) for r in self.room.reports.get(n, [])}
+            self.expect(
+                "Q15",
+                set(map(tuple, pairs)) <= reported,
+                f"the log shows a hash of turn {n} that its seat never reported",
+            )
+        asked = (
+            self.tries("end")
+            if REASONS[reason] == "requested"
+            else self.of["finish"]
+            if REASONS[reason] == "finished"
+            else []
+        )
+        self.expect(
+            "Q16",
+            any(self.top_at(line["t"]) < ending_turn for line in asked),
+            f"it ended as {REASONS[reason]}, for no cause",
+        )
+
+        wanted = self.created["status"]["id"]
+        finals = [(describe(call), status) for call, status in self.statuses() if status["room"]["phase"] == "ended"]
+        finals += [
+            ("the feed", event["status"]) for _, event in self.feed if event.get("status", {}).get("id") == wanted
+        ]
+        for where, status in finals:
+            room = status["room"]
+            self.expect(
+                "Q10",
+                (room["turns"], room["final_hashes"], room["end_reason"])
+                == (self.replay["turns"], final_hashes, REASONS[reason]),
+                f"{where} disagrees with the replay: {room}",
+            )
+            self.expect(
+                "Q10",
+                status["result"] == finals[0][1]["result"],
+                f"{where} has the result {status['result']}, not {finals[0][1]['result']}",
+            )
+        for file in self.of["file"] if finals else []:
+            if "result" in file:
+                self.expect(
+                    "Q10",
+                    file["result"] == finals[0][1]["result"],
+                    f"its replay has the result {file['result']}, not {finals[0][1]['result']}",
+                )
+        for reader in {call["reader"] for call in self.verdict.of["call"] if call["op"] == "feed"}:
+            events = [event for call, event in self.feed if call["reader"] == reader]
+            self.expect(
+                "Q11", any("status" in event for event in events), f"the {reader} reader of the feed got no result"
+            )
+            listed = {event["divergence"]["turn"] for event in events if "divergence" in event}
+            flagged = {turn for _, (turn, _, _) in self.events["Diverged"]}
+            self.expect(
+                "Q11",
+                listed <= flagged and bool(listed) == bool(flagged),
+                f"the {reader} reader of the feed got the divergences {sorted(listed)}, and the replay has {sorted(flagged)[:8]}",
+            )
+        if finals:
+            self.check_seats(finals[0][1]["result"], final_hashes)
+
+    def check_seats(self, result, final_hashes):
+        ever, in_play = set(), set()
+        for _, event, value in self.replay["events"]:
+            if event in ("Started", "Joined"):
+                seats = {seat for seat in range(8) if value >> seat & 1} if event == "Started" else {value}
+                ever, in_play = ever | seats, in_play | seats
+            elif event in ("Left", "Dropped"):
+                in_play -= {value}
+        for seat, got in enumerate(result["seats"]):
+            said = [line for line in self.of["outcome"] if line["seat"] == seat]
+            must = said and any(
+                key[0] == seat
+                and key in self.room.inputs
+                and len(sends := self.room.inputs[key].sends) == 1
+                and sends[0].t > said[0]["t"]
+                for _, key in self.audit.log
+            )
+            self.expect(
+                "Q15",
+                got["outcome"] in ([said[0]["outcome"]] if said else []) + [None] * (not must),
+                f"seat {seat} said {[line['outcome'] for line in said]}, and the result has {got['outcome']}",
+            )
+            players = (
+                ["sub"]
+                if any(o["op"] == "reissue" for o in self.revocations) and seat == 0
+                else [None if self.preloaded else f"p{seat}"]
+            )
+            self.expect(
+                "Q15",
+                got["player"] in players and (got["removed"] or got["no_show"] == (seat not in ever)),
+                f"seat {seat} is {got}",
+            )
+        outcomes = {seat: got["outcome"] for seat, got in enumerate(result["seats"]) if got["outcome"] and seat in ever}
+        wanted = (
+            "disagreed"
+            if len(set(outcomes.values())) > 1 or len({h for seat, h in final_hashes if seat in ever}) > 1
+            else "no_show"
+            if any(got["no_show"] and not got["removed"] for got in result["seats"])
+            else "agreed"
+            if len(outcomes) > 1 and in_play <= outcomes.keys()
+            else "unconfirmed"
+        )
+        self.expect(
+            "Q15", result["agreement"] == wanted, f"its agreement is {result['agreement']}, and should be {wanted}"
+        )
