@@ -13,8 +13,8 @@ Calls reach a leader through its API, but only the peer port decided whether a h
 
 ## Fix
 
-Hosts gossip with each other every 5 s. A host that most others have answered for 7 s without calling back, at its advertised
-address, avoids leading as with `--avoid-leading`, until they do.
+Hosts gossip over their APIs every 5 s. A host that has peer connections with others, most of which have not called its advertised
+API for 8 s, avoids leading until they do, as with `--avoid-leading`.
 
 ## Test
 
@@ -22,4 +22,4 @@ address, avoids leading as with `--avoid-leading`, until they do.
 
 ## Cost
 
-Such calls get a 503 for about 15 s. A gossip message has one more field.
+Such calls get a 503 for about 10 s. A gossip message has one more field.

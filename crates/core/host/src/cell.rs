@@ -6,6 +6,7 @@
 //! A host that stops sending is first *suspected* by the [`failure_detector`], which starts
 //! elections. Later it is *silent*, and gets no new work. Last it is *given up*, and is replaced.
 
+pub mod ages;
 pub mod contact;
 pub mod decisions;
 pub mod failure_detector;
@@ -39,6 +40,9 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 
 /// A host must have been well for this long before it is given work, since it may fail again.
 pub const SETTLED_AFTER: Duration = Duration::from_secs(3);
+
+/// A running host has connected to one that has just started within this time.
+const DIALLED_WITHIN: Duration = Duration::from_secs(2);
 
 /// A host whose every round trip is this long should not lead. Edges take a host for dead after
 /// about 500 ms, and a leader stops closing turns when one has waited that long to be saved.
@@ -312,6 +316,15 @@ impl Cell {
         self.get(host).is_some_and(|peer| now - peer.heard <= peer.silent_after())
     }
 
+    /// Whether that host seems well, or may be running without having got through to this one yet. A
+    /// host answers a survey only once its disk has taken a write, so a degraded one may never.
+    pub fn is_about_to_answer(&self, now: Time, host: NodeId) -> bool {
+        self.get(host).is_some_and(|peer| match peer.ever_heard {
+            true => self.may_be_alive(now, host) && !peer.status.degraded,
+            false => now - peer.heard <= DIALLED_WITHIN,
+        })
+    }
+
     /// Whether this host hears from any other.
     pub fn is_connected(&self, now: Time) -> bool {
         self.others().any(|host| !self.is_silent(now, host))
@@ -351,23 +364,8 @@ impl Cell {
             && doubtful.next().is_none()
     }
 
-    /// Records that an operator gives a host up, or takes that back. Returns false if it is no
-    /// change.
-    pub fn give_up(&mut self, host: NodeId, given_up: bool) -> bool {
-        let is_change = given_up != self.is_given_up(host);
-        if is_change {
-            let verdict = if given_up { Verdict::GivenUp } else { Verdict::InService };
-            self.register.decisions.decide(host, verdict);
-        }
-        is_change
-    }
-
     pub fn is_given_up(&self, host: NodeId) -> bool {
         self.register.decisions.verdict(host) != Verdict::InService
-    }
-
-    pub fn accept_loss(&mut self, host: NodeId) {
-        self.register.decisions.decide(host, Verdict::Lost);
     }
 
     pub fn is_lost(&self, host: NodeId) -> bool {

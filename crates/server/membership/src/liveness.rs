@@ -13,9 +13,9 @@ use std::time::{Duration, Instant};
 /// How long an address is suspected after a call to it has failed, unless another succeeds.
 const SUSPECT_FOR: Duration = Duration::from_secs(10);
 
-/// A peer that has answered for this long, and has not called in turn, cannot reach this node's API.
+/// A running host that has not called for this long cannot reach this node's API.
 /// It is longer than the interval between gossip messages.
-const CALLS_BACK_WITHIN: Duration = Duration::from_secs(7);
+const CALLS_WITHIN: Duration = Duration::from_secs(8);
 
 /// What a node says about itself in each gossip message.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,8 +47,8 @@ struct Heard {
     load: Option<Arc<Load>>,
     /// When the node's own latest gossip message arrived.
     gossip_at: Option<Instant>,
-    /// The first and last of its replies since it last called this node's advertised address.
-    replies: Option<(Instant, Instant)>,
+    /// Since when it has been seen to run, and has not called this node's advertised address.
+    call_awaited_since: Option<Instant>,
 }
 
 impl Liveness {
@@ -99,17 +99,19 @@ impl Liveness {
 
     /// Records that `from` has reached this node at its advertised address.
     pub(crate) fn on_called(&self, from: NodeId) {
-        lock(&self.statuses).entry(from).or_default().replies = None;
+        lock(&self.statuses).entry(from).or_default().call_awaited_since = None;
     }
 
-    /// Whether most of those `peers` that answer this node do not get through to it.
-    pub(crate) fn is_unreachable_for(&self, peers: &[NodeInfo]) -> bool {
-        let statuses = lock(&self.statuses);
-        let heard = peers.iter().filter(|peer| !self.suspects(peer));
-        let heard: Vec<_> = heard.filter_map(|peer| statuses.get(&peer.id)).collect();
-        let is_cut =
-            |it: &&&Heard| it.replies.is_some_and(|(first, last)| last - first > CALLS_BACK_WITHIN);
-        2 * heard.iter().filter(is_cut).count() > heard.len()
+    /// Whether most of the `running` hosts have not called for too long. `others` are the rest, from
+    /// which no call is expected. It must be asked regularly.
+    pub(crate) fn lacks_calls(&self, running: &[NodeId], others: &[NodeId]) -> bool {
+        others.iter().for_each(|&host| self.on_called(host));
+        let mut statuses = lock(&self.statuses);
+        let is_overdue = |host: &&NodeId| {
+            let since = &mut statuses.entry(**host).or_default().call_awaited_since;
+            since.get_or_insert_with(Instant::now).elapsed() > CALLS_WITHIN
+        };
+        2 * running.iter().filter(is_overdue).count() > running.len()
     }
 
     /// Records the reply to a gossip message that was sent at `sent_at`, or `None` if there was
@@ -126,8 +128,6 @@ impl Liveness {
     ) {
         let mut statuses = lock(&self.statuses);
         let heard = statuses.entry(from).or_default();
-        let first = heard.replies.map_or(sent_at, |(first, _)| first);
-        heard.replies = reply.is_some().then_some((first, sent_at));
         if heard.gossip_at.is_some_and(|at| at >= sent_at) {
             return;
         }

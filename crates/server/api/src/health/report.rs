@@ -6,6 +6,7 @@ use ironfield_core_host::{Call, Overview, Reply};
 use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::{NodeState, NodeStatus};
 use ironfield_server_membership::Load;
+use ironfield_server_net::keys::KeysSummary;
 use serde::{Deserialize, Serialize};
 
 /// One node's report. The default value of every field must mean "not shown to be sound".
@@ -27,6 +28,10 @@ pub struct NodeReport {
     pub is_leaving: bool,
     /// What the node carries, and what it can.
     pub load: Load,
+    /// This is empty for a node that does not answer.
+    pub keys: KeysSummary,
+    /// The time by the node's own clock, if it answered.
+    pub unix_s: Option<i64>,
 }
 
 impl NodeReport {
@@ -91,6 +96,8 @@ impl Rpc for GetReport {
             is_leaving: node.is_leaving(),
             load: node.own_load(),
             archive_problem,
+            unix_s: Some(now),
+            keys: node.keys.summary(),
             clashes: node.membership.clashes(),
             has_expired_certificate: node.keys.public_expiry_unix_s().is_some_and(|at| at < now),
         })

@@ -4,7 +4,7 @@ use super::Shared;
 use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Nothing, Query, SeatOfMatch};
 use super::key_shares::Resource;
 use super::scopes::ScopedRoutes;
-use crate::admin::AdminCommand;
+use crate::admin::{AdminCommand, ReadVersion};
 use crate::cluster::Scrape;
 use crate::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
@@ -31,11 +31,6 @@ use std::sync::Arc;
 /// Every route, with the narrowest scope of key that may call it.
 pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
     use Scope::{Matchmaker, Operator, ReadOnly};
-    let on_node = |command: fn(NodeId) -> AdminCommand| {
-        async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
-            node.call_cell(cell.or_own(&node), &command(id)).await.map(Reply)
-        }
-    };
     let on_process = |command: fn(NodeId, RunId) -> AdminCommand| {
         async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
             let cell = cell.or_own(&node);
@@ -43,8 +38,16 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
             node.call_cell(cell, &command(id, run)).await.map(Reply)
         }
     };
-    let give_up = |host| AdminCommand::GiveUp { host, given_up: true };
-    let take_back = |host| AdminCommand::GiveUp { host, given_up: false };
+    let on_host = |command: fn(NodeId, u64) -> AdminCommand| {
+        async move |State(node): Shared, Id(id), Query(cell): Query<InCell>| {
+            let cell = cell.or_own(&node);
+            let as_of = node.call_cell(cell, &ReadVersion::Host(id)).await?;
+            node.call_cell(cell, &command(id, as_of)).await.map(Reply)
+        }
+    };
+    let give_up = |host, as_of| AdminCommand::GiveUp { host, given_up: true, as_of };
+    let take_back = |host, as_of| AdminCommand::GiveUp { host, given_up: false, as_of };
+    let accept_loss = |host, as_of| AdminCommand::AcceptLoss { host, as_of };
     ScopedRoutes::new(node)
         .add(ReadOnly, "/v1/matches", get(list))
         .add(ReadOnly, "/v1/matches/{id}", get(inspect))
@@ -69,9 +72,9 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Operator, "/v1/nodes", post(add_node))
         .add(Operator, "/v1/nodes/{id}", delete(on_process(AdminCommand::Remove)))
         .add(Operator, "/v1/nodes/{id}/drain", post(on_process(AdminCommand::Drain)))
-        .add(Operator, "/v1/nodes/{id}/accept-loss", post(on_node(AdminCommand::AcceptLoss)))
-        .add(Operator, "/v1/nodes/{id}/give-up", post(on_node(give_up)))
-        .add(Operator, "/v1/nodes/{id}/give-up", delete(on_node(take_back)))
+        .add(Operator, "/v1/nodes/{id}/accept-loss", post(on_host(accept_loss)))
+        .add(Operator, "/v1/nodes/{id}/give-up", post(on_host(give_up)))
+        .add(Operator, "/v1/nodes/{id}/give-up", delete(on_host(take_back)))
 }
 
 async fn init(State(node): Shared, Query(cell): Query<InCell>) -> Result<impl IntoResponse> {
@@ -90,7 +93,9 @@ async fn accept_damage(
     Id(group): Id<GroupId>,
     Query(cell): Query<InCell>,
 ) -> Result<impl IntoResponse> {
-    node.call_cell(cell.or_own(&node), &AdminCommand::AcceptDamage(group)).await.map(Reply)
+    let cell = cell.or_own(&node);
+    let as_of = node.call_cell(cell, &ReadVersion::Group(group)).await?;
+    node.call_cell(cell, &AdminCommand::AcceptDamage { group, as_of }).await.map(Reply)
 }
 
 async fn retire_cell(

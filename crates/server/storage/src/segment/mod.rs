@@ -27,7 +27,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId {
     pub group: GroupId,
-    pub number: u32,
+    pub number: u64,
 }
 
 /// One room's share of a segment.
@@ -129,7 +129,7 @@ impl Segments {
 
     /// Reads the file as it is, damaged or not, for a peer to [`install`](Self::install).
     pub fn read_remains(&self, id: SegmentId) -> Result<Vec<u8>, SegmentError> {
-        Ok(read_around_damage(&self.open(id)?.file)?)
+        Ok(read_around_damage(&self.open(id)?.file)?.0)
     }
 
     /// Reads the whole file and verifies it.
