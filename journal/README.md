@@ -185,6 +185,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A withdrawn `accept-loss` was acted on again](bug-withdrawn-loss-was-acted-on.md) | fixed | R2 |
 | [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
 | [After an accepted loss, some clients that had seen the lost turns reported no fork](bug-some-clients-reported-no-fork.md) | fixed | C11 |
+| [An API that had fallen behind a crowd never recovered](bug-api-stayed-behind-a-crowd.md) | fixed | L2 |
 | [An archived file that could not be opened counted as a good copy for ever](bug-an-unopenable-file-counted-as-a-copy.md) | fixed | S6 |
 | [An archived file with another match's contents was served as this match's](bug-another-matchs-file-was-served.md) | fixed | S12 |
 | [An edge that was cut off from the leader served a withdrawn forgery, and fed a revoked pass](bug-a-cut-off-edge-served-what-was-revoked.md) | fixed | K5, A7 |

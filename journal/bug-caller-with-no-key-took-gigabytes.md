@@ -15,10 +15,12 @@ task that waited for its turn, so the node held the requests of all connections 
 
 A request is run at once, as far as it goes. One that is refused for its key, its scope or its key's share is therefore answered and gone
 before the next is taken. A connection that is not kept may have 64 requests that wait, whether for the node or for the caller to read.
+A review then kept 0.8 MiB for each connection in bodies that nobody read, so one that sends 128 KiB and shows no key is closed.
 
 ## Test
 
-`requests_with_no_key_take_little_memory_however_many_share_a_connection`, which took 1,093 MiB before.
+`requests_with_no_key_take_little_memory_however_many_share_a_connection`, which took 1,093 MiB before, and
+`a_connection_with_no_key_is_read_a_little_at_a_time_and_not_for_long`.
 
 ## Cost
 

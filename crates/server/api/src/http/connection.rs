@@ -40,6 +40,9 @@ const STREAMS_MAX: u32 = 1024;
 const UNKEPT_READ_MAX: usize = 4096;
 const UNKEPT_REST: Duration = Duration::from_millis(1);
 
+/// A connection that sends this much and shows no key is closed. HTTP/2 would hold a megabyte for it.
+const READ_WITHOUT_KEY_MAX: usize = 128 << 10;
+
 /// How often a connection that a fault test has cut checks whether it has been healed.
 const HEAL_CHECK: Duration = Duration::from_millis(50);
 
@@ -137,6 +140,7 @@ async fn connect(
         linger: None,
         ration: UNKEPT_READ_MAX,
         rest: None,
+        read_without_key: 0,
     };
     if !tls {
         return serve_http(socket, router, caller).await;
@@ -190,6 +194,8 @@ struct FaultySocket {
     /// How much more may be read before the next `rest`, while the connection is not kept.
     ration: usize,
     rest: Option<Pin<Box<Sleep>>>,
+    /// How much has been read since a request with a key was last in progress.
+    read_without_key: usize,
 }
 
 impl FaultySocket {
@@ -227,6 +233,11 @@ impl AsyncRead for FaultySocket {
         let len = part.filled().len();
         buf.advance(len);
         socket.ration -= len;
+        socket.read_without_key =
+            if socket.caller.is_being_served() { 0 } else { socket.read_without_key + len };
+        if socket.read_without_key > READ_WITHOUT_KEY_MAX {
+            return Poll::Ready(Err(io::Error::other("it has sent too much without a key")));
+        }
         Poll::Ready(Ok(()))
     }
 }

@@ -4,7 +4,7 @@ use crate::lab::Lab;
 use ironfield_server_net::Descriptors;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
@@ -33,17 +33,19 @@ fn flood(lab: &Lab, path: &str, fields: usize) -> TcpStream {
     (1..1000).for_each(|index| bytes.extend(frame(HEADERS, 5, 2 * index + 1, &request)));
     bytes.extend(frame(PING, 0, 0, &[0; 8]));
     let mut socket = connect(lab);
-    socket.write_all(&bytes).unwrap();
+    // The node may hang up before it has read them all.
+    socket.write_all(&bytes).ok();
     socket
 }
 
-/// Reads until the node has answered the ping or has hung up.
-fn await_pong(socket: &mut TcpStream) {
+/// Reads until the node has answered the ping, or else has hung up, and returns whether it answered.
+fn await_pong(socket: &mut TcpStream) -> bool {
     let mut head = [0; 9];
     while socket.read_exact(&mut head).is_ok() && head[3] != PING {
         let length = u32::from_be_bytes([0, head[0], head[1], head[2]]);
         socket.read_exact(&mut vec![0; length as usize]).ok();
     }
+    head[3] == PING
 }
 
 fn most_memory_mib(lab: &mut Lab) -> u64 {
@@ -60,7 +62,7 @@ fn requests_with_no_key_take_little_memory_however_many_share_a_connection() {
     for (path, fields) in [("/readyz", 450), ("/healthz", 0), ("/v1/matches", 450)] {
         let connections = (Descriptors::shares().api / 2).min(100);
         let mut held: Vec<_> = (0..connections).map(|_| flood(&lab, path, fields)).collect();
-        held.iter_mut().for_each(await_pong);
+        held.iter_mut().for_each(|socket| _ = await_pong(socket));
         lab.api(1).call("GET /v1/key").bytes();
         let taken = most_memory_mib(&mut lab) - before;
         assert!(taken < 120, "requests for {path} took {taken} MiB");
@@ -73,11 +75,20 @@ fn a_flood_of_probes_holds_up_no_other() {
     let lab = Lab::new(false).with_cell("");
     let probe = b"GET /readyz HTTP/1.1\r\nHost: a\r\n\r\n";
     let mut held: Vec<_> = (0..16).map(|_| flood(&lab, "/readyz", 0)).collect();
-    held.iter_mut().for_each(await_pong);
+    held.iter_mut().for_each(|socket| _ = await_pong(socket));
     let (mut honest, mut status) = (connect(&lab), [0; 12]);
     honest.write_all(probe).unwrap();
     // The node closes the flood's connections after 20 s, which would end its turn in the queue.
     honest.set_read_timeout(Some(Duration::from_secs(12))).unwrap();
     honest.read_exact(&mut status).expect("the probe is answered");
     assert_eq!(&status, b"HTTP/1.1 200");
+}
+
+#[test]
+fn a_connection_with_no_key_is_read_a_little_at_a_time_and_not_for_long() {
+    let lab = Lab::new(false).with_cell("");
+    let began = Instant::now();
+    assert!(!await_pong(&mut flood(&lab, "/healthz", 450)));
+    // It rested for a millisecond after each 4 KiB, and the other connections had that time.
+    assert!(began.elapsed() > Duration::from_millis(30));
 }
