@@ -4,8 +4,12 @@
 //! The cache holds bytes under their digest, and knows nothing of matches, turns or votes. Which
 //! bytes a joiner should get is for the leader to say: see `snapshot_lookups`. No byte is sent until
 //! all are here and match their name, because a client cannot be told to forget half a snapshot.
+//!
+//! A slow reader keeps its snapshot in use for long, and must not keep other matches' joiners out. So
+//! a snapshot of over half the budget is not counted in it, and one such is held at a time. Small
+//! snapshots, and those that a player needs, may go over the budget by half.
 
-use ironfield_protocol::upstream::StoredSnapshot;
+use ironfield_protocol::upstream::{StoredSnapshot, Urgency};
 use ironfield_protocol::{PackedDigest, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +20,9 @@ const KEPT_FOR: Duration = Duration::from_secs(60);
 /// A snapshot that was used this recently is not evicted. A joiner that needs its space waits
 /// instead.
 const IN_USE_FOR: Duration = Duration::from_millis(500);
+
+/// A snapshot is small if this many of them fit in the budget.
+const SMALL_SHARE: usize = 16;
 
 struct CachedSnapshot {
     len: usize,
@@ -62,7 +69,7 @@ impl Snapshots {
     }
 
     /// Says how much of a snapshot is here, and makes space for it if none is.
-    pub fn want(&mut self, now: Time, snapshot: StoredSnapshot) -> CacheStatus {
+    pub fn want(&mut self, now: Time, snapshot: StoredSnapshot, urgency: Urgency) -> CacheStatus {
         if let Some(held) = self.held.get_mut(&snapshot.name) {
             held.used_at = now;
             return match held.unchecked {
@@ -71,20 +78,35 @@ impl Snapshots {
             };
         }
         let len = snapshot.header.packed_len as usize;
-        while self.bytes + len > self.bytes_max {
-            match self.held.iter().min_by_key(|(_, held)| held.used_at) {
-                Some((_, held)) if now - held.used_at < IN_USE_FOR => {
-                    return CacheStatus::NoRoom;
-                }
-                Some((&idle, _)) => self.forget(idle),
-                None => break,
-            }
+        if !self.make_room(now, len, urgency) {
+            return CacheStatus::NoRoom;
         }
         self.bytes += len;
         let unchecked = Some(Box::default());
         let empty = CachedSnapshot { len, bytes: Vec::new(), unchecked, used_at: now };
         self.held.insert(snapshot.name, empty);
         CacheStatus::MissingFrom(0)
+    }
+
+    /// Evicts idle snapshots until one of `len` bytes fits. Returns whether it may be taken in.
+    fn make_room(&mut self, now: Time, len: usize, urgency: Urgency) -> bool {
+        let half = self.bytes_max / 2;
+        let is_favoured = urgency == Urgency::Player || len <= self.bytes_max / SMALL_SHARE;
+        let (budget, excess) = if len > half {
+            (len, 0)
+        } else {
+            (self.bytes_max, if is_favoured { half } else { 0 })
+        };
+        loop {
+            let rivals = self.held.iter().filter(|(_, held)| (held.len > half) == (len > half));
+            let needed = len + rivals.clone().map(|(_, held)| held.len).sum::<usize>();
+            match rivals.min_by_key(|(_, held)| held.used_at) {
+                Some((&idle, held)) if needed > budget && now - held.used_at >= IN_USE_FOR => {
+                    self.forget(idle);
+                }
+                _ => return needed <= budget + excess,
+            }
+        }
     }
 
     pub fn add_part(&mut self, name: PackedDigest, offset: u32, part: &[u8]) -> Added {

@@ -17,11 +17,15 @@ use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, StoredSnapshot, ToHost};
 use ironfield_protocol::{InputSeq, NodeId, PackedDigest, Time, TurnNumber, frame};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 /// The sizes at which a write of live turns and a bulk write stop growing. The bulk size is also
 /// the most that a driver holds for a client whose socket is full, give or take one message.
 pub const PROMPT_WRITE_BYTES: usize = 2048;
 const BULK_WRITE_BYTES: usize = 48 * 1024;
+
+/// How long a joiner waits for room in the cache of snapshots. It then starts from the seed.
+const NO_ROOM_FOR_MAX: Duration = Duration::from_secs(2);
 
 /// Why a write ends where it does.
 enum Stop {
@@ -234,7 +238,7 @@ impl Writer<'_> {
             }
         };
         let StoredSnapshot { header, name } = snapshot;
-        match self.snapshots.want(self.now, snapshot) {
+        match self.snapshots.want(self.now, snapshot, self.client.role.urgency()) {
             CacheStatus::Whole if !self.feed.snapshot_lookups.is_confirmed(since) => {
                 if self.feed.snapshot_lookups.begin_confirming(self.now) {
                     let confirm = ToHost::Confirm { feed: route.id };
@@ -252,6 +256,7 @@ impl Writer<'_> {
                 }
                 Err(self.fetch(|feed| Fetch::Part { feed, name, offset }))
             }
+            CacheStatus::NoRoom if self.now - since >= NO_ROOM_FOR_MAX => Ok(Cursor::Turn(0)),
             CacheStatus::NoRoom => Err(Stop::Waiting),
         }
     }

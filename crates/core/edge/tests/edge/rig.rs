@@ -120,8 +120,8 @@ pub struct Rig {
     pub carrier: SocketKind,
     /// Whether the hosts open a feed for any match, and not only for the usual one.
     pub has_every_match: bool,
-    /// A client whose socket is full after each bulk write.
-    pub fills_up: Option<usize>,
+    /// The clients whose sockets are full after each bulk write.
+    pub fills_up: Vec<usize>,
     leader: usize,
     term: u64,
 }
@@ -149,7 +149,7 @@ impl Rig {
             log: Vec::new(),
             carrier: SocketKind::Dedicated,
             has_every_match: false,
-            fills_up: None,
+            fills_up: Vec::new(),
             leader: 0,
             term: 0,
         };
@@ -269,7 +269,7 @@ impl Rig {
                     Task::Write { conn, .. } => {
                         self.clients[conn.0].received.extend_from_slice(&out);
                         self.clients[conn.0].writes.push(self.now);
-                        if self.fills_up == Some(conn.0) && out.len() > 16_384 {
+                        if self.fills_up.contains(&conn.0) && out.len() > 16_384 {
                             self.edge.blocked(self.now, conn);
                         }
                     }

@@ -144,7 +144,7 @@ fn a_snapshot_that_is_withdrawn_while_it_is_sent_is_not_finished() {
     let mut rig = delayed(1000);
     rig.hosts[0].snapshot = Some((600, vec![1; 400_000]));
     let viewer = rig.spectator(NEWEST);
-    rig.fills_up = Some(viewer);
+    rig.fills_up.push(viewer);
     rig.wait_ms(300);
     withdraw(&mut rig, 600);
     rig.edge.unblocked(rig.now, ConnId(viewer));
@@ -167,6 +167,47 @@ fn a_snapshot_that_the_host_has_lost_gives_way_to_the_seed() {
         (rig.clients[viewer].snapshot(), rig.clients[viewer].turns()),
         (vec![], run(0..900))
     );
+}
+
+/// A joiner of another match than the usual one, whose snapshot has `len` bytes.
+fn joiner(rig: &mut Rig, serial: u8, grant: Grant, len: usize) -> usize {
+    rig.hosts[0].snapshot = Some((600, vec![serial; len]));
+    rig.hello(MatchId::new(CellId(0), GROUP, serial.into()), grant, NEWEST)
+}
+
+#[test]
+fn slow_readers_of_other_snapshots_keep_no_joiner_waiting() {
+    const VIEW: Grant = Grant::View { serial: 0 };
+    // The lengths that are being read, the joiner, its snapshot's length, and whether it gets that.
+    for (in_use, grant, len, is_served) in [
+        (&[3_000_000][..], VIEW, 900_000, true),
+        (&[1_000_000; 2], VIEW, 1000, true),
+        (&[1_000_000; 2], Grant::Seat(Seat(0)), 900_000, true),
+        (&[1_000_000; 2], VIEW, 900_000, false),
+        (&[3_000_000], VIEW, 3_000_000, false),
+    ] {
+        let mut rig =
+            Rig::with(Settings { snapshot_cache_bytes: 2_000_000, ..Settings::default() });
+        rig.has_every_match = true;
+        rig.save_empty(1000);
+        for (serial, &len) in (2..).zip(in_use) {
+            let slow = joiner(&mut rig, serial, VIEW, len);
+            rig.fills_up.push(slow);
+            while rig.clients[slow].snapshot().is_empty() {
+                rig.wait_ms(5);
+            }
+            rig.fills_up.clone().into_iter().for_each(|it| rig.edge.unblocked(rig.now, ConnId(it)));
+        }
+        let newcomer = joiner(&mut rig, 9, grant, len);
+        for _ in 0..10 {
+            rig.fills_up.clone().into_iter().for_each(|it| rig.edge.unblocked(rig.now, ConnId(it)));
+            rig.wait_ms(300);
+        }
+        let got = &rig.clients[newcomer];
+        let expected = if is_served { (len, run(601..1000)) } else { (0, run(0..1000)) };
+        assert!((got.snapshot().len(), got.turns()) == expected, "{len} beside {in_use:?}");
+        assert!(rig.fills_up.iter().all(|&slow| rig.clients[slow].bye().is_none()));
+    }
 }
 
 fn one_of_a_crowd(rig: &mut Rig) -> usize {

@@ -47,7 +47,7 @@ fn empty_pages_are_no_progress() {
 }
 
 #[test]
-fn a_client_is_sent_away_if_the_cache_stays_too_full_for_its_snapshot() {
+fn a_client_starts_from_the_seed_if_the_cache_stays_too_full_for_its_snapshot() {
     let mut rig = with_snapshot(Settings { snapshot_cache_bytes: 500_000, ..Settings::default() });
     rig.hosts[0].ignores = Some(|it| matches!(it, ToHost::FetchSnapshot { .. }));
     rig.spectator(NEWEST);
@@ -59,7 +59,7 @@ fn a_client_is_sent_away_if_the_cache_stays_too_full_for_its_snapshot() {
     rig.hosts[0].snapshot = Some((600, vec![1; 400_000]));
     rig.spectator(NEWEST);
     rig.play(29);
-    assert_eq!(rig.clients[viewer].bye(), Some(CloseReason::Overloaded));
+    assert_eq!(rig.clients[viewer].turns(), run(0..rig.log.len() as u32));
 }
 
 #[test]
