@@ -8,6 +8,7 @@ use crate::datagrams::Datagrams;
 use crate::listeners::Listener;
 use crate::pass_shares::{Held, NodeShares, PassShares};
 use crate::transport::Transport;
+use crate::unsent::{Counted, Unsent};
 use ironfield_core_edge::{ConnId, Edge, Job, Source, Upcoming};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;
@@ -39,8 +40,8 @@ struct Client {
     is_closing: bool,
     /// Whether the edge has been told that the socket is full.
     is_blocked: bool,
-    /// Its part of `Clients::unsent_bytes`.
-    counted_bytes: usize,
+    /// Its part of `Clients::unsent`.
+    counted: Counted,
     /// Its pass's share of the node, if it is a spectator or a standby.
     held: Option<Box<Held>>,
 }
@@ -51,7 +52,7 @@ impl Client {
             stream,
             is_closing: false,
             is_blocked: false,
-            counted_bytes: 0,
+            counted: Counted::default(),
             held: None,
         })
     }
@@ -60,8 +61,7 @@ impl Client {
 pub struct Clients {
     registry: Registry,
     slots: Slab<Slot>,
-    unsent_bytes: usize,
-    unsent_bytes_max: usize,
+    unsent: Unsent,
     scratch: Scratch,
     passes: PassShares,
     /// The bytes that closed sockets had sent since they were last counted.
@@ -82,8 +82,7 @@ impl Clients {
             // The table has its full size from the start, because growing it would delay turns just
             // as a crowd arrives.
             slots: Slab::with_capacity(share.edge.clients_max),
-            unsent_bytes: 0,
-            unsent_bytes_max: share.unsent_bytes_max,
+            unsent: Unsent::new(share.unsent_bytes_max),
             scratch: Scratch::new(udp),
             passes: PassShares::new(passes),
             uncounted_bytes: 0,
@@ -96,7 +95,7 @@ impl Clients {
     }
 
     pub fn is_short_of_memory(&self) -> bool {
-        self.unsent_bytes > self.unsent_bytes_max
+        self.unsent.is_over_budget()
     }
 
     pub fn udp(&mut self) -> Option<&mut Datagrams> {
@@ -305,18 +304,30 @@ impl Clients {
             // waited for too long.
             return self.report_and_close(now, id, edge);
         };
-        client.is_closing |= is_last;
+        if is_last {
+            client.is_closing = true;
+            client.stream.transport.dismiss(&mut self.scratch.udp);
+        }
         let written = client.stream.write(bytes, is_last, &mut self.scratch);
         self.after_write(now, id, written, edge);
+        while let Some(victim) = self.unsent.victim() {
+            self.report_and_close(now, victim, edge);
+        }
     }
 
     fn after_write(&mut self, now: Time, id: ConnId, outcome: io::Result<()>, edge: &mut Edge) {
         let (Ok(()), Slot::Open(client)) = (outcome, &mut self.slots[id.0]) else {
             return self.report_and_close(now, id, edge);
         };
-        let (unsent_bytes, is_full) = (client.stream.unsent_bytes(), client.stream.is_full());
-        self.unsent_bytes = self.unsent_bytes - client.counted_bytes + unsent_bytes;
-        client.counted_bytes = unsent_bytes;
+        let (mut bytes, is_full) = (client.stream.unsent_bytes(), client.stream.is_full());
+        if client.is_closing {
+            bytes += client.stream.transport.held_bytes(&mut self.scratch.udp);
+        }
+        self.unsent.count(
+            id,
+            &mut client.counted,
+            Counted { bytes, is_closing: client.is_closing },
+        );
         if client.is_closing && !is_full {
             client.stream.transport.finish(&mut self.scratch.udp);
         } else if is_full && !client.is_blocked {
@@ -343,7 +354,7 @@ impl Clients {
             }
             Slot::Open(mut client) => {
                 self.uncounted_bytes += client.stream.transport.take_wire_bytes();
-                self.unsent_bytes -= client.counted_bytes;
+                self.unsent.count(id, &mut client.counted, Counted::default());
                 client.stream.transport.close(&self.registry, &mut self.scratch.udp);
             }
         }

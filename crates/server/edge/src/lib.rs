@@ -16,6 +16,7 @@ mod listeners;
 mod pass_shares;
 mod telemetry;
 mod transport;
+mod unsent;
 mod websocket;
 mod worker;
 

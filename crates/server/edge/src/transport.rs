@@ -64,6 +64,21 @@ impl Transport {
         matches!(self, Transport::Stream(stream) if stream.has_unsent())
     }
 
+    /// The bytes that it has taken and still holds in this process. They are few except over UDP.
+    pub fn held_bytes(&self, udp: &mut Option<Datagrams>) -> usize {
+        match self {
+            Transport::Stream(_) => 0,
+            Transport::Datagram(handle) => server(udp).unacknowledged(*handle),
+        }
+    }
+
+    /// Notes that the client is being sent its last message, so that its word no longer counts.
+    pub fn dismiss(&mut self, udp: &mut Option<Datagrams>) {
+        if let Transport::Datagram(handle) = self {
+            server(udp).dismiss(*handle);
+        }
+    }
+
     /// Tells the client, after all that was sent, that there is no more.
     pub fn finish(&mut self, udp: &mut Option<Datagrams>) {
         match self {

@@ -77,6 +77,7 @@ pub struct Channel {
     /// When a closing end stops waiting for its last bytes to arrive. It is `NEVER` until this end
     /// closes.
     linger_until: Time,
+    is_dismissed: bool,
     closed: Option<Closed>,
 }
 
@@ -96,6 +97,7 @@ impl Channel {
             losses: LossCounter::default(),
             announced_flags: 0,
             linger_until: Time::NEVER,
+            is_dismissed: false,
             closed: None,
         }
     }
@@ -108,6 +110,15 @@ impl Channel {
     /// Ends the connection at once, unless it has already ended.
     pub fn fail(&mut self, why: Closed) {
         self.closed.get_or_insert(why);
+    }
+
+    /// Notes that the client has been told to go, which it may never read.
+    pub(crate) fn dismiss(&mut self) {
+        self.is_dismissed = true;
+    }
+
+    pub(crate) fn unacknowledged(&self) -> usize {
+        self.sender.unacknowledged()
     }
 
     /// Ends the connection once all that was written has arrived.
@@ -179,10 +190,10 @@ impl Channel {
         Some(self.losses.take()).filter(|_| !self.is_with_a_stranger())
     }
 
-    /// Whether this is a server's end that has not answered its client, or has closed.
+    /// Whether this is a server's end that has not answered its client, has dismissed it or has closed.
     fn is_with_a_stranger(&self) -> bool {
         let is_served = self.sender.has_written() && self.linger_until == Time::NEVER;
-        self.side == Side::Server && !is_served
+        self.side == Side::Server && (!is_served || self.is_dismissed)
     }
 
     /// Notes that an end has a new address, so that packets in flight have probably been lost.

@@ -128,6 +128,10 @@ impl Sender {
         self.written() > 0
     }
 
+    pub fn unacknowledged(&self) -> usize {
+        self.buffer.len()
+    }
+
     pub fn is_drained(&self) -> bool {
         self.buffer.is_empty()
     }

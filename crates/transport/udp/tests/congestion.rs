@@ -206,6 +206,14 @@ fn neither_every_paths_own_loss_nor_a_few_terrible_paths_count_as_congestion() {
     }
 }
 
+/// One pass can leave any number of such connections behind, and have them all lie.
+#[test]
+fn the_losses_of_clients_that_have_been_told_to_go_limit_nobody() {
+    let mut crowd = Crowd::new(|_| 0.0);
+    crowd.players.iter().for_each(|player| crowd.server.dismiss(player.handle.unwrap()));
+    assert!(!crowd.play(2.0, 3).was_limited);
+}
+
 #[test]
 fn an_outage_in_either_direction_or_both_is_not_congestion_and_hides_no_bottleneck() {
     for (directions, loss) in

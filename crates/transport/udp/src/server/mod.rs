@@ -253,6 +253,17 @@ impl Server {
         self.connections[handle.0].ends.client
     }
 
+    /// Notes that a connection's client has been told to go. It counts as a stranger from now on,
+    /// though more may still be written to it.
+    pub fn dismiss(&mut self, handle: Handle) {
+        self.connections[handle.0].channel.dismiss();
+    }
+
+    /// How many bytes a connection holds because they have not been acknowledged.
+    pub fn unacknowledged(&self, handle: Handle) -> usize {
+        self.connections[handle.0].channel.unacknowledged()
+    }
+
     /// Ends the connection once all that was written has arrived. `Ready` then follows.
     pub fn finish(&mut self, now: Time, handle: Handle) {
         self.connections[handle.0].channel.close(now);
