@@ -41,6 +41,10 @@ pub const TURN_BYTES_MAX: usize = 320 * 1024;
 /// The longest piece of a snapshot. It is small, so that an input never waits long behind one.
 pub const CHUNK_BYTES_MAX: usize = 16 * 1024;
 
+/// The longest TLS record or WebSocket message that an edge sends. A client sees nothing of one until
+/// its end, so on a slow link a long one would look like silence.
+pub const PIECE_BYTES_MAX: usize = 4096;
+
 /// The longest outcome that a seat may finish with.
 pub const OUTCOME_BYTES_MAX: usize = 1024;
 

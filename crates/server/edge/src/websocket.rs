@@ -1,6 +1,7 @@
 //! WebSocket as a filter between two byte streams. Binary messages carry the same bytes that TCP
 //! would, cut anywhere, so nothing above or below this module knows of it.
 
+use ironfield_protocol::limits::PIECE_BYTES_MAX;
 use std::io::{self, ErrorKind, Read, Write};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
@@ -73,13 +74,15 @@ impl WebSocket {
         Ok(())
     }
 
-    /// Appends `bytes` to `out` as one message, followed by a close frame if it is the `last`.
+    /// Appends `bytes` to `out` as messages, followed by a close frame if it is the `last`.
     /// Before the upgrade nothing can be sent, so the bytes are dropped.
     pub fn wrap(&mut self, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
         if let WebSocket::Open(_) = self {
             let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
-            header.format(bytes.len() as u64, out).expect("a Vec takes any write");
-            out.extend_from_slice(bytes);
+            for piece in bytes.chunks(PIECE_BYTES_MAX) {
+                header.format(piece.len() as u64, out).expect("a Vec takes any write");
+                out.extend_from_slice(piece);
+            }
             if last {
                 out.extend_from_slice(&CLOSE);
             }

@@ -165,6 +165,36 @@ fn a_pass_is_good_for_one_view_and_one_standby_however_many_threads_there_are() 
 }
 
 #[test]
+fn what_one_pass_leaves_unread_on_displaced_connections_keeps_no_spectator_out() {
+    let site = site(|config| (config.threads, config.tuning.memory_bytes) = (1, 1 << 20));
+    let view =
+        |serial, from| site.join(site.tcp(), site.host.match_id(), Grant::View { serial }, from);
+    let mut displaced = Vec::new();
+    for serial in 1..=60 {
+        let mut unread = view(0, 0);
+        assert_eq!([unread.get(), unread.get()], [Got::Welcome, Got::Turn(0)]);
+        displaced.push(unread);
+        // This gives its socket time to fill. A busy machine can only make the attack weaker.
+        std::thread::sleep(Duration::from_millis(30));
+        assert_eq!(view(serial, OLD_TURNS).get(), Got::Welcome);
+    }
+}
+
+#[test]
+fn a_long_write_is_cut_into_short_records_and_messages() {
+    let site = site(|config| config.plaintext = false);
+    let Addresses { tls, websocket, .. } = site.edge.addresses();
+    for (address, is_websocket) in [(tls, false), (websocket, true)] {
+        let peer = Peer::connect(address.unwrap(), Some(&site.config.keys), is_websocket);
+        let mut player = site.player(peer, 0, 0);
+        (0..OLD_TURNS / 2).for_each(|turn| assert_eq!(player.get(), Got::Turn(turn)));
+        // The TLS library may finish two records in one read.
+        let most = if is_websocket { 4096 } else { 2 * 4096 };
+        assert!(player.longest_piece <= most, "{} bytes came as one", player.longest_piece);
+    }
+}
+
+#[test]
 fn a_match_of_another_cell_is_served_over_a_peer_made_for_it() {
     let site = site(|config| config.threads = 1);
     let far = FakeHost::start(CellId(3), None);

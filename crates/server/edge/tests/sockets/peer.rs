@@ -19,6 +19,8 @@ enum Transport {
 pub struct Peer {
     transport: Transport,
     received: Vec<u8>,
+    /// The most bytes that one read has given. Over TLS or WebSocket, that is a record or a message.
+    pub longest_piece: usize,
 }
 
 #[derive(Debug, PartialEq)]
@@ -46,11 +48,15 @@ impl Peer {
         } else {
             Transport::Stream(stream)
         };
-        Peer { transport, received: Vec::new() }
+        Peer { transport, received: Vec::new(), longest_piece: 0 }
     }
 
     pub fn over(stream: impl Read + Write + Send + 'static) -> Peer {
-        Peer { transport: Transport::Stream(Box::new(stream)), received: Vec::new() }
+        Peer {
+            transport: Transport::Stream(Box::new(stream)),
+            received: Vec::new(),
+            longest_piece: 0,
+        }
     }
 
     pub fn say(&mut self, message: &ClientMessage) {
@@ -73,7 +79,9 @@ impl Peer {
         loop {
             let mut rest = &self.received[..];
             let Some(body) = frame::take(&mut rest, usize::MAX).unwrap() else {
+                let before = self.received.len();
                 self.fill();
+                self.longest_piece = self.longest_piece.max(self.received.len() - before);
                 continue;
             };
             let got = match frame::decode(body).unwrap() {
@@ -95,7 +103,7 @@ impl Peer {
                 self.received.extend(socket.read().unwrap().into_data())
             }
             Transport::Stream(stream) => {
-                let mut buffer = [0; 4096];
+                let mut buffer = [0; 16_384];
                 let len = stream.read(&mut buffer).unwrap();
                 assert!(len > 0, "closed with no Bye");
                 self.received.extend_from_slice(&buffer[..len]);

@@ -66,8 +66,12 @@ impl Configs {
         resumable.ticketer = Arc::new(Resumption::new(ticket_keys));
         // A client's first try after a failure may go to an edge that has failed too.
         resumable.send_tls13_tickets = 2;
+        let mut public = server(DEFAULT_VERSIONS, anyone(), choice.clone());
+        let record_bytes_max = Some(ironfield_protocol::limits::PIECE_BYTES_MAX);
+        (public.max_fragment_size, resumable.max_fragment_size) =
+            (record_bytes_max, record_bytes_max);
         Ok(Configs {
-            public: Arc::new(server(DEFAULT_VERSIONS, anyone(), choice.clone())),
+            public: Arc::new(public),
             resumable: Arc::new(resumable),
             node: Arc::new(NodeCredentials::new(choice.node.clone(), nodes_only.clone())),
             peer_server: Arc::new(server(DEFAULT_VERSIONS, nodes_only, node_only)),
