@@ -216,6 +216,22 @@ test("a snapshot is named on each connection, and given up when it is withdrawn"
   assert.deepEqual(newest().open().heard(), framed(hello({ kind: "snapshot", before: 40 })));
 });
 
+test("a download outlasts a short stall, and each that is begun again a longer one", (t) => {
+  const { dialed, log, newest, wait } = scripted(t, null);
+  const { turn, hash, digest, len } = claimOf(10, 11n, new Uint8Array(1000));
+  for (const [before, stallMs] of [1200, 2200, 4200].entries()) {
+    const header = new Writer().u32(2).u32(turn).hash(hash).fixed(digest).u32(len).hash(0n);
+    newest().open().welcome({ seat: null, head: 40 }).say(header.u32(100));
+    wait(stallMs);
+    assert.equal(dialed.length, before + 1, `it left after ${stallMs} ms`);
+    wait(350);
+    assert.equal(dialed.length, before + 2, "it stayed at a dead edge");
+  }
+  newest().open().welcome({ seat: null, head: 40 }).turns(log.add());
+  wait(600);
+  assert.equal(dialed.length, 5, "once turns flow, it is as quick as ever");
+});
+
 test("a player vouches when it is due, and uploads only what it still has", (t) => {
   const { log, newest, play } = scripted(t);
   const edge = newest().open().welcome();

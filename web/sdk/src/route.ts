@@ -104,6 +104,8 @@ export class Route {
   current: EdgeConnection | null = null;
   /** Why a connection or an attempt last failed. */
   lastError: Error | null = null;
+  /** How much longer the edge may be silent, because a move would begin a download again. */
+  downloadPatienceMs = 0;
   /** The connections that have not been welcomed yet. There is at most one for each edge. */
   private attempts: EdgeConnection[] = [];
   private edges: Candidate[] = [];
@@ -347,6 +349,7 @@ export class Route {
   private silenceDeadline(conn: EdgeConnection): number {
     const path = Math.min(conn.roundTripMs ?? 0, SLACK_PART_MS_MAX);
     const jitter = Math.min(4 * this.jitterMs, SLACK_PART_MS_MAX);
-    return conn.heard + this.silenceMs + conn.respiteMs + SLACK_MS_MIN + path + jitter;
+    const patience = conn.respiteMs + this.downloadPatienceMs;
+    return conn.heard + this.silenceMs + patience + SLACK_MS_MIN + path + jitter;
   }
 }

@@ -35,6 +35,13 @@ const CHAIN_BREAKS_MAX = 4;
 /** After this many bad snapshots, the client plays the match from the seed instead. */
 const REJECTIONS_MAX = 3;
 
+/**
+ * How much longer an edge may be silent until the stream of turns has begun. It doubles with each
+ * download that is begun again, so that one of them finishes on a link that keeps stalling.
+ */
+const DOWNLOAD_PATIENCE_MS = 1000;
+const DOWNLOAD_PATIENCE_MS_MAX = 16_000;
+
 const TURN_NUMBER_MAX = 2 ** 32 - 1;
 const FROM_SEED: Start = { kind: "turn", turn: 0 };
 const FROM_NEWEST: Start = { kind: "snapshot", before: TURN_NUMBER_MAX };
@@ -219,6 +226,7 @@ export class Session {
     } else if (message.kind !== "alive" && message.kind !== "pong") {
       throw new Malformed("a message before the welcome");
     }
+    if (this.stream.isFlowing) this.route.downloadPatienceMs = 0;
     this.flush();
   }
 
@@ -239,6 +247,11 @@ export class Session {
     this.outbox.rewind();
     this.uploads.rewind();
     this.nameSnapshot(conn);
+    const patience = this.route.downloadPatienceMs * (this.stream.isDownloading ? 2 : 1);
+    this.route.downloadPatienceMs = Math.min(
+      patience || DOWNLOAD_PATIENCE_MS,
+      DOWNLOAD_PATIENCE_MS_MAX,
+    );
     this.stream.welcomed(welcome);
   }
 

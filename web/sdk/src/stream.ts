@@ -23,6 +23,10 @@ export class Stream {
     return this.position !== null;
   }
 
+  get isDownloading(): boolean {
+    return this.download !== null;
+  }
+
   /** The number of the next turn to arrive. */
   get received(): number {
     return this.position?.next ?? 0;

@@ -102,6 +102,8 @@ pub(crate) struct Route {
     silence: Duration,
     /// How much longer than usual the current edge may be silent, because it is congested.
     pub patience: Duration,
+    /// The same, because it may be sending a snapshot, which a move would begin again.
+    pub download_patience: Duration,
     interrupted: bool,
     backed_off: bool,
     jitter: Duration,
@@ -124,6 +126,7 @@ impl Route {
             first_rejection: None,
             silence: Duration::ZERO,
             patience: Duration::ZERO,
+            download_patience: Duration::ZERO,
             interrupted: true,
             backed_off: false,
             jitter: Duration::ZERO,
@@ -342,7 +345,7 @@ impl Route {
     fn due(&self, conn: &Conn) -> Time {
         let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
         let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
-        conn.heard + self.silence + self.patience + conn.respite + slack
+        conn.heard + self.silence + self.patience + self.download_patience + conn.respite + slack
     }
 
     /// The standby has begun to push turns, so there is no hurry to leave a silent edge.

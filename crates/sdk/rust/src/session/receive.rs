@@ -19,6 +19,11 @@ use std::time::Duration;
 /// faulty, but if this many agree, the client's own history is wrong.
 const CHAIN_BREAKS_MAX: u8 = 4;
 
+/// How much longer an edge may be silent until the stream of turns has begun. It doubles with each
+/// download that is begun again, so that one of them finishes on a link that keeps stalling.
+const DOWNLOAD_PATIENCE: Duration = Duration::from_secs(1);
+const DOWNLOAD_PATIENCE_MAX: Duration = Duration::from_secs(16);
+
 /// The edge has broken the protocol, so this connection is of no more use.
 pub(super) struct ProtocolViolation;
 
@@ -158,6 +163,8 @@ impl Session {
         self.uploads = Uploads::default();
         self.name_snapshot(now);
         if let Position::Undecided { start, download } = &mut self.position {
+            let patience = self.route.download_patience * if download.is_some() { 2 } else { 1 };
+            self.route.download_patience = patience.clamp(DOWNLOAD_PATIENCE, DOWNLOAD_PATIENCE_MAX);
             (*download, self.playback.goal) = (None, head);
             // A match that has no turns yet waits for `Ready`, so the game must begin without one.
             if head == 0 || *start == Start::Turn(0) {
@@ -178,6 +185,7 @@ impl Session {
         if let Some(spec) = &self.spec {
             self.position = Position::Flowing { next: 0, link: Link::genesis(spec) };
             self.playback.begin(spec);
+            self.route.download_patience = Duration::ZERO;
         }
     }
 
@@ -209,6 +217,7 @@ impl Session {
         if digest == claim.digest {
             self.position = Position::Flowing { next: claim.turn + 1, link };
             self.playback.restore(claim, state);
+            self.route.download_patience = Duration::ZERO;
             self.name_snapshot(now);
         } else {
             self.reject_snapshot(now, claim.turn);

@@ -114,6 +114,24 @@ fn a_fork_is_not_blamed_on_a_snapshot_that_later_turns_have_followed() {
 }
 
 #[test]
+fn a_download_outlasts_a_short_stall_and_each_one_that_is_begun_again_a_longer_one() {
+    let mut rig = spectator();
+    let (claim, link) = (claim(80, StateHash::default(), &[0; 1000]), rig.link_before(81));
+    for (conn, stall_ms) in [1200, 2200, 4200].into_iter().enumerate() {
+        rig.welcome(conn);
+        rig.say(conn, ServerMessage::Snapshot(SnapshotHeader { claim, link, packed_len: 100 }));
+        rig.wait(stall_ms);
+        assert_eq!(rig.newest(), conn, "it left after {stall_ms} ms");
+        rig.wait(350);
+        assert_eq!(rig.newest(), conn + 1, "it stayed at a dead edge");
+    }
+    rig.welcome(3);
+    rig.deliver(3, 0);
+    rig.wait(600);
+    assert_eq!(rig.newest(), 4, "once turns flow, it is as quick as ever");
+}
+
+#[test]
 fn a_snapshot_larger_than_the_match_allows_is_not_downloaded() {
     let mut rig = spectator();
     rig.spec.snapshot_bytes_max = 1000;
