@@ -183,7 +183,8 @@ pub enum ServerMessage<'a> {
         /// The `Ping`'s token.
         token: u32,
     },
-    /// This edge is about to stop. It goes on serving while the client connects to another.
+    /// This edge is about to stop, or the others that the client knows have been replaced. It goes on
+    /// serving while the client connects to another.
     Move {
         /// The edges to try, best first.
         edges: Vec<EdgeAddress>,

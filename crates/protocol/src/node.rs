@@ -37,3 +37,10 @@ pub struct EdgeAddress {
     /// The `host:port` for the encrypted UDP transport.
     pub udp: Option<String>,
 }
+
+impl EdgeAddress {
+    /// Whether the node listens for clients at all. A host need not.
+    pub fn takes_clients(&self) -> bool {
+        [&self.tcp, &self.tls, &self.websocket, &self.udp].iter().any(|address| address.is_some())
+    }
+}

@@ -15,6 +15,7 @@
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod alternatives;
 mod capacity;
 mod conn;
 mod disbanded;
@@ -99,6 +100,7 @@ pub struct Edge {
     /// Whether some host of this edge's own cell answers, and hears from the other hosts.
     is_cell_reachable: bool,
     strain: strain::Strain,
+    alternatives: alternatives::Alternatives,
     draining: bool,
     short_of_memory: bool,
     /// The counters of [`Stats`]. Its gauges are filled in by [`Edge::stats`].
@@ -135,6 +137,7 @@ impl Edge {
             sweep: sweep::Sweep::default(),
             is_cell_reachable: false,
             strain: strain::Strain::default(),
+            alternatives: alternatives::Alternatives::default(),
             draining: false,
             short_of_memory: false,
             counts: Stats::default(),

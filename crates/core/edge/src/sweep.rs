@@ -100,6 +100,7 @@ impl Edge {
             self.sweep = Sweep { started_at: now, next_conn: 0, next_feed: 0 };
             self.expire(now);
             self.ask_about_leaderless_groups(now);
+            self.tell_of_alternatives(now);
         }
     }
 

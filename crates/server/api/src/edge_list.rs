@@ -43,7 +43,8 @@ fn by_preference(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -
     let hosts = || members.iter().map(|it| &it.info).filter(|node| node.peer_address.is_some());
     let leaders_machine = hosts().find(|host| Some(host.id) == leader).map(|host| &host.machine);
     let is_beside_leader = |member: &Member| Some(&member.info.machine) == leaders_machine;
-    let mut edges: Vec<_> = members.iter().filter(|member| takes_clients(member)).collect();
+    let mut edges: Vec<_> =
+        members.iter().filter(|member| member.info.edge.takes_clients()).collect();
     edges.sort_by_cached_key(|member| order.rank(member.info.id, member.status.edge_threads));
     let nearest = edges.iter().find(|it| it.status.serving && is_beside_leader(it));
     let nearest = nearest.map(|member| member.info.id);
@@ -55,10 +56,4 @@ fn by_preference(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -
         _ => Preference::OtherMachine,
     });
     edges
-}
-
-/// Whether the node listens for clients at all. A host need not.
-pub fn takes_clients(member: &Member) -> bool {
-    let EdgeAddress { tcp, tls, websocket, udp, .. } = &member.info.edge;
-    [tcp, tls, websocket, udp].iter().any(|address| address.is_some())
 }

@@ -7,7 +7,7 @@
 mod tests;
 
 use crate::Result;
-use crate::edge_list::{edges, takes_clients};
+use crate::edge_list::edges;
 use crate::rpc::rendezvous;
 use futures_util::future::join_all;
 use ironfield_protocol::{CellId, EdgeAddress, EdgeOrder, MatchId, alternate_machines};
@@ -34,7 +34,7 @@ const DRAWS_MAX: usize = 2;
 
 fn share(edge: &Member) -> u32 {
     match edge.info.peer_address {
-        _ if !edge.status.serving || !takes_clients(edge) => 0,
+        _ if !edge.status.serving || !edge.info.edge.takes_clients() => 0,
         None => GATEWAY_SHARE,
         Some(_) => GATEWAY_SHARE.min(HOST_THREAD_SHARE * edge.status.edge_threads.max(1) as u32),
     }

@@ -2,7 +2,8 @@
 
 use crate::Addresses;
 use ironfield_core_edge::Settings;
-use ironfield_server_membership::Membership;
+use ironfield_protocol::EdgeAddress;
+use ironfield_server_membership::{Membership, Status};
 use ironfield_server_net::{Descriptors, Faults, Keys};
 use std::time::Duration;
 
@@ -63,6 +64,14 @@ impl Config {
         let with_sockets = tcp.or(tls).or(websocket).map_or(0, |_| thread.socket_clients_max);
         let in_all = udp.map_or(with_sockets, |_| thread.clients_max);
         (in_all * self.threads, with_sockets * self.threads)
+    }
+
+    /// The cell's other nodes that take clients, and whether each is serving.
+    pub(crate) fn other_edges(&self) -> Vec<(EdgeAddress, bool)> {
+        let members = self.membership.members(Status::default()).into_iter();
+        let others = members.filter(|it| it.info.id != self.membership.me().id);
+        let edges = others.map(|it| (it.info.edge, it.status.serving));
+        edges.filter(|(edge, _)| edge.takes_clients()).collect()
     }
 
     pub(crate) fn share(&self) -> Share {

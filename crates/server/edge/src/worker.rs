@@ -33,6 +33,9 @@ const UPSTREAMS_TOKEN: usize = 1 << 29;
 
 const EVENTS_MAX: usize = 8192;
 
+/// How often the edge is told of the cell's other edges.
+const OTHER_EDGES_EVERY: Duration = Duration::from_secs(1);
+
 /// A thread that has had work left over for this long is short of time. A failover's reconnects
 /// take less, where there is room for them.
 const BEHIND_AFTER: Duration = Duration::from_millis(500);
@@ -53,6 +56,7 @@ pub struct Worker {
     /// When the thread last had nothing left to do.
     caught_up_at: Time,
     maintenance_due: Time,
+    other_edges_due: Time,
     keys_version: u64,
     faults_version: u64,
 }
@@ -96,6 +100,7 @@ impl Worker {
             egress: Egress::default(),
             caught_up_at: clock::now(),
             maintenance_due: Time::ZERO,
+            other_edges_due: Time::ZERO,
             config,
             shared,
             poll,
@@ -275,6 +280,10 @@ impl Worker {
         self.egress.publish(now, self.clients.take_wire_bytes(), self.edge.stats().player_turns);
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
+        if now >= self.other_edges_due {
+            self.other_edges_due = now + OTHER_EDGES_EVERY;
+            self.edge.set_other_edges(now, self.config.other_edges());
+        }
         self.upstreams.dial_cells(self.edge.cells().skip(1));
         self.edge.take_awaited_cells().into_iter().for_each(|cell| self.upstreams.hurry(cell));
         self.shared.report(stats, self.edge.cells().skip(1).collect());

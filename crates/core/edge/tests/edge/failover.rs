@@ -295,3 +295,35 @@ fn a_foreign_cell_is_awaited_only_while_a_feed_lacks_its_leader() {
     rig.edge.upstream_closed(rig.now, node(1));
     assert!(is_awaited(&mut rig));
 }
+
+#[test]
+fn clients_are_told_of_new_edges_at_a_measured_pace_once_few_that_they_know_are_left() {
+    let mut rig = Rig::new();
+    let list = |rig: &mut Rig, serving: &[u32], seconds| {
+        let edge = |node| EdgeAddress { node: NodeId(node), ..EdgeAddress::default() };
+        for _ in 0..seconds {
+            rig.edge.set_other_edges(rig.now, serving.iter().map(|&it| (edge(it), true)).collect());
+            rig.play(10);
+        }
+    };
+    let moves = |rig: &Rig| -> Vec<Vec<u32>> {
+        let nodes = |message| match message {
+            ServerMessage::Move { edges } => Some(edges.iter().map(|edge| edge.node.0).collect()),
+            _ => None,
+        };
+        rig.clients.iter().flat_map(|client| client.pick(nodes)).collect()
+    };
+    list(&mut rig, &[2, 3], 1);
+    (0..300).for_each(|_| _ = rig.spectator(Start::Turn(0)));
+    rig.play(1);
+    // A death with no newcomer, a newcomer alone, and a short absence beside one, need no move.
+    for (serving, seconds) in [(&[2][..], 7), (&[2, 3, 4], 7), (&[2, 4], 4), (&[2, 3, 4], 1)] {
+        list(&mut rig, serving, seconds);
+    }
+    assert_eq!(moves(&rig).len(), 0);
+    list(&mut rig, &[3, 4], 6);
+    assert!((1..=200).contains(&moves(&rig).len()));
+    list(&mut rig, &[3, 4], 7);
+    let first_at = |node| moves(&rig).iter().filter(|it| it.len() == 2 && it[0] == node).count();
+    assert_eq!((moves(&rig).len(), first_at(3), first_at(4)), (300, 150, 150));
+}
