@@ -11,6 +11,7 @@ mod forgetting;
 mod founding;
 mod identity;
 mod lagging;
+mod lost_segments;
 mod officials;
 mod placement;
 mod relays;

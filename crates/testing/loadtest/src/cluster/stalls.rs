@@ -4,7 +4,7 @@
 //! Unlike a witness, it runs at the ordinary priority, so it also sees the stalls that other work
 //! on a shared machine causes.
 
-use super::Cores;
+use super::cores::Cores;
 use crate::clock;
 use ironfield_protocol::Time;
 use rustix::thread::{CpuSet, sched_setaffinity};
