@@ -17,7 +17,7 @@ that call finds nothing left to give.
 
 ## Test
 
-`a_failed_request_gives_back_its_own_places_and_no_others`.
+`a_failed_request_gives_back_its_own_places_and_no_others`, `a_refused_request_for_passes_leaves_another_cell_its_room`.
 
 ## Cost
 

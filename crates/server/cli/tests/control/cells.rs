@@ -233,3 +233,34 @@ fn a_cell_whose_number_is_in_use_is_refused() {
     lab.await_error(1, "the cell number 0 is in use");
     lab.await_members(4, 3);
 }
+
+#[test]
+fn a_refused_request_for_passes_leaves_another_cell_its_room() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    for (id, places) in [(11, 20), (12, 20), (13, 20), (21, 450), (22, 450), (23, 450)] {
+        let flags =
+            format!("--etcd http://{} --cell {} --connections-max {places}", ports[0], id / 10);
+        lab.plan(id, "host", &flags);
+        lab.start(id);
+    }
+    for id in [11, 21] {
+        lab.await_members(id, 3);
+        await_cells(&lab, id, 2);
+    }
+    for (id, most) in [(11, 40.0), (21, 900.0)] {
+        let limit = || lab.metric(id, "ironfield_cell_clients_max");
+        until("the cell knows its limit", || limit().filter(|&limit| limit == most));
+    }
+    let id = lab.api(11).create("final", json!({ "cell": 1 })).status.id;
+    let crowd = json!({ "spectators": 1000, "audience": 1200 });
+    // Cell 2 has its share of the first draw, and refuses the second.
+    until("cell 2 has been asked", || {
+        let answer = lab.api(11).post(&format!("/v1/matches/{id}/passes"), crowd.clone());
+        let refusals = lab.metric(11, "ironfield_admission_refusals_total{kind=\"spectators\"}");
+        (answer.status == 503 && refusals >= Some(3.0)).then_some(())
+    });
+    let own = lab.api(21).create("other", json!({ "cell": 2 })).status.id;
+    lab.api(21).post(&format!("/v1/matches/{own}/passes"), json!({ "spectators": 500 })).bytes();
+}
