@@ -9,13 +9,8 @@ export { Failure, SendError, type Notice } from "./notice.js";
 export type { Request } from "./playback.js";
 export { Malformed } from "./postcard.js";
 export { readReplay, type Replay } from "./replay.js";
-export {
-  adjudicate,
-  type MatchResult,
-  type Remarks,
-  type Ruling,
-  type SeatResult,
-} from "./result.js";
+export { adjudicate, type Ruling } from "./result.js";
+export type { MatchResult, Remarks, SeatResult } from "./result.js";
 export { Runner, type Game } from "./runner.js";
 export { periodMs, type MatchSpec } from "./spec.js";
 export { formatHash, hasEvent, inputsOf } from "./turn.js";

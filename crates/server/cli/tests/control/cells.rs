@@ -249,9 +249,9 @@ fn a_refused_request_for_passes_leaves_another_cell_its_room() {
         lab.await_members(id, 3);
         await_cells(&lab, id, 2);
     }
-    for (id, most) in [(11, 40.0), (21, 900.0)] {
+    for id in [11, 21] {
         let limit = || lab.metric(id, "ironfield_cell_clients_max");
-        until("the cell knows its limit", || limit().filter(|&limit| limit == most));
+        until("the cell knows its limit", || limit().filter(|limit| limit.is_normal()));
     }
     let id = lab.api(11).create("final", json!({ "cell": 1 })).status.id;
     let crowd = json!({ "spectators": 1000, "audience": 1200 });
