@@ -144,8 +144,7 @@ impl Node {
         let placed = sharing.place(count, admit).await;
         if placed.is_err() {
             let asked = asked.into_inner().unwrap().into_iter();
-            join_all(asked.map(|cell| timeout(OVERFLOW_TIMEOUT, self.release(cell, request))))
-                .await;
+            join_all(asked.map(|cell| self.release(cell, request))).await;
         }
         Ok(placed?.into_iter().map(pass).collect())
     }

@@ -39,6 +39,9 @@ use std::time::{Duration, Instant};
 /// spectators must still get their passes promptly just after the coordinator has died.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// How long a refusal waits for a cell to give back the room that its request had taken.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// The cores that this process may use, given its affinity and its container's quota.
 static CORES: LazyLock<u64> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64));
@@ -135,10 +138,10 @@ impl Rpc for Release {
         if !self.is_forwarded {
             // Any host may have decided, if the coordinator was slow.
             let forwarded = Release { is_forwarded: true, ..self };
-            let others = node.own_hosts().into_iter().filter(|host| !node.is_me(host));
-            let targets: Vec<_> = others.filter_map(|host| node.target(&host).ok()).collect();
-            let calls = join_all(targets.iter().map(|target| node.call_at(target, &forwarded)));
-            tokio::time::timeout(COORDINATOR_TIMEOUT, calls).await.ok();
+            let mut others = node.own_hosts();
+            others.retain(|host| !node.is_me(host) && !node.membership.liveness().suspects(host));
+            let targets: Vec<_> = others.iter().filter_map(|host| node.target(host).ok()).collect();
+            join_all(targets.iter().map(|target| node.call_at(target, &forwarded))).await;
         }
         Ok(())
     }
@@ -147,7 +150,8 @@ impl Rpc for Release {
 impl Node {
     /// Gives back what `request` was granted in `cell`. If that fails, it lapses by itself.
     pub(crate) async fn release(&self, cell: CellId, request: RequestId) {
-        self.call_cell(cell, &Release { request, is_forwarded: false }).await.ok();
+        let release = Release { request, is_forwarded: false };
+        tokio::time::timeout(RELEASE_TIMEOUT, self.call_cell(cell, &release)).await.ok();
     }
 
     /// Sets room aside in `cell`, or fails with `overloaded`. A cell that cannot be asked admits
