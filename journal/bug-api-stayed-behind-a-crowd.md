@@ -15,7 +15,8 @@ And each new connection pushed out the oldest that was not kept, whoever's it wa
 ## Fix
 
 Requests in progress get every other turn. The listener lets other tasks run after each accept. A new connection pushes out one of the address
-that holds the most places, and one that is being served only if that address has no other.
+that holds the most places, and one that is being served only if that address has no other. Addresses with under a quarter of the places count as
+equal, since a review showed that strangers with one place each could otherwise cut off a caller with eight.
 
 ## Test
 

@@ -28,5 +28,4 @@ and `a_lagging_replica_makes_a_lost_segment_from_its_entries_before_it_gives_the
 
 ## Cost
 
-Such a replica does not vote while it copies the log. It was too far behind to be elected. If the leader has changed since it fell behind, it cannot
-tell whether its last few entries were committed, and makes no segment from them.
+Such a replica does not vote while it copies the log. It was too far behind to be elected. [One rare case](bug-lagging-replica-gives-up-a-segments-last-entries.md) that used to hang now loses the segment.

@@ -14,13 +14,11 @@ The tests held real processes to limits of 250 ms, whatever the machine did.
 ## Fix
 
 Threads of the test watch every core and the disk, apart from the servers, for stalls of over 80 ms. A run that holds outright passes as before.
-One that was only late is judged twice more by the history's checker, and must pass both:
+If it was only late, the stalls are taken out of its history's times, and the promises about time are judged once more. So a stall excuses its
+own length, in its own place. Every other promise and every bound is judged as before. No workload or limit changed.
 
-- **By how much.** Every client is allowed the time that the stalls took, and an election. The same promises must be exercised.
-- **When.** Each stall is one machine's fault, which excuses the 2 s after it, as a [witness's](witnesses.md) stall does. Some turns must be left to judge.
-
-Every other promise and bound is always judged. No workload or limit changed. A first version had only the second judgement, and a review
-showed that it passed a server which froze for 1.5 s beside a disk that often stalled briefly.
+Reviews rejected two earlier versions. One let each stall excuse 2 s, and the other allowed all stalls' time anywhere in the run. Both passed a
+server that froze for 1.5 s.
 
 ## Test
 
@@ -28,5 +26,5 @@ The tests of that file, with every sync stopped for up to 2.5 s once in 8 s.
 
 ## Cost
 
-A machine that stalls all the time still fails these tests, and so can a load of several times its cores, or a disk that stops for seconds.
+A load of several times the machine's cores can still fail these tests, and so can a disk that stops for seconds.
 A history's first line has one more field, `origin_ns`.

@@ -97,7 +97,16 @@ class Match:
             elif code != 404:
                 too_late = op in ("pause", "resume", "passes", "reissue", "remove") and call["until"] > self.ending_at
                 raced = op in ("reissue", "remove") and len(self.tries(op)) > 1
-                self.expect("Q12", code == 200 or code == 409 and (too_late or raced), lambda: describe(call))
+                is_due = too_late or raced or self.was_overtaken(call)
+                self.expect("Q12", code == 200 or code == 409 and is_due, lambda: describe(call))
+
+    def was_overtaken(self, call):
+        """Whether a pause or a resume was refused for the opposite order, which may have taken effect meanwhile."""
+        opposite = {"pause": "resume", "resume": "pause"}.get(call["op"])
+        return "another order came first" in call.get("error", "") and any(
+            other["t"] < call["until"] and closed(other) > call["t"] and other["code"] in (200, 503, None)
+            for other in self.tries(opposite)
+        )
 
     def check_identity(self):
         wanted = self.created["status"]["id"]

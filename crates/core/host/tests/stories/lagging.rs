@@ -50,8 +50,7 @@ fn a_lagging_replica_votes_for_an_active_peer_that_wants_a_segment() {
 }
 
 /// It is cut off when it has the entry that makes the segment, but does not know that to be committed.
-#[test]
-fn a_lagging_replica_makes_a_lost_segment_from_its_entries_before_it_gives_them_up() {
+fn lose_a_segment_that_only_a_lagging_replica_can_make(changes_leader: bool) {
     let mut rehearsal = Cell::new(3);
     let (_, [a, ..]) = rehearsal.play();
     let (had, mut compacts_at_ms) = (rehearsal.disks[&a].segments.len(), 0);
@@ -60,9 +59,17 @@ fn a_lagging_replica_makes_a_lost_segment_from_its_entries_before_it_gives_them_
         compacts_at_ms += 1;
     }
     let mut cell = Cell::new(3);
-    let (_, [a, b, lagging]) = cell.play();
+    let (id, [a, b, lagging]) = cell.play();
     cell.run_ms(compacts_at_ms);
     cell.cut_off.insert(lagging);
+    if changes_leader {
+        cell.run_ms(1000);
+        cell.cut_links.push([a, b]);
+        cell.run_ms(3000);
+        cell.cut_links.clear();
+        cell.run_ms(3000);
+        cell.open(cell.raft_leaders(id)[0]);
+    }
     cell.run_ms(25_000);
     let segment = first_lacked(&cell, a, lagging);
     for host in [a, b] {
@@ -72,5 +79,19 @@ fn a_lagging_replica_makes_a_lost_segment_from_its_entries_before_it_gives_them_
     cell.cut_off.clear();
     [a, b].into_iter().for_each(|host| cell.start(host));
     cell.run_ms(20_000);
-    assert!(cell.disks.values().all(|disk| disk.segments.contains_key(&segment)));
+    assert!(
+        cell.disks.values().all(|disk| disk.segments.contains_key(&segment)),
+        "the segment is lost"
+    );
+}
+
+#[test]
+fn a_lagging_replica_makes_a_lost_segment_from_its_entries_before_it_gives_them_up() {
+    lose_a_segment_that_only_a_lagging_replica_can_make(false);
+}
+
+#[test]
+#[should_panic(expected = "the segment is lost")]
+fn a_lagging_replica_makes_a_lost_segment_from_its_entries_though_the_leader_has_changed() {
+    lose_a_segment_that_only_a_lagging_replica_can_make(true);
 }

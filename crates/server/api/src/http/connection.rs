@@ -15,7 +15,7 @@ use ironfield_server_net::{Faults, Traffic};
 use std::io;
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -54,15 +54,24 @@ pub struct Caller {
     is_peer: AtomicBool,
     /// Each request in progress that has shown an API key holds a clone of this.
     requests: Arc<()>,
+    /// How many bytes have been read since a request with a key was last in progress.
+    read_without_key: AtomicUsize,
 }
 
 impl Caller {
     pub(super) fn new(ip: IpAddr) -> Caller {
-        Caller { ip, slot: OnceLock::new(), is_peer: false.into(), requests: Arc::default() }
+        Caller {
+            ip,
+            slot: OnceLock::new(),
+            is_peer: false.into(),
+            requests: Arc::default(),
+            read_without_key: 0.into(),
+        }
     }
 
     /// The connection counts as being served until the returned value is dropped.
     pub(super) fn begin_request(&self) -> Arc<()> {
+        self.read_without_key.store(0, Relaxed);
         self.requests.clone()
     }
 
@@ -140,7 +149,6 @@ async fn connect(
         linger: None,
         ration: UNKEPT_READ_MAX,
         rest: None,
-        read_without_key: 0,
     };
     if !tls {
         return serve_http(socket, router, caller).await;
@@ -194,8 +202,6 @@ struct FaultySocket {
     /// How much more may be read before the next `rest`, while the connection is not kept.
     ration: usize,
     rest: Option<Pin<Box<Sleep>>>,
-    /// How much has been read since a request with a key was last in progress.
-    read_without_key: usize,
 }
 
 impl FaultySocket {
@@ -233,9 +239,10 @@ impl AsyncRead for FaultySocket {
         let len = part.filled().len();
         buf.advance(len);
         socket.ration -= len;
-        socket.read_without_key =
-            if socket.caller.is_being_served() { 0 } else { socket.read_without_key + len };
-        if socket.read_without_key > READ_WITHOUT_KEY_MAX {
+        let caller = &socket.caller;
+        if !caller.is_being_served()
+            && caller.read_without_key.fetch_add(len, Relaxed) > READ_WITHOUT_KEY_MAX
+        {
             return Poll::Ready(Err(io::Error::other("it has sent too much without a key")));
         }
         Poll::Ready(Ok(()))

@@ -1,9 +1,14 @@
 //! The connections that are not kept, and which of them makes way for a newer one.
 
 use super::connection::Caller;
+use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Weak};
+
+/// Addresses that hold no more than one part in this many of the places count as equal. Otherwise a
+/// caller that opens a few connections at once would lose them to strangers that hold one each.
+const FAIR_SHARES: usize = 4;
 
 /// Each connection, oldest first, with whatever ends it.
 pub struct Unkept<T> {
@@ -34,9 +39,8 @@ impl<T> Unkept<T> {
         let open: Vec<_> = open.filter_map(|(index, it)| Some((index, it.0.upgrade()?))).collect();
         let mut places = HashMap::<_, usize>::new();
         open.iter().for_each(|(_, caller)| *places.entry(subscriber(caller.ip)).or_default() += 1);
-        let rank = |caller: &Caller| {
-            (usize::MAX - places[&subscriber(caller.ip)], caller.is_being_served())
-        };
+        let held = |caller: &Caller| places[&subscriber(caller.ip)].max(self.max / FAIR_SHARES);
+        let rank = |caller: &Caller| (Reverse(held(caller)), caller.is_being_served());
         open.iter().min_by_key(|(_, caller)| rank(caller)).map(|&(index, _)| index)
     }
 }
@@ -59,5 +63,13 @@ mod tests {
         let (mut unkept, _request) = (Unkept::new(4), callers[1].begin_request());
         let ended = [0, 1, 2, 3, 4, 5].map(|index| unkept.add(&callers[index], index));
         assert_eq!(ended, [None, None, None, None, Some(2), Some(3)]);
+    }
+
+    #[test]
+    fn a_few_new_connections_of_one_address_outlast_the_old_ones_of_many() {
+        let caller = |index: u8| Arc::new(Caller::new([10, 0, 0, index.min(40)].into()));
+        let (callers, mut unkept) = (Vec::from_iter((0..48).map(caller)), Unkept::new(40));
+        let ended = (0..48).filter_map(|index| unkept.add(&callers[index], index));
+        assert_eq!(Vec::from_iter(ended), Vec::from_iter(0..8));
     }
 }

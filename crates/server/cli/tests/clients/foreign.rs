@@ -8,9 +8,10 @@ use ironfield_loadtest::workload::Transport;
 use ironfield_protocol::api::{Created, Pass, PassRequest, PauseCause};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{EdgeAddress, MatchSpec, NodeId, Seat};
+use ironfield_protocol::{EdgeAddress, MatchSpec, NodeId, Seat, Time};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader};
+use std::ops::Range;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
@@ -314,7 +315,8 @@ fn freeze_the_players_edge() -> (bool, bool) {
     // A player joins its second edge only if the first has stalled for most of a second.
     let metrics = running.api.only(frozen.node.0 as usize - 1).metrics().unwrap();
     if !metrics.lines().any(|line| line == "ironfield_edge_players 4") {
-        return (false, !since_start.end().is_empty());
+        let is_long = |stall: &Range<Time>| stall.end - stall.start > Duration::from_millis(500);
+        return (false, since_start.end().iter().any(is_long));
     }
     let watch = StallWatch::begin(running.dir.path()).unwrap();
     running.cluster.signal(frozen.node, libc::SIGSTOP);

@@ -85,3 +85,22 @@ fn an_order_whose_line_cannot_be_written_is_not_carried_out() {
     assert!(json!(status)["room"]["phase"] != "ended");
     lab.api(2).call(&end).bytes();
 }
+
+#[test]
+fn a_connection_beyond_its_keys_share_is_served_however_much_it_asks_over_http_2() {
+    let lab = Lab::new(false).with_cell("");
+    let key = client(&lab, Scope::ReadOnly).key;
+    let header = format!("Authorization: Bearer {key}");
+    let share = Descriptors::shares().api / 8;
+    let _held: Vec<_> = (0..share).map(|_| ask(&lab, "GET /v1/key", &header)).collect();
+    let http = ironfield_server_api::Client::builder(Some(&lab.keys.trust()));
+    let http = http.http2_prior_knowledge().build().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        for _ in 0..40 {
+            let request = http.get(lab.url(1) + "/v1/key").bearer_auth(&key);
+            let answer = request.header("padding", "~".repeat(8000)).send().await;
+            assert_eq!(answer.unwrap().status(), 200);
+        }
+    });
+}
