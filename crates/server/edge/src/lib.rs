@@ -16,6 +16,7 @@ mod listeners;
 mod pass_shares;
 mod telemetry;
 mod transport;
+mod upstream_ids;
 mod websocket;
 mod worker;
 

@@ -12,6 +12,7 @@ use crate::egress::Egress;
 use crate::handle::{Command, Shared};
 use crate::listeners::Listener;
 use crate::pass_shares::NodeShares;
+use crate::upstream_ids::UpstreamIds;
 use crate::{Config, Tuning};
 use ironfield_core_edge::{Edge, Job, SWEEP, Stats, Task, UpstreamEffect};
 use ironfield_protocol::Time;
@@ -48,6 +49,7 @@ pub struct Worker {
     listeners: Vec<Listener>,
     clients: Clients,
     upstreams: PeerConnections,
+    upstream_ids: UpstreamIds,
     out: Vec<u8>,
     egress: Egress,
     /// When the thread last had nothing left to do.
@@ -91,6 +93,7 @@ impl Worker {
                 getrandom::u32().map_err(|it| io::Error::other(it.to_string()))?,
             ),
             upstreams: PeerConnections::new(upstream_poll.registry(), upstreams)?,
+            upstream_ids: UpstreamIds::default(),
             upstream_events: Events::with_capacity(EVENTS_MAX),
             out: Vec::new(),
             egress: Egress::default(),
@@ -224,15 +227,19 @@ impl Worker {
     }
 
     fn read_upstreams(&mut self, now: Time) {
-        let mut malformed = Vec::new();
+        let (mut malformed, ids) = (Vec::new(), &mut self.upstream_ids);
+        let own_cell = self.edge.cells().next();
         self.upstreams.poll(now, |event| match event {
-            PeerEvent::Up { node, format, .. } => self.edge.upstream_opened(now, node.id, node.cell, format),
-            PeerEvent::Down { node, .. } => self.edge.upstream_closed(now, node),
-            PeerEvent::Upcoming { node, bodies, .. } => self.edge.prefetch_for_frames(node, bodies),
+            PeerEvent::Up { connection, node, format, .. } => {
+                let id = ids.add(connection, (Some(node.cell) == own_cell).then_some(node.id));
+                self.edge.upstream_opened(now, id, node.cell, format);
+            }
+            PeerEvent::Down { connection, .. } => self.edge.upstream_closed(now, ids.remove(connection)),
+            PeerEvent::Upcoming { connection, bodies, .. } => self.edge.prefetch_for_frames(ids.of(connection), bodies),
             PeerEvent::Frame { connection, node, body, .. } => {
-                if let Err(error) = self.edge.upstream_frame(now, node, body) {
+                if let Err(error) = self.edge.upstream_frame(now, ids.of(connection), body) {
                     tracing::warn!(%node, %error, "closing the connection to a host that sent a malformed message");
-                    self.edge.upstream_closed(now, node);
+                    self.edge.upstream_closed(now, ids.of(connection));
                     malformed.push(connection);
                 }
             }
@@ -242,7 +249,7 @@ impl Worker {
 
     fn write_upstreams(&mut self, now: Time) {
         while let Some((node, effect)) = self.edge.poll_upstream(now, &mut self.out) {
-            let Some(connection) = self.upstreams.connection_to(node, Purpose::Edge) else {
+            let Some(connection) = self.upstream_ids.connection(node) else {
                 continue;
             };
             match effect {

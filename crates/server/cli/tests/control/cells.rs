@@ -218,6 +218,35 @@ fn a_gateway_without_etcd_learns_of_other_cells_from_its_hosts_and_denies_none()
 }
 
 #[test]
+fn an_edge_serves_the_matches_of_two_cells_whose_hosts_have_the_same_ids() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    for slot in [11, 12, 13, 21, 22, 23] {
+        let (id, cell) = (slot % 10, slot / 10);
+        lab.plan(slot, "host", &format!("--etcd http://{} --cell {cell} --id {id}", ports[0]));
+        lab.start(slot);
+    }
+    [11, 21].into_iter().for_each(|id| await_cells(&lab, id, 2));
+    let api = lab.api(11);
+    let create = |cell: u16| {
+        api.create(&cell.to_string(), json!({ "cell": cell, "spec": { "start_timeout_s": 600 } }))
+    };
+    let matches = [1, 2].map(create);
+    let edge = matches[1].passes[0].edges[0].clone();
+    let passes = matches.iter().flat_map(|created| created.passes.clone());
+    let players = Vec::from_iter(passes.map(|mut pass| {
+        pass.edges = vec![edge.clone()];
+        play(&pass, true)
+    }));
+    for id in matches.map(|created| created.status.id) {
+        api.status_once(id, |status| status.room.turns > 0);
+        api.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    }
+    players.into_iter().for_each(|player| assert!(player.join().is_ok()));
+}
+
+#[test]
 fn a_cell_whose_number_is_in_use_is_refused() {
     let mut lab = Lab::new(false).with_cell("");
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());

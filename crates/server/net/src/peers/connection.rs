@@ -9,7 +9,7 @@ use crate::keys::Proof;
 use ironfield_prefetch::GROUP;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::limits::UPSTREAM_FRAME_MAX;
-use ironfield_protocol::{Identity, NodeId, Time, frame};
+use ironfield_protocol::{CellId, Identity, NodeId, Time, frame};
 use ironfield_server_membership::{Entry, Rejection};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Read};
@@ -67,6 +67,7 @@ pub(super) enum Incoming<'a> {
 /// The node at the other end of a connection, and what the connection is for.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Remote {
+    pub cell: CellId,
     pub node: NodeId,
     pub purpose: Purpose,
 }

@@ -25,7 +25,7 @@ pub(super) fn deliver(
     loop {
         let max = connection.frame_max();
         if delivered % GROUP == 0
-            && let Some(Remote { node, purpose: Purpose::Edge }) = connection.remote
+            && let Some(Remote { node, purpose: Purpose::Edge, .. }) = connection.remote
             && let bodies @ [[_, ..], ..] = &connection.inbox.peek(max)
         {
             handle(PeerEvent::Upcoming { connection: connection.id, node, bodies });
@@ -34,7 +34,7 @@ pub(super) fn deliver(
         let incoming = connection.format.scope(|| connection.inbox.next(max));
         match (incoming.map_err(io::Error::other)?, connection.remote) {
             (None, _) => return Ok(()),
-            (Some(Incoming::Message(body)), Some(Remote { node, purpose })) => {
+            (Some(Incoming::Message(body)), Some(Remote { node, purpose, .. })) => {
                 handle(PeerEvent::Frame { connection: connection.id, node, purpose, body });
             }
             (Some(Incoming::Control(Control::KeepAlive)), Some(_)) => {}
@@ -114,7 +114,7 @@ fn admit(connection: &mut Connection, membership: &Membership, theirs: &Hello) -
         connection.stream.mark_local();
     }
     super::priority::mark(connection.stream.tcp(), purpose);
-    connection.remote = Some(Remote { node: node.id, purpose });
+    connection.remote = Some(Remote { cell: node.cell, node: node.id, purpose });
     connection.process = Some(Box::new(theirs.from.clone()));
     connection.is_foreign = node.cell != me.cell;
     if connection.dialed.is_none() {

@@ -259,9 +259,10 @@ impl PeerConnections {
         self.deadline
     }
 
-    /// The connection that this side dialed to `node`, while it is up.
+    /// The connection that this side dialed to `node` of its own cell, while it is up.
     pub fn connection_to(&self, node: NodeId, purpose: Purpose) -> Option<ConnectionId> {
-        let id = self.dialers.get(&Remote { node, purpose })?.connection?;
+        let cell = self.config.membership.me().cell;
+        let id = self.dialers.get(&Remote { cell, node, purpose })?.connection?;
         self.connections[id.slot()].remote.map(|_| id)
     }
 
@@ -375,7 +376,7 @@ impl PeerConnections {
             }
             None => tracing::debug!(%error, "a peer connection closed"),
         }
-        if let Some(Remote { node, purpose }) = connection.remote {
+        if let Some(Remote { node, purpose, .. }) = connection.remote {
             if !connection.is_foreign {
                 self.config.membership.update(|view| view.on_disconnected(node));
             }
@@ -405,7 +406,7 @@ impl PeerConnections {
             for &purpose in
                 self.config.dial.iter().filter(|&&p| p == Purpose::Edge || host.id != me)
             {
-                let remote = Remote { node: host.id, purpose };
+                let remote = Remote { cell: host.cell, node: host.id, purpose };
                 let mut dialer = old.remove(&remote).unwrap_or_default();
                 let address = host.peer_address.clone().unwrap_or_default();
                 dialer.aim(address, view.identity_of(host.cell, Some(host.id)));
@@ -429,7 +430,9 @@ impl PeerConnections {
     /// count.
     fn count_bytes(&mut self) {
         let me = self.config.membership.me().id;
-        let is_remote = |it: &&mut Connection| it.remote.is_some_and(|remote| remote.node != me);
+        let is_remote = |it: &&mut Connection| {
+            it.is_foreign || it.remote.is_some_and(|remote| remote.node != me)
+        };
         let remote = self.connections.iter_mut().map(|(_, it)| it).filter(is_remote);
         let sent = remote.map(|connection| connection.stream.take_wire_bytes()).sum();
         metrics::counter!("ironfield_peer_sent_bytes_total").increment(sent);
