@@ -13,18 +13,19 @@ The wall clock was read once, so that a later jump would expire nothing.
 
 ## Fix
 
-While the system's clock and the process's differ by over 2 s, the node asks the hosts of other machines for their
-time each second. It takes the system's time if that is nearer to the median, so one jump still expires nothing.
-`health` fails for a node that is a minute from the median.
+A node asks the hosts of other machines for their own time, at its start and then every 10 s. If it is over 5 s from
+the median, it reads the system's clock again if that agrees with the median, and otherwise borrows the median's
+time. So one jump still expires nothing. A borrowed time never votes, so an error cannot outlive the machines that
+have it. `health` fails for a node that is still a minute off.
 
 If most of a cell started with the same wrong time, that cannot be told from a jump of all their clocks. The new
 alert then fires, and the systemd unit waits for `time-sync.target` to make it rare.
 
 ## Test
 
-`a_node_that_started_with_a_wrong_clock_fails_health_until_the_systems_is_put_right`,
-`the_systems_time_is_taken_only_if_most_machines_bear_it_out`.
+`a_node_that_started_with_a_wrong_clock_goes_by_its_cells`, `a_clock_gives_way_only_to_most_machines`.
 
 ## Cost
 
-A new call between nodes, and a new field in their reports.
+A new call from each node to each host of its cell every 10 s, and a new field in reports. A node with the right
+time follows a majority that agrees on a wrong one.

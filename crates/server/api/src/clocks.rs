@@ -1,4 +1,4 @@
-//! Puts this node's clock right, if the system's was wrong when the process started.
+//! Keeps this node's clock with its cell's, even if the system's was wrong when the process started.
 
 use crate::rpc::Rpc;
 use crate::{Node, Result};
@@ -7,50 +7,56 @@ use ironfield_protocol::NodeInfo;
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-const CHECK_EVERY: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 
+/// The pause between comparisons doubles from the first of these to the second, since a wrong clock
+/// is most likely just after a start.
+const PAUSE_MIN: Duration = Duration::from_millis(100);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+
 impl Node {
-    /// Asks the cell's hosts for the time whenever the system's clock and the process's disagree.
     pub(crate) async fn keep_clock_right(&self) {
+        let mut pause = PAUSE_MIN;
         loop {
-            tokio::time::sleep(CHECK_EVERY).await;
-            if clock::skew_s().abs() * 1000.0 > clock::TOLERANCE_MS as f64
-                && let Some(by_ms) = clock::reconcile(self.clocks_of_other_machines().await)
-            {
+            tokio::time::sleep(pause).await;
+            pause = PAUSE_MAX.min(pause * 2);
+            let by_ms = clock::reconcile(self.leads_of_other_machines().await);
+            if by_ms.abs() > clock::TOLERANCE_MS {
                 tracing::warn!(
                     by_ms,
-                    "this process had the wrong time, and has taken the system's"
+                    "this node has moved its clock to agree with most of its cell"
                 );
             }
         }
     }
 
-    async fn clocks_of_other_machines(&self) -> Vec<u64> {
+    /// How many milliseconds each other machine with a host is ahead of this one.
+    async fn leads_of_other_machines(&self) -> Vec<i64> {
         let read = async |host: NodeInfo| {
             let answer = tokio::time::timeout(ANSWER_WITHIN, self.call(&host, &ReadClock)).await;
-            Some((host.machine, (answer.ok()?.ok()?, Instant::now())))
+            Some((host.machine, answer.ok()?.ok()? - own_unix_ms()))
         };
         let others = self.own_hosts().into_iter().filter(|host| host.machine != self.info.machine);
-        let readings = BTreeMap::from_iter(join_all(others.map(read)).await.into_iter().flatten());
-        readings
-            .into_values()
-            .map(|(unix_ms, at)| unix_ms + at.elapsed().as_millis() as u64)
-            .collect()
+        let leads = BTreeMap::from_iter(join_all(others.map(read)).await.into_iter().flatten());
+        leads.into_values().collect()
     }
 }
 
-/// Asks a node for its time, in milliseconds since 1970.
+fn own_unix_ms() -> i64 {
+    clock::own_unix().as_millis() as i64
+}
+
+/// Asks a node for its own machine's time, in milliseconds since 1970.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadClock;
 
 impl Rpc for ReadClock {
     const NAME: &str = "clock";
-    type Response = u64;
+    type Response = i64;
 
-    async fn handle(self, _: &Node) -> Result<u64> {
-        Ok(clock::unix_ms())
+    async fn handle(self, _: &Node) -> Result<i64> {
+        Ok(own_unix_ms())
     }
 }

@@ -177,7 +177,7 @@ impl Archive {
         ProbeAnswer {
             epoch: state.epoch,
             checked_against,
-            unix_s: ironfield_server_net::clock::unix_s(),
+            unix_s: ironfield_server_net::clock::own_unix().as_secs(),
         }
     }
 

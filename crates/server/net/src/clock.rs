@@ -1,8 +1,8 @@
 //! The process's clock. The system's wall clock is read once, at start, and is then advanced by the
 //! monotonic clock. So a later jump of the wall clock expires no ticket and no certificate.
 //!
-//! That reading may have been wrong, as before NTP has run. So the process takes the system's time
-//! again if the other machines bear it out: see [`reconcile`].
+//! That reading may have been wrong, as before NTP has run. So it is compared with those of the
+//! cell's other machines, and gives way if most of them disagree: see [`reconcile`].
 
 use ironfield_protocol::Time;
 use std::sync::LazyLock;
@@ -20,11 +20,14 @@ static ANCHOR: LazyLock<Anchor> =
 /// What the `clock_jump` fault switch has added to the system's wall clock.
 static JUMPED_S: AtomicI64 = AtomicI64::new(0);
 
-/// What has been added to the anchor's time since the start.
-static CORRECTED_MS: AtomicI64 = AtomicI64::new(0);
+/// What has been added to the anchor, by reading the system's clock again.
+static REREAD_MS: AtomicI64 = AtomicI64::new(0);
+
+/// What is added on top of that while this machine's time is far from the cell's.
+static BORROWED_MS: AtomicI64 = AtomicI64::new(0);
 
 /// A smaller difference between two clocks is not worth correcting.
-pub const TOLERANCE_MS: u64 = 2000;
+pub const TOLERANCE_MS: i64 = 5000;
 
 /// The monotonic time since the process started.
 pub fn now() -> Time {
@@ -47,10 +50,19 @@ pub fn thread_processor_time() -> Duration {
 
 /// The time since the Unix epoch, by this process's clock.
 pub fn unix() -> Duration {
-    let (anchored, ms) =
-        (ANCHOR.unix + ANCHOR.instant.elapsed(), CORRECTED_MS.load(Ordering::Relaxed));
-    let correction = Duration::from_millis(ms.unsigned_abs());
-    if ms < 0 { anchored.saturating_sub(correction) } else { anchored + correction }
+    shifted(own_unix(), &BORROWED_MS)
+}
+
+/// The same by this machine alone. This is its vote on the cell's time, which would be worth nothing
+/// if it were borrowed from the others.
+pub fn own_unix() -> Duration {
+    shifted(ANCHOR.unix + ANCHOR.instant.elapsed(), &REREAD_MS)
+}
+
+fn shifted(time: Duration, by_ms: &AtomicI64) -> Duration {
+    let ms = by_ms.load(Ordering::Relaxed);
+    let shift = Duration::from_millis(ms.unsigned_abs());
+    if ms < 0 { time.saturating_sub(shift) } else { time + shift }
 }
 
 pub fn unix_s() -> u64 {
@@ -66,23 +78,29 @@ pub fn skew_s() -> f64 {
     system_clock().as_secs_f64() - unix().as_secs_f64()
 }
 
-/// Takes the system's time if that is nearer than ours to the median of all clocks, ours included.
-/// `others_ms` has one for each other machine. Returns by how many milliseconds our clock moved.
-pub fn reconcile(others_ms: Vec<u64>) -> Option<i64> {
-    let (ours, system) = (unix_ms(), system_clock().as_millis() as u64);
-    let by_ms = system.cast_signed() - ours.cast_signed();
-    is_borne_out(system, ours, others_ms).then(|| {
-        CORRECTED_MS.fetch_add(by_ms, Ordering::Relaxed);
-        by_ms
-    })
+/// Puts this process's clock right. `leads_ms` says for each other machine how far its
+/// [`own_unix`] is ahead of ours. Returns by how many milliseconds [`unix`] has moved.
+pub fn reconcile(leads_ms: Vec<i64>) -> i64 {
+    let system_ms = system_clock().as_millis() as i64 - own_unix().as_millis() as i64;
+    let Some((reread, borrowed)) = corrections(system_ms, leads_ms) else { return 0 };
+    REREAD_MS.fetch_add(reread, Ordering::Relaxed);
+    reread + borrowed - BORROWED_MS.swap(borrowed, Ordering::Relaxed)
 }
 
-/// Of an even number of clocks there are two medians, and both must agree.
-fn is_borne_out(system: u64, ours: u64, mut clocks: Vec<u64>) -> bool {
-    clocks.push(ours);
-    clocks.sort_unstable();
-    let medians = [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]];
-    medians.iter().all(|median| median.abs_diff(system) + TOLERANCE_MS / 2 < median.abs_diff(ours))
+/// How far to move this machine's own time, and how much to borrow on top. It moves to the system's
+/// only if most machines bear that out, so one jump changes nothing. It is `None` without a majority.
+fn corrections(system_ms: i64, mut leads_ms: Vec<i64>) -> Option<(i64, i64)> {
+    leads_ms.push(0);
+    leads_ms.sort_unstable();
+    let count = leads_ms.len();
+    // Of an even number of clocks there are two medians, and they must agree.
+    let (low, high) = (leads_ms[(count - 1) / 2], leads_ms[count / 2]);
+    let is_near = |a: i64, b: i64| (a - b).abs() <= TOLERANCE_MS;
+    (count >= 2 && is_near(low, high)).then(|| match low {
+        median if is_near(median, 0) => (0, 0),
+        median if is_near(median, system_ms) => (system_ms, 0),
+        median => (0, median),
+    })
 }
 
 #[cfg(feature = "fault-switches")]
@@ -102,13 +120,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_systems_time_is_taken_only_if_most_machines_bear_it_out() {
-        let (right, wrong) = (90_000, 10_000);
-        assert!(is_borne_out(right, wrong, vec![right, right]));
-        assert!(is_borne_out(right, wrong, vec![right, right, 500_000]));
-        for others in [vec![], vec![wrong], vec![right, right], vec![right, wrong]] {
-            assert!(!is_borne_out(wrong, right, others), "a jump was followed");
+    fn a_clock_gives_way_only_to_most_machines() {
+        const HOUR: i64 = 3_600_000;
+        assert_eq!(corrections(0, vec![HOUR, HOUR]), Some((0, HOUR)));
+        assert_eq!(corrections(HOUR + 9, vec![HOUR, HOUR, 2 * HOUR]), Some((HOUR + 9, 0)));
+        // The system's clock has jumped, and perhaps another machine started with the same error.
+        for others in [vec![9], vec![9, -9], vec![9, HOUR]] {
+            assert_eq!(corrections(HOUR, others), Some((0, 0)));
         }
+        assert_eq!([vec![], vec![HOUR]].map(|others| corrections(HOUR, others)), [None; 2]);
     }
 
     #[test]

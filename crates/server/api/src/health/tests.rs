@@ -133,3 +133,10 @@ fn an_election_loop_is_a_problem_even_while_the_group_has_a_leader() {
         (1..=3).for_each(|host| group(cell, host).recent_elections = 1);
     });
 }
+
+#[test]
+fn a_clock_that_is_over_a_minute_from_the_others_is_a_problem() {
+    let mut evidence = sound_cell();
+    evidence.reports[0].unix_s = Some(-61);
+    assert!(evidence.problems().concat().starts_with("The clock of node 1 is 61 s"));
+}

@@ -74,12 +74,16 @@ fn an_order_that_changes_nothing_says_so() {
 }
 
 #[test]
-fn a_node_that_started_with_a_wrong_clock_fails_health_until_the_systems_is_put_right() {
+fn a_node_that_started_with_a_wrong_clock_goes_by_its_cells() {
     let mut lab = Lab::new(false).with_cell("");
     lab.restart_with_wrong_clock(1, -46800);
+    let assert_passes_are_good = |key| {
+        lab.await_members(2, 3);
+        let created = lab.api(1).create(key, serde_json::json!({}));
+        let now = ironfield_server_net::clock::unix_s();
+        assert!(lab.keys.tickets().verify(&created.passes[0].ticket, now).is_ok());
+    };
+    assert_passes_are_good("before the system's clock is put right");
     lab.switch(1, "clock_jump 46800");
-    lab.await_members(2, 3);
-    let created = lab.api(1).create("k", serde_json::json!({}));
-    let now = ironfield_server_net::clock::unix_s();
-    assert!(lab.keys.tickets().verify(&created.passes[0].ticket, now).is_ok());
+    assert_passes_are_good("after");
 }

@@ -125,8 +125,7 @@ impl Lab {
         self.server(id).process = Some(self.spawn(command, &format!("node-{id}")));
     }
 
-    /// Restarts host `id` on a machine whose wall clock is off, and waits until that is all that is
-    /// wrong with its cell.
+    /// Restarts host `id` on a machine whose wall clock is off.
     pub fn restart_with_wrong_clock(&mut self, id: u32, error_s: i32) {
         let (source, shim) =
             (root().join("crates/server/cli/tests/control"), self.path("clock.so"));
@@ -137,11 +136,6 @@ impl Lab {
         self.environment.push(("LD_PRELOAD", shim.display().to_string()));
         self.environment.push(("CLOCK_ERROR_S", error_s.to_string()));
         self.start(id);
-        until("only its clock is wrong", || {
-            let problems = self.api(id).try_get::<Cluster>("/v1/cluster")?.problems;
-            let words = format!("The clock of node {id} ");
-            matches!(&problems[..], [only] if only.starts_with(&words)).then_some(())
-        });
     }
 
     pub fn server(&mut self, id: u32) -> &mut Server {
