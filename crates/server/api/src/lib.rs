@@ -23,6 +23,7 @@ mod officials;
 mod overflow;
 mod passes;
 mod recorded;
+mod removal;
 mod replays;
 mod resolver;
 mod results;
