@@ -1,6 +1,6 @@
 //! The kinds of object that the archive holds.
 
-use ironfield_protocol::MatchId;
+use ironfield_protocol::{CellId, MatchId};
 use serde::{Deserialize, Serialize};
 
 /// Names one object in a cell's archive.
@@ -14,4 +14,20 @@ pub enum Name {
         stream: u64,
         number: u64,
     },
+    /// A batch that a retired cell has left in an archive that it shared with this one.
+    InheritedBatch {
+        cell: CellId,
+        stream: u64,
+        number: u64,
+    },
+}
+
+impl Name {
+    /// The name under which the object was written, and which it bears inside.
+    pub fn as_written(self) -> Name {
+        match self {
+            Name::InheritedBatch { stream, number, .. } => Name::Batch { stream, number },
+            own => own,
+        }
+    }
 }

@@ -2,13 +2,11 @@
 //! health. One that changed nothing is answered with an error that says why, so repeating a command
 //! is harmless.
 
-use crate::envelope::Target;
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
 use crate::members::ListMembers;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result, edge_list};
-use futures_util::future::join_all;
+use crate::{Error, Node, Result, edge_list, retirement};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{CellId, EdgeOrder, GroupId, NodeId};
@@ -40,7 +38,9 @@ pub enum AdminCommand {
     AcceptLoss(NodeId),
     AcceptDamage(GroupId),
     Remove(NodeId),
-    RetireCell(CellId),
+    CloseCell,
+    ReopenCell,
+    RetireCell { cell: CellId, accepts_loss: bool },
     AcceptArchive,
 }
 
@@ -72,7 +72,11 @@ impl Rpc for AdminCommand {
             }
             AdminCommand::AcceptArchive => node.accept_archive().await?,
             AdminCommand::Remove(id) => remove(node, id).await?,
-            AdminCommand::RetireCell(cell) => retire(node, cell).await?,
+            AdminCommand::CloseCell => retirement::close(node).await?,
+            AdminCommand::ReopenCell => retirement::reopen(node).await?,
+            AdminCommand::RetireCell { cell, accepts_loss } => {
+                retirement::retire(node, cell, accepts_loss).await?;
+            }
         }
         CheckHealth.handle(node).await
     }
@@ -145,27 +149,6 @@ async fn remove(node: &Node, id: NodeId) -> Result<()> {
         crate::removal::check(node, id).await.map_err(nothing_changed)?;
     }
     node.membership.update(|view| view.remove(id));
-    Ok(())
-}
-
-async fn retire(node: &Node, cell: CellId) -> Result<()> {
-    let view = node.membership.view();
-    if view.is_retired(cell) {
-        return Err(nothing_changed(format_args!("cell {cell} is already retired")));
-    }
-    // All are asked at once, so that those that are dead use up nobody's time.
-    let meant = view.identity_of(cell, None);
-    let ask = async |url| node.call_at(&Target::new(url, meant), &ListMembers).await;
-    let answers = join_all(node.entry_points_of(cell).into_iter().map(ask)).await;
-    if cell == node.info.cell || answers.iter().any(Result::is_ok) {
-        return Err(nothing_changed(format_args!(
-            "cell {cell} is still running; stop its nodes, and ask a node of another cell"
-        )));
-    }
-    let unknown = || Error::not_found(format_args!("no cell {cell} is known here"));
-    let retired = node.registry.retire(view.record(cell).ok_or_else(unknown)?.clone()).await;
-    retired.map_err(|error| Error::caused_by("recording that in etcd", error))?;
-    tracing::warn!(%cell, "an operator has retired a cell");
     Ok(())
 }
 

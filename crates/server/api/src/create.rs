@@ -14,6 +14,7 @@ use ironfield_core_host::{
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, PassGeneration, Seat, frame};
+use ironfield_server_membership::Stage;
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -136,7 +137,11 @@ impl Admission {
         if let Some(decision) = self.decided.get(&cell) {
             return decision.clone();
         }
-        let decision = node.admit(cell, Demand::Match { seats: self.seats }).await;
+        let decision = if *node.membership.view().stage(cell) == Stage::Open {
+            node.admit(cell, Demand::Match { seats: self.seats }).await
+        } else {
+            Err(Error::overloaded(format_args!("cell {cell} is closed to new matches")))
+        };
         self.decided.entry(cell).or_insert(decision).clone()
     }
 }

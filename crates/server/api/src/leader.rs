@@ -6,6 +6,7 @@ use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{GroupId, NodeId, NodeInfo, frame};
+use ironfield_server_membership::Stage;
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
 use std::sync::Mutex;
@@ -58,7 +59,15 @@ impl Rpc for AtCore {
                 + turns.len() as f64 / PRELOAD_BYTES_PER_S;
             node.preloading.book(Duration::from_secs_f64(worth_s)).await;
         }
-        Ok(node.host()?.core.call(self.0).await)
+        let stage = || node.membership.view().stage(node.info.cell).clone();
+        if matches!(self.0, Call::Allocate) && stage() >= Stage::Closed {
+            return Ok(Err(Refusal::Full));
+        }
+        let is_create = matches!(self.0, Call::Create { .. });
+        let result = node.host()?.core.call(self.0).await;
+        // A sealed cell may have been counted as empty, so nobody may come to rely on this match.
+        let is_too_late = is_create && result.is_ok() && stage() >= Stage::Sealed;
+        Ok(if is_too_late { Err(Refusal::Full) } else { result })
     }
 }
 

@@ -27,6 +27,7 @@ mod removal;
 mod replays;
 mod resolver;
 mod results;
+mod retirement;
 mod rpc;
 mod seed;
 pub mod telemetry;

@@ -65,9 +65,9 @@ impl Node {
     }
 
     /// The cell to ask about a match that may have ended. That of a retired cell can only be in the
-    /// archive, which this node's cell may share.
+    /// archive, which its heir shares.
     pub(crate) fn cell_to_read(&self, id: MatchId) -> CellId {
-        if self.membership.view().is_retired(id.cell()) { self.info.cell } else { id.cell() }
+        self.membership.view().heir_of(id.cell())
     }
 
     /// The members of any cell, with their statuses as a host of that cell knows them.

@@ -4,7 +4,7 @@ use crate::{
     Blob, Checksum, Difference, Lookup, Name, Probe, ProbeAnswer, Result, Summary, Whereabouts,
 };
 use ironfield_core_archive::Keeper;
-use ironfield_protocol::NodeId;
+use ironfield_protocol::{CellId, NodeId};
 
 /// Each call runs the method that its comment names on `host`, which may be this host.
 pub trait Cell: Sync {
@@ -12,6 +12,11 @@ pub trait Cell: Sync {
 
     /// Every host of the cell, this one included, whether or not it is up.
     fn keepers(&self) -> Vec<Keeper>;
+
+    /// The retired cells whose objects this one has taken over.
+    fn inherited(&self) -> Vec<CellId> {
+        Vec::new()
+    }
 
     /// [`Archive::answer_probe`](crate::Archive::answer_probe).
     fn probe(&self, host: NodeId, probe: Probe)

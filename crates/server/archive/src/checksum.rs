@@ -56,9 +56,9 @@ pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
     let blob = blob.clone();
     let check = move || match name {
         Name::Replay(id) => Ok(verify_replay(&blob)?.filter(|_| may_be_replay_of(id, &blob))),
-        Name::Status(_) | Name::Batch { .. } => {
+        Name::Status(_) | Name::Batch { .. } | Name::InheritedBatch { .. } => {
             let file = read_all(&blob)?;
-            Ok(verify_json(&file).filter(|_| may_be_named(name, &file)))
+            Ok(verify_json(&file).filter(|_| may_be_named(name.as_written(), &file)))
         }
     };
     // A file that is open and cannot be read has a bad sector, which is damage too.

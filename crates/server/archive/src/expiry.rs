@@ -68,7 +68,7 @@ impl Archive {
 
     /// Whether the next sweep will delete the object. If so, repair must not bring it back.
     pub(crate) fn is_expired(&self, cell: &impl Cell, name: Name, archived_unix_s: u64) -> bool {
-        let section = if matches!(name, Name::Batch { .. }) { FEED } else { REPLAYS };
+        let section = if matches!(name.as_written(), Name::Batch { .. }) { FEED } else { REPLAYS };
         self.cutoff(cell, section).is_ok_and(|cutoff| archived_unix_s < cutoff)
     }
 
@@ -92,7 +92,13 @@ impl Archive {
             // The gap is random, so that hosts which share an archive do not all list it together.
             let gap = SWEEP_EVERY_MAX.min(retention / 2);
             tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
-            let sweep = async { self.store.expire(section, self.cutoff(cell, section)?).await };
+            let sweep = async {
+                let (cutoff, mut deleted) = (self.cutoff(cell, section)?, 0);
+                for owner in [self.store.cell].into_iter().chain(cell.inherited()) {
+                    deleted += self.store.expire(section, owner, cutoff).await?;
+                }
+                anyhow::Ok(deleted)
+            };
             match sweep.await {
                 Ok(0) => {}
                 Ok(deleted) => tracing::info!(section, deleted, "expired old parts of the archive"),

@@ -39,6 +39,13 @@ impl Folder {
         File::open(parent_of(&path))?.sync_all()
     }
 
+    pub fn create_empty(&self, path: &str) -> io::Result<()> {
+        let path = self.root.join(path);
+        create_durably(parent_of(&path))?;
+        File::create(&path)?.sync_all()?;
+        File::open(parent_of(&path))?.sync_all()
+    }
+
     /// Replaces a damaged object atomically and durably.
     pub fn replace(&self, name: Name, blob: &Blob, archived_unix_s: u64) -> io::Result<()> {
         self.draft(blob, archived_unix_s)?.persist(self.path(name))?;

@@ -64,13 +64,15 @@ impl Archive {
     pub async fn accept_gaps(&self, cell: &impl Cell) -> Result<bool> {
         let (gaps, mut is_changed) = (self.gaps.all().clone(), false);
         for name in gaps.into_keys() {
-            let (Name::Batch { number, .. }, Lookup::Absent) = (name, self.find(cell, name).await)
+            let (Name::Batch { number, .. }, Lookup::Absent) =
+                (name.as_written(), self.find(cell, name).await)
             else {
                 continue;
             };
             // The batch before it is still read if it exists, and is not waited for if it does not.
             let (previous, events) = (number.checked_sub(1), Vec::new());
-            let empty = Batch { name: Some(name), previous, previous_unix_s: 0, events };
+            let empty =
+                Batch { name: Some(name.as_written()), previous, previous_unix_s: 0, events };
             let file = checksum::with_checksum(&serde_json::to_vec(&empty)?);
             let date = self.date_of_new_object()?;
             let hosts = self.other_keepers(cell, |_| true).chain([cell.me()]);

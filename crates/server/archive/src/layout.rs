@@ -5,6 +5,7 @@
 //! replays/<cell>/<group>/<match>.json          its last status
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed
 //! cells/<cell>/mark                            what tells this archive from another
+//! cells/<cell>/tokens/<number>                 left by a host of a cell that is being retired
 //! ```
 
 use crate::Name;
@@ -28,7 +29,9 @@ impl Partition {
     pub fn of(name: Name) -> Partition {
         match name {
             Name::Replay(id) | Name::Status(id) => Partition::Group(id.group()),
-            Name::Batch { stream, .. } => Partition::Stream(stream),
+            Name::Batch { stream, .. } | Name::InheritedBatch { stream, .. } => {
+                Partition::Stream(stream)
+            }
         }
     }
 
@@ -57,17 +60,22 @@ pub fn mark_path(cell: CellId) -> String {
     format!("cells/{cell}/mark")
 }
 
+pub fn tokens_path(cell: CellId) -> String {
+    format!("cells/{cell}/tokens")
+}
+
 pub fn path(cell: CellId, name: Name) -> String {
     // A shared archive also holds the matches of retired cells, which any cell may read.
     let cell = match name {
         Name::Replay(id) | Name::Status(id) => id.cell(),
         Name::Batch { .. } => cell,
+        Name::InheritedBatch { cell, .. } => cell,
     };
     let partition = Partition::of(name).path(cell);
     match name {
         Name::Replay(id) => format!("{partition}/{id}.replay"),
         Name::Status(id) => format!("{partition}/{id}.json"),
-        Name::Batch { number, .. } => {
+        Name::Batch { number, .. } | Name::InheritedBatch { number, .. } => {
             format!("{partition}/{}/{number}.json", number / BATCHES_PER_SHELF)
         }
     }

@@ -266,9 +266,9 @@ impl Store {
         Ok(blocking(move || Ok(summary.difference(&names))).await?)
     }
 
-    /// The feed's streams, in order.
-    pub async fn streams(&self) -> Result<Vec<u64>> {
-        let streams = self.numbers_in(format!("{FEED}/{}", self.cell)).await?;
+    /// The streams of a cell's feed, in order.
+    pub async fn streams(&self, cell: CellId) -> Result<Vec<u64>> {
+        let streams = self.numbers_in(format!("{FEED}/{cell}")).await?;
         ensure!(
             !streams.is_empty() || self.is_in_place().await?,
             "the archive is not in its place"
@@ -277,8 +277,14 @@ impl Store {
     }
 
     /// The numbers of a stream's batches from `from` on: at least `enough` of them, or all.
-    pub async fn batches(&self, stream: u64, from: u64, enough: usize) -> Result<Vec<u64>> {
-        let (path, mut numbers) = (Partition::Stream(stream).path(self.cell), Vec::new());
+    pub async fn batches(
+        &self,
+        cell: CellId,
+        stream: u64,
+        from: u64,
+        enough: usize,
+    ) -> Result<Vec<u64>> {
+        let (path, mut numbers) = (Partition::Stream(stream).path(cell), Vec::new());
         for shelf in self.numbers_in(path.clone()).await? {
             if shelf >= from / BATCHES_PER_SHELF && numbers.len() < enough {
                 let shelved = self.numbers_in(format!("{path}/{shelf}")).await?;
@@ -286,6 +292,25 @@ impl Store {
             }
         }
         Ok(numbers)
+    }
+
+    /// Leaves a token, by which a host of another cell can tell that it sees this very store.
+    pub async fn leave_token(&self, token: u64) -> Result<()> {
+        if self.tokens(self.cell).await?.contains(&token) {
+            return Ok(());
+        }
+        let path = format!("{}/{token}", layout::tokens_path(self.cell));
+        match &self.place {
+            Place::Folder(..) => self.in_folder(move |folder| folder.create_empty(&path)).await,
+            Place::Bucket(bucket) => {
+                bucket.create(&path.into(), Blob::Memory(Default::default())).await
+            }
+        }
+    }
+
+    /// The tokens that hosts of `cell` have left here.
+    pub async fn tokens(&self, cell: CellId) -> Result<Vec<u64>> {
+        self.numbers_in(layout::tokens_path(cell)).await
     }
 
     async fn numbers_in(&self, path: String) -> Result<Vec<u64>> {
@@ -297,10 +322,15 @@ impl Store {
         Ok(numbers)
     }
 
-    /// Deletes what this cell put under `section` before that time, and counts the objects.
-    pub(crate) async fn expire(&self, section: &str, before_unix_s: u64) -> Result<usize> {
+    /// Deletes what `cell` put under `section` before that time, and counts the objects.
+    pub(crate) async fn expire(
+        &self,
+        section: &str,
+        cell: CellId,
+        before_unix_s: u64,
+    ) -> Result<usize> {
         let (objects, mut deleted) = (self.reach_own()?, 0);
-        let mut listing = objects.list(Some(&format!("{section}/{}", self.cell).into()));
+        let mut listing = objects.list(Some(&format!("{section}/{cell}").into()));
         while let Some(object) = listing.try_next().await? {
             if object.last_modified.timestamp() < before_unix_s as i64 {
                 match objects.delete(&object.location).await {

@@ -56,9 +56,23 @@ enum Command {
     /// Go on with the archive as the hosts find it now: in the new place that all are set to use, or
     /// without the batches of the feed that `health` reports as missing. What it lacks is lost
     AcceptArchive,
-    /// Record that another cell, whose nodes are stopped, is gone for good. Its number cannot be
-    /// used again
-    RetireCell { number: CellId },
+    /// Close a running cell to new matches, before retiring it. Exits with 0 only once its last
+    /// match is archived, so that its nodes may be stopped; repeat it until then
+    CloseCell {
+        number: CellId,
+        /// Let it take new matches again
+        #[arg(long)]
+        undo: bool,
+    },
+    /// Record that another cell, which was closed and is stopped, is gone for good. The cell that is
+    /// asked serves its replays and results from then on. Its number cannot be used again
+    RetireCell {
+        number: CellId,
+        /// Retire it although it was not closed, or its archive is not shared: what it has not put
+        /// in a shared archive is lost
+        #[arg(long)]
+        accept_loss: bool,
+    },
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
@@ -76,9 +90,13 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::GiveUp { host, undo: true } => on(Method::DELETE, host, "/give-up"),
         Command::Remove { node } => on(Method::DELETE, node, ""),
         Command::AcceptLoss { host } => on(Method::POST, host, "/accept-loss"),
-        Command::RetireCell { number } => {
-            client.request(Method::POST, &format!("/v1/cells/{number}/retire"))
+        Command::CloseCell { number, undo } => {
+            let method = if *undo { Method::DELETE } else { Method::POST };
+            client.request(method, &format!("/v1/cells/{number}/close"))
         }
+        Command::RetireCell { number, accept_loss } => client
+            .request(Method::POST, &format!("/v1/cells/{number}/retire"))
+            .query(&[("accept_loss", accept_loss)]),
         Command::AcceptArchive => client.request(Method::POST, "/v1/cluster/accept-archive"),
         Command::AcceptDamage { group } => {
             client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))

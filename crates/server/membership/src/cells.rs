@@ -18,13 +18,32 @@ pub struct CellRecord {
     /// It rises with each change, so that an old record cannot take the place of a newer one.
     #[serde(default)]
     pub version: u64,
+    #[serde(default)]
+    pub stage: Stage,
+    /// The cell that retired it, which serves its replays and results from then on.
+    #[serde(default)]
+    pub heir: Option<CellId>,
+}
+
+/// How far a cell has come on its way to retirement.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    #[default]
+    Open,
+    /// It allocates no new match.
+    Closed,
+    /// Nor does it confirm a match that was allocated earlier, so its matches can be counted.
+    Sealed,
+    /// It is sealed, and every host has said that it holds no match. Each has left one of these
+    /// tokens in its archive, by which another cell can tell that it shares that archive.
+    Empty { tokens: Vec<u64> },
 }
 
 impl CellRecord {
     /// The order of the records of one cell. It is total, so all nodes come to agree.
     pub(crate) fn outranks(&self, other: &CellRecord) -> bool {
-        (self.retired, self.version, &self.contacts)
-            > (other.retired, other.version, &other.contacts)
+        let rank = |it: &CellRecord| (it.retired, it.version, it.heir);
+        (rank(self), &self.stage, &self.contacts) > (rank(other), &other.stage, &other.contacts)
     }
 }
 
@@ -92,13 +111,31 @@ impl View {
         self.record(cell).is_some_and(|record| record.retired)
     }
 
+    pub fn stage(&self, cell: CellId) -> &Stage {
+        self.record(cell).map_or(&Stage::Open, |record| &record.stage)
+    }
+
+    /// The cell that answers for the matches and the feed of `cell`: itself, until it is retired.
+    pub fn heir_of(&self, cell: CellId) -> CellId {
+        let next = |&cell: &CellId| self.record(cell)?.heir;
+        // Two cells that were cut off from each other may each have retired the other.
+        let mut line = std::iter::successors(Some(cell), next).take(self.records.len() + 1);
+        line.find(|&cell| !self.is_retired(cell)).unwrap_or(self.me().info.cell)
+    }
+
+    /// The retired cells that this node's cell answers for.
+    pub fn inherited_cells(&self) -> Vec<CellId> {
+        let retired = self.records.keys().copied().filter(|&cell| self.is_retired(cell));
+        retired.filter(|&cell| self.heir_of(cell) == self.me().info.cell).collect()
+    }
+
     /// Takes a list of cells from a peer or from the disk.
     pub(crate) fn merge_records(&mut self, records: Vec<CellRecord>) -> bool {
         records.into_iter().fold(false, |changed, it| changed | self.merge_record(it))
     }
 
     /// Takes in a record, unless a later one is known or it would give a number to a second cell.
-    pub(crate) fn merge_record(&mut self, record: CellRecord) -> bool {
+    pub fn merge_record(&mut self, record: CellRecord) -> bool {
         let cell = record.identity.cell;
         let is_stranger = record.identity.check(self.identity_of(cell, None)).is_err();
         if is_stranger || self.record(cell).is_some_and(|known| !record.outranks(known)) {

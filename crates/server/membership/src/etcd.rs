@@ -134,6 +134,12 @@ impl Etcd {
         Ok(body.succeeded.then(|| Change { name: name.into(), value: Some(value), revision }))
     }
 
+    pub(crate) async fn get(&self, prefix: &str, name: &str) -> Result<Vec<Change>> {
+        let body =
+            self.call("kv/range", json!({ "key": BASE64.encode(format!("{prefix}{name}")) }));
+        body.await?.kvs.into_iter().map(|pair| pair.into_change(prefix)).collect()
+    }
+
     /// Returns everything under `prefix`, and a watch that starts at the next revision.
     pub(crate) async fn watch(&self, prefix: &str) -> Result<(Vec<Change>, Watch)> {
         let mut range = range_of(prefix);

@@ -36,12 +36,12 @@ mod versions;
 mod view;
 
 pub use admission::Rejection;
-pub use cells::CellRecord;
+pub use cells::{CellRecord, Stage};
 pub use entry::{Entry, RunId};
 pub use etcd::Etcd;
 pub use liveness::{Liveness, Member, Status};
 pub use load::{Effort, GroupLoad, Load, NodeLimits, NodeLoad};
-pub use registry::Registry;
+pub use registry::{Draft, Registry};
 pub use signed::Secrets;
 pub use tenure::Ousted;
 pub use versions::Versions;

@@ -14,7 +14,7 @@ mod published;
 use crate::etcd::Etcd;
 use crate::signed::Secrets;
 use crate::{CellRecord, Membership, Ousted, View};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ironfield_protocol::{CellId, NodeId};
 use published::Published;
 use std::sync::Arc;
@@ -55,6 +55,24 @@ pub struct Registry {
     secrets: Arc<dyn Fn() -> Secrets + Send + Sync>,
 }
 
+/// A cell's record that an operator's command is changing.
+pub struct Draft<'a> {
+    registry: &'a Registry,
+    etcd: &'a Etcd,
+    published: Published,
+    pub record: CellRecord,
+}
+
+impl Draft<'_> {
+    /// Writes the record as its next version. It fails if anybody else has written one meanwhile.
+    pub async fn save(&mut self) -> Result<()> {
+        self.record.version = self.record.version.saturating_add(1);
+        let written = self.registry.write(self.etcd, &mut self.published, self.record.clone());
+        ensure!(written.await?, "the cell's record has just changed; give the command again");
+        Ok(())
+    }
+}
+
 impl Registry {
     /// Keeps `membership` and `etcd` in step for as long as the current Tokio runtime lives.
     /// `secrets` gives those that records are signed with at present.
@@ -70,14 +88,16 @@ impl Registry {
         registry
     }
 
-    /// Records in etcd that the cell of `record` is retired.
-    pub async fn retire(&self, record: CellRecord) -> Result<()> {
-        let etcd = self.etcd.as_ref().context("this node has no `--etcd`")?;
-        let record = CellRecord { retired: true, contacts: Vec::new(), ..record };
-        let key = cell_key(record.identity.cell);
-        etcd.put(&key, &(self.secrets)().sign(&key, &record)?).await?;
-        self.membership.update(|view| view.merge_record(record));
-        Ok(())
+    /// Reads the record of `cell` afresh, in order to change it.
+    pub async fn draft(&self, cell: CellId) -> Result<Draft<'_>> {
+        let etcd = self.etcd.as_ref().context("this host has no `--etcd`")?;
+        let mut published = Published::new((self.secrets)());
+        published.take_cells(&self.membership, etcd.get(CELLS, &cell.to_string()).await?)?;
+        let record = self.membership.view().record(cell).cloned();
+        let record = record.with_context(|| format!("cell {cell} has not been published"))?;
+        let there = published.record(cell).map(|it| it.record.identity);
+        ensure!(there.is_none_or(|it| it == record.identity), "it lists another cell {cell}");
+        Ok(Draft { registry: self, etcd, published, record })
     }
 
     async fn follow_for_ever(self, etcd: Etcd) {

@@ -4,7 +4,7 @@ use super::failed;
 use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
-use ironfield_protocol::{NodeId, NodeInfo};
+use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_archive::{
     Blob, Cell, Checksum, Difference, Keeper, Lookup, Name, ProbeAnswer, Summary, Whereabouts,
 };
@@ -24,6 +24,10 @@ impl Cell for Node {
             machine: host.machine,
         };
         self.own_hosts().into_iter().map(keeper).collect()
+    }
+
+    fn inherited(&self) -> Vec<CellId> {
+        self.membership.view().inherited_cells()
     }
 
     async fn probe(

@@ -121,6 +121,7 @@ fn rpcs() -> Vec<Route> {
         route::<create::Deliver>(),
         route::<results::ListBatches>(),
         route::<results::ReadResults>(),
+        route::<crate::retirement::ConfirmEmpty>(),
         route::<health::GetReport>(),
         route::<health::CheckHealth>(),
         route::<leader::AtCore>(),

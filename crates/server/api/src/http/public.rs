@@ -34,6 +34,11 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
             node.call_cell(cell.or_own(&node), &command(id)).await.map(Reply)
         }
     };
+    let on_cell = |command: AdminCommand| {
+        async move |State(node): Shared, Id(cell): Id<CellId>| {
+            node.call_cell(cell, &command).await.map(Reply)
+        }
+    };
     let give_up = |host| AdminCommand::GiveUp { host, given_up: true };
     let take_back = |host| AdminCommand::GiveUp { host, given_up: false };
     ScopedRoutes::new(node)
@@ -56,6 +61,8 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Operator, "/v1/cluster/init", post(init))
         .add(Operator, "/v1/cluster/accept-archive", post(accept_archive))
         .add(Operator, "/v1/groups/{id}/accept-damage", post(accept_damage))
+        .add(Operator, "/v1/cells/{id}/close", post(on_cell(AdminCommand::CloseCell)))
+        .add(Operator, "/v1/cells/{id}/close", delete(on_cell(AdminCommand::ReopenCell)))
         .add(Operator, "/v1/cells/{id}/retire", post(retire_cell))
         .add(Operator, "/v1/nodes", post(add_node))
         .add(Operator, "/v1/nodes/{id}", delete(on_node(AdminCommand::Remove)))
@@ -84,12 +91,22 @@ async fn accept_damage(
     node.call_cell(cell.or_own(&node), &AdminCommand::AcceptDamage(group)).await.map(Reply)
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Retirement {
+    /// The cell that becomes the heir.
+    cell: Option<CellId>,
+    #[serde(default)]
+    accept_loss: bool,
+}
+
 async fn retire_cell(
     State(node): Shared,
-    Id(retired): Id<CellId>,
-    Query(cell): Query<InCell>,
+    Id(cell): Id<CellId>,
+    Query(query): Query<Retirement>,
 ) -> Result<impl IntoResponse> {
-    node.call_cell(cell.or_own(&node), &AdminCommand::RetireCell(retired)).await.map(Reply)
+    let command = AdminCommand::RetireCell { cell, accepts_loss: query.accept_loss };
+    node.call_cell(query.cell.unwrap_or(node.info.cell), &command).await.map(Reply)
 }
 
 /// The answer to a create. The audit line takes the new match's id from its `Location`.
@@ -225,8 +242,9 @@ async fn results(
     State(node): Shared,
     Query(query): Query<ResultsQuery>,
 ) -> Result<impl IntoResponse> {
-    let request = ReadResults::from_cursor(&query.cursor)?;
-    let mut page = node.call_cell(query.cell.unwrap_or(node.info.cell), &request).await?;
+    let cell = query.cell.unwrap_or(node.info.cell);
+    let request = ReadResults::from_cursor(cell, &query.cursor)?;
+    let mut page = node.call_cell(node.membership.view().heir_of(cell), &request).await?;
     if let Some(search) = query.search {
         page = crate::results::narrow(&page, &search)?;
     }

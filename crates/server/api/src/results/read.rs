@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
-use ironfield_protocol::{NodeId, frame};
+use ironfield_protocol::{CellId, NodeId, frame};
 use ironfield_server_archive::{Batch, COPIES_NEEDED, Cell, Name, with_failure_domains};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,22 +16,29 @@ use std::collections::{BTreeMap, BTreeSet};
 const PAGE_EVENTS: usize = 500;
 const BATCHES_PER_STREAM: usize = 64;
 
+/// A stream's number, which is random, and the cell that wrote it.
+type Stream = (u64, CellId);
+
 /// The next batch to read in each stream.
 type Cursor = BTreeMap<u64, u64>;
 
 /// Asks a host for the next page of results. The response is a `FeedPage`, already encoded as JSON.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct ReadResults(Cursor);
+pub struct ReadResults {
+    /// The host's own cell, or a retired one of which that is the heir.
+    cell: CellId,
+    cursor: Cursor,
+}
 
 impl ReadResults {
     /// Parses a cursor. An empty one starts at the oldest event that is still kept.
-    pub fn from_cursor(text: &str) -> Result<ReadResults> {
+    pub fn from_cursor(cell: CellId, text: &str) -> Result<ReadResults> {
         if text.is_empty() {
-            return Ok(ReadResults(Cursor::new()));
+            return Ok(ReadResults { cell, cursor: Cursor::new() });
         }
         let cursor = BASE64.decode(text).ok().and_then(|bytes| frame::decode(&bytes).ok());
         cursor
-            .map(ReadResults)
+            .map(|cursor| ReadResults { cell, cursor })
             .ok_or_else(|| Error::bad_request("that is not a cursor of this feed"))
     }
 }
@@ -41,23 +48,30 @@ impl Rpc for ReadResults {
     type Response = Bytes;
 
     async fn handle(self, node: &Node) -> Result<Bytes> {
-        let ReadResults(mut cursor) = self;
+        let (ReadResults { cell, mut cursor }, own) = (self, node.info.cell);
+        // An heir's feed includes those that it has inherited, since their cells are no longer listed.
+        let cells = if cell == own { [vec![own], node.inherited()].concat() } else { vec![cell] };
         let (archive, keepers) = (&node.host()?.archive, node.archive_keepers());
-        let lists = node.call_each(&keepers, &ListBatches(cursor.clone())).await;
+        let lists = node.call_each(&keepers, &ListBatches { cells, cursor: cursor.clone() }).await;
         if let Some(Err(error)) = lists.first().filter(|_| lists.iter().all(Result::is_err)) {
             return Err(error.clone());
         }
-        let mut listed: BTreeMap<u64, BTreeSet<u64>> = BTreeMap::new();
+        let mut listed: BTreeMap<Stream, BTreeSet<u64>> = BTreeMap::new();
         for (stream, numbers) in lists.iter().flatten().flatten() {
             listed.entry(*stream).or_default().extend(numbers);
         }
         if lists.iter().all(Result::is_ok) {
-            cursor.retain(|stream, _| listed.contains_key(stream));
+            let streams = BTreeSet::from_iter(listed.keys().map(|&(stream, _)| stream));
+            cursor.retain(|stream, _| streams.contains(stream));
         }
         let (mut events, mut held_up) = (Vec::new(), Ok(()));
-        for (stream, numbers) in listed {
+        for ((stream, cell), numbers) in listed {
             let fetch = |number, date| async move {
-                archive.find_batch(node, Name::Batch { stream, number }, date).await.map_err(failed)
+                let name = match cell == own {
+                    true => Name::Batch { stream, number },
+                    false => Name::InheritedBatch { cell, stream, number },
+                };
+                archive.find_batch(node, name, date).await.map_err(failed)
             };
             let next = cursor.entry(stream).or_default();
             held_up = held_up.and(read_stream(fetch, numbers, next, &mut events).await);
@@ -127,21 +141,26 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
     Ok(())
 }
 
-/// Asks a host for every stream in its archive, each with the numbers of its next few batches after
+/// Asks a host for every stream of `cells`, each with the numbers of its next few batches after
 /// the cursor.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct ListBatches(Cursor);
+pub struct ListBatches {
+    cells: Vec<CellId>,
+    cursor: Cursor,
+}
 
 impl Rpc for ListBatches {
     const NAME: &str = "batches";
-    type Response = Vec<(u64, Vec<u64>)>;
+    type Response = Vec<(Stream, Vec<u64>)>;
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
         let (archive, mut streams) = (node.host()?.archive.store(), Vec::new());
-        for stream in archive.streams().await.map_err(failed)? {
-            let from = self.0.get(&stream).copied().unwrap_or(0);
-            let numbers = archive.batches(stream, from, BATCHES_PER_STREAM).await;
-            streams.push((stream, numbers.map_err(failed)?));
+        for cell in self.cells {
+            for stream in archive.streams(cell).await.map_err(failed)? {
+                let from = self.cursor.get(&stream).copied().unwrap_or(0);
+                let numbers = archive.batches(cell, stream, from, BATCHES_PER_STREAM).await;
+                streams.push(((stream, cell), numbers.map_err(failed)?));
+            }
         }
         Ok(streams)
     }

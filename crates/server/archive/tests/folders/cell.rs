@@ -64,8 +64,8 @@ pub fn bytes(blob: &Blob) -> Vec<u8> {
 /// The results in this store's part of the feed.
 pub async fn results(store: &Store) -> Vec<MatchStatus> {
     let mut results = Vec::new();
-    for stream in store.streams().await.unwrap() {
-        for number in store.batches(stream, 0, usize::MAX).await.unwrap() {
+    for stream in store.streams(CellId(0)).await.unwrap() {
+        for number in store.batches(CellId(0), stream, 0, usize::MAX).await.unwrap() {
             let file = store.get(Name::Batch { stream, number }).await.unwrap().found().unwrap();
             for event in read_json::<Batch>(file).await.unwrap().events {
                 let FeedEvent::Result { status } = event else { continue };

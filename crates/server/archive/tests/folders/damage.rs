@@ -1,6 +1,7 @@
 //! Files that pass their checksum, or cannot be opened, and are not good copies.
 
 use crate::cell::{ID, bytes, in_a_cell, until, version};
+use ironfield_protocol::CellId;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::replay::{Codec, Header, Replay};
@@ -17,7 +18,7 @@ async fn a_file_with_another_objects_contents_is_damaged() {
         let status = MatchStatus { id: other, ..version(0).0 };
         host.archive().add_match(&host, status, Some(replay)).await.unwrap();
         let store = host.archive().store();
-        let stream = store.streams().await.unwrap()[0];
+        let stream = store.streams(CellId(0)).await.unwrap()[0];
         let [first, second] = [0, 1].map(|number| Name::Batch { stream, number });
         for (name, source) in [
             (Name::Replay(ID), Name::Replay(other)),

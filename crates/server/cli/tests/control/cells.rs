@@ -123,7 +123,7 @@ fn a_retry_gets_the_same_match_after_a_cell_is_added_and_after_it_is_retired() {
     let retire = |lab: &Lab| lab.api(11).call("POST /v1/cells/2/retire");
     retire(&lab).assert_refused(409, ProblemCode::Conflict, "still running");
     [21, 22, 23].into_iter().for_each(|id| lab.kill(id));
-    lab.run_ok(11, "admin retire-cell 2");
+    lab.run_ok(11, "admin retire-cell 2 --accept-loss");
     retire(&lab).assert_refused(409, ProblemCode::Conflict, "already retired");
     await_cells(&lab, 12, 1);
     assert_eq!(create(&lab, 11, 0..20), first);

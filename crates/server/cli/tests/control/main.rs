@@ -22,6 +22,7 @@ mod operator;
 mod passes;
 mod player;
 mod removal;
+mod retirement;
 mod scopes;
 mod season;
 mod settings;

@@ -73,7 +73,10 @@ fn every_operation_works_over_tls_as_it_is_described() {
     // This one only in a new cell that lacks a host, and the next only with a second cell.
     api.call("POST /v1/cluster/init").assert_refused(409, Conflict, "already founded");
     api.call("POST /v1/cells/0/retire").assert_refused(409, Conflict, "still running");
-    api.covered.borrow_mut().extend(["acceptDamage", "initCell", "retireCell"].map(String::from));
+    api.call("POST /v1/cells/0/close").assert_refused(409, Conflict, "no other cell");
+    api.call("DELETE /v1/cells/0/close").assert_refused(409, Conflict, "not closed");
+    let refused = ["acceptDamage", "initCell", "closeCell", "reopenCell", "retireCell"];
+    api.covered.borrow_mut().extend(refused.map(String::from));
     [3, 4].into_iter().for_each(|id| lab.kill(id));
     api.call("DELETE /v1/nodes/4").bytes();
     api.call("POST /v1/nodes/3/accept-loss").bytes();

@@ -80,7 +80,7 @@ impl Published {
         self.entries.insert(record.info.id, Genuine { record, will_last: true });
     }
 
-    fn record(&self, cell: CellId) -> Option<&Genuine<CellRecord>> {
+    pub fn record(&self, cell: CellId) -> Option<&Genuine<CellRecord>> {
         self.cells.get(&cell)?.genuine.as_ref()
     }
 

@@ -44,7 +44,9 @@ impl Oracle {
         let (part, ids) = match name {
             Name::Replay(id) => (Part::Replay, vec![id]),
             Name::Status(id) => (Part::Status, vec![id]),
-            Name::Batch { .. } => (Part::Result, self.results_in(name, bytes)),
+            Name::Batch { .. } | Name::InheritedBatch { .. } => {
+                (Part::Result, self.results_in(name, bytes))
+            }
         };
         for id in ids {
             self.archived.holders.entry((id, part)).or_default().insert(machine);

@@ -1,0 +1,104 @@
+//! Retiring a cell by the runbook, and every short cut that would lose a replay or a result.
+
+use crate::cells::{await_cells, join, start_etcd};
+use crate::lab::{Lab, text, until};
+use ironfield_loadtest::cluster::{ChildGuard, disk};
+use ironfield_protocol::api::{FeedEvent, FeedPage, ProblemCode};
+use ironfield_protocol::{CellId, MatchId};
+use serde_json::json;
+
+const LEAVING: [u32; 3] = [21, 22, 23];
+
+/// Cells 1 and 2. `flags` are for the hosts of cell 1.
+fn two_cells(flags: &str) -> (Lab, ChildGuard) {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let etcd = start_etcd(&lab, "etcd", ports);
+    for id in [11, 12, 13] {
+        lab.plan(id, "host", &format!("--etcd http://{} --cell 1 {flags}", ports[0]));
+        lab.start(id);
+    }
+    LEAVING.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    [11, 12, 21, 22, 23].into_iter().for_each(|id| await_cells(&lab, id, 2));
+    (lab, etcd)
+}
+
+#[track_caller]
+fn assert_refused(lab: &Lab, command: &str, words: &str) {
+    let output = lab.run(11, command);
+    assert!(!output.status.success() && text(&output).contains(words), "{}", text(&output));
+}
+
+fn close_and_stop(lab: &mut Lab) {
+    until("the cell is empty", || lab.run(11, "admin close-cell 2").status.success().then_some(()));
+    LEAVING.into_iter().for_each(|id| lab.kill(id));
+}
+
+fn feed(lab: &Lab, query: &str) -> (Vec<MatchId>, String) {
+    let page: FeedPage = until("a page", || lab.api(12).try_get(&format!("/v1/feed?{query}")));
+    let result = |event| match event {
+        FeedEvent::Result { status } => Some(status.id),
+        FeedEvent::Divergence { .. } => None,
+    };
+    (page.events.into_iter().filter_map(result).collect(), page.cursor)
+}
+
+#[test]
+fn a_cell_is_retired_only_once_it_has_archived_every_match_and_its_heir_serves_them() {
+    let (mut lab, _etcd) = two_cells("--archive archive");
+    let api = lab.api(11);
+    let id = api.create("last", json!({ "cell": 2 })).status.id;
+    let ((_, heirs_cursor), (_, cursor)) = (feed(&lab, "cell=1"), feed(&lab, "cell=2"));
+    LEAVING.into_iter().for_each(|id| lab.kill(id));
+    assert_refused(&lab, "admin retire-cell 2", "may hold matches");
+    LEAVING.into_iter().for_each(|id| lab.start(id));
+    LEAVING.into_iter().for_each(|id| lab.await_members(id, 3));
+
+    assert_refused(&lab, "admin close-cell 2", "holds 1 match");
+    assert_eq!(api.create("last", json!({ "cell": 2 })).status.id, id, "a retry still works");
+    let mut made = (0..12).map(|key| lab.api(21).create(&key.to_string(), json!({})).status.id);
+    assert!(made.all(|id| id.cell() == CellId(1)));
+    let named = api.post("/v1/matches", json!({ "cell": 2 }));
+    named.assert_refused(503, ProblemCode::Overloaded, "closed");
+    lab.run_ok(11, "admin close-cell 2 --undo");
+    let second = api.create("second", json!({ "cell": 2 })).status.id;
+
+    LEAVING.into_iter().for_each(|host| lab.switch(host, "archive_down on"));
+    for id in [id, second] {
+        api.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    }
+    assert_refused(&lab, "admin close-cell 2", "wait for the archive");
+    LEAVING.into_iter().for_each(|host| lab.switch(host, "archive_down off"));
+    close_and_stop(&mut lab);
+    lab.run_ok(11, "admin retire-cell 2");
+    await_cells(&lab, 12, 1);
+
+    // A backend may go on with the retired cell's feed, or read only the cells that are listed.
+    for query in [format!("cell=2&cursor={cursor}"), format!("cell=1&cursor={heirs_cursor}")] {
+        let (results, cursor) = feed(&lab, &query);
+        assert!(results.contains(&id) && results.contains(&second), "{query}: {results:?}");
+        assert_eq!(feed(&lab, &format!("{}&cursor={cursor}", &query[..6])).0, []);
+    }
+    lab.api(12).call(&format!("GET /v1/matches/{id}/replay")).bytes();
+}
+
+#[test]
+fn a_cell_is_retired_only_by_one_that_has_its_archive_which_then_expires_it() {
+    let (mut lab, _etcd) = two_cells("--archive other --retention-days 0.00005");
+    let id = lab.api(11).create("last", json!({ "cell": 2 })).status.id;
+    lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
+    close_and_stop(&mut lab);
+    assert_refused(&lab, "admin retire-cell 2", "does not share the archive");
+
+    for section in ["replays", "feed", "cells"] {
+        let [from, to] = ["archive", "other"].map(|it| lab.path(&format!("{it}/{section}/2")));
+        std::fs::create_dir_all(to.parent().unwrap()).unwrap();
+        disk::copy(&from, &to).unwrap();
+    }
+    let replay = lab.path(&format!("other/replays/2/{}/{id}.replay", id.group()));
+    assert!(replay.exists());
+    lab.run_ok(11, "admin retire-cell 2");
+    await_cells(&lab, 12, 1);
+    assert!(feed(&lab, "cell=2").0.contains(&id));
+    until("the replay has expired", || (!replay.exists()).then_some(()));
+}
