@@ -301,6 +301,9 @@ pub struct Cluster {
     /// What an operator should know, in sentences. It is empty only if it is safe to take one more
     /// host away.
     pub problems: Vec<String>,
+    /// For each kind of key, a digest of those that the answering host accepts and uses.
+    #[serde(default)]
+    pub key_digests: std::collections::BTreeMap<String, String>,
 }
 
 /// One host or gateway of a [`Cluster`]. It is also the answer to `GET /v1/node`.

@@ -102,7 +102,15 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))
         }
     };
-    let cluster: Cluster = Client::json(request.query(&[("cell", args.cell)])).await?;
+    let mut cluster: Cluster = Client::json(request.query(&[("cell", args.cell)])).await?;
+    // Nodes compare their keys only with each other's, which all agree if a copy reached none of them.
+    for (kind, ours) in args.remote.keys()?.map(|keys| keys.summary().digests).unwrap_or_default() {
+        if cluster.key_digests.get(&kind).is_some_and(|theirs| *theirs != ours) {
+            cluster.problems.push(format!(
+                "The cell's `{kind}` keys are not those of the folder in --keys. Copy it to every node."
+            ));
+        }
+    }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&cluster)?);
     } else {
@@ -113,7 +121,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn print(cluster: &Cluster) {
-    let Cluster { cell, cells, nodes, groups, problems } = cluster;
+    let Cluster { cell, cells, nodes, groups, problems, .. } = cluster;
     let matches: u64 = groups.iter().map(|group| group.rooms).sum();
     print!("Cell {cell} (of {}): {matches} matches in {} groups", cells.len(), groups.len());
     match groups.iter().filter(|group| group.stalled).map(|group| group.rooms).sum::<u64>() {

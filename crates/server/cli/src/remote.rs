@@ -23,9 +23,14 @@ pub struct Remote {
 }
 
 impl Remote {
+    /// The keys folder, if one was given.
+    pub fn keys(&self) -> Result<Option<Keys>> {
+        Ok(self.keys.as_deref().map(Keys::open).transpose()?)
+    }
+
     pub fn client(&self) -> Result<Client> {
         let url = self.url.as_ref().context("say where the cluster is, with --url")?;
-        let keys = self.keys.as_deref().map(Keys::open).transpose()?;
+        let keys = self.keys()?;
         let key = self.key.clone().or(keys.as_ref().map(Keys::api_key));
         let trust = self.trust.as_deref().map(Trust::load).transpose()?;
         let trust = trust.or(keys.as_ref().map(Keys::trust));

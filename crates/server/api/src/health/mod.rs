@@ -100,6 +100,7 @@ impl Rpc for CheckHealth {
             cells: node.membership.view().cells(),
             groups: evidence.groups(),
             problems: evidence.problems(),
+            key_digests: node.keys.summary().digests,
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),
         })
     }

@@ -91,3 +91,13 @@ fn health_fails_until_every_node_has_read_each_step_of_a_rotation() {
     copy("authority.pem");
     lab.await_members(1, 3);
 }
+
+#[test]
+fn health_fails_if_a_step_of_a_rotation_has_reached_no_node() {
+    let lab = Lab::new(true);
+    ironfield_loadtest::cluster::disk::copy(&lab.path("keys"), &lab.path("installed")).unwrap();
+    let lab = lab.with_cell("--keys installed");
+    lab.run_ok(1, "keys rotate keys matchmaker add");
+    let health = lab.run(1, "admin health");
+    assert!(!health.status.success() && text(&health).contains("`matchmaker` keys are not those"));
+}
