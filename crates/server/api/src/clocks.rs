@@ -4,7 +4,7 @@ use crate::rpc::Rpc;
 use crate::{Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::NodeInfo;
-use ironfield_server_net::clock;
+use ironfield_server_net::clock::{self, Reading};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +22,7 @@ impl Node {
         loop {
             tokio::time::sleep(pause).await;
             pause = PAUSE_MAX.min(pause * 2);
-            let by_ms = clock::reconcile(self.leads_of_other_machines().await);
+            let by_ms = clock::reconcile(&self.leads_of_other_machines().await);
             if by_ms.abs() > clock::TOLERANCE_MS {
                 tracing::warn!(
                     by_ms,
@@ -32,11 +32,11 @@ impl Node {
         }
     }
 
-    /// How many milliseconds each other machine with a host is ahead of this one.
-    async fn leads_of_other_machines(&self) -> Vec<i64> {
+    /// How far each other machine with a host is ahead of this one.
+    async fn leads_of_other_machines(&self) -> Vec<Reading> {
         let read = async |host: NodeInfo| {
             let answer = tokio::time::timeout(ANSWER_WITHIN, self.call(&host, &ReadClock)).await;
-            Some((host.machine, answer.ok()?.ok()? - own_unix_ms()))
+            Some((host.machine, answer.ok()?.ok()?.lead()))
         };
         let others = self.own_hosts().into_iter().filter(|host| host.machine != self.info.machine);
         let leads = BTreeMap::from_iter(join_all(others.map(read)).await.into_iter().flatten());
@@ -44,19 +44,15 @@ impl Node {
     }
 }
 
-fn own_unix_ms() -> i64 {
-    clock::own_unix().as_millis() as i64
-}
-
-/// Asks a node for its own machine's time, in milliseconds since 1970.
+/// Asks a node for its own machine's clocks.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadClock;
 
 impl Rpc for ReadClock {
     const NAME: &str = "clock";
-    type Response = i64;
+    type Response = Reading;
 
-    async fn handle(self, _: &Node) -> Result<i64> {
-        Ok(own_unix_ms())
+    async fn handle(self, _: &Node) -> Result<Reading> {
+        Ok(Reading::now())
     }
 }

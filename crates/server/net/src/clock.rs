@@ -5,6 +5,7 @@
 //! cell's other machines, and gives way if most of them disagree: see [`reconcile`].
 
 use ironfield_protocol::Time;
+use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
@@ -78,27 +79,55 @@ pub fn skew_s() -> f64 {
     system_clock().as_secs_f64() - unix().as_secs_f64()
 }
 
-/// Puts this process's clock right. `leads_ms` says for each other machine how far its
-/// [`own_unix`] is ahead of ours. Returns by how many milliseconds [`unix`] has moved.
-pub fn reconcile(leads_ms: Vec<i64>) -> i64 {
-    let system_ms = system_clock().as_millis() as i64 - own_unix().as_millis() as i64;
-    let Some((reread, borrowed)) = corrections(system_ms, leads_ms) else { return 0 };
+/// One machine's two clocks, in milliseconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// Its process's [`own_unix`].
+    own: i64,
+    system: i64,
+}
+
+impl Reading {
+    pub fn now() -> Reading {
+        Reading { own: own_unix().as_millis() as i64, system: system_clock().as_millis() as i64 }
+    }
+
+    /// How far each of its clocks is ahead of this process's own time at present.
+    pub fn lead(self) -> Reading {
+        let ours = Reading::now().own;
+        Reading { own: self.own - ours, system: self.system - ours }
+    }
+}
+
+/// Puts this process's clock right, given the [`Reading::lead`] of each other machine. Returns by how
+/// many milliseconds [`unix`] has moved.
+pub fn reconcile(others: &[Reading]) -> i64 {
+    let Some((reread, borrowed)) = corrections(Reading::now().lead().system, others) else {
+        return 0;
+    };
     REREAD_MS.fetch_add(reread, Ordering::Relaxed);
     reread + borrowed - BORROWED_MS.swap(borrowed, Ordering::Relaxed)
 }
 
 /// How far to move this machine's own time, and how much to borrow on top. It moves to the system's
-/// only if most machines bear that out, so one jump changes nothing. It is `None` without a majority.
-fn corrections(system_ms: i64, mut leads_ms: Vec<i64>) -> Option<(i64, i64)> {
-    leads_ms.push(0);
-    leads_ms.sort_unstable();
-    let count = leads_ms.len();
-    // Of an even number of clocks there are two medians, and they must agree.
-    let (low, high) = (leads_ms[(count - 1) / 2], leads_ms[count / 2]);
+/// only if other machines bear that out, so one jump changes nothing. It is `None` without a majority.
+fn corrections(system: i64, others: &[Reading]) -> Option<(i64, i64)> {
     let is_near = |a: i64, b: i64| (a - b).abs() <= TOLERANCE_MS;
-    (count >= 2 && is_near(low, high)).then(|| match low {
+    // Most processes may have started wrong, as after a power cut. All systems have since been put
+    // right if they agree with each other, and with a process that never saw them jump.
+    if others.len() >= 2
+        && others.iter().all(|it| is_near(it.system, system))
+        && others.iter().any(|it| is_near(it.own, system))
+    {
+        return Some((if is_near(system, 0) { 0 } else { system }, 0));
+    }
+    let mut leads = Vec::from_iter(others.iter().map(|it| it.own).chain([0]));
+    leads.sort_unstable();
+    // Of an even number of clocks there are two medians, and they must agree.
+    let (low, high) = (leads[(leads.len() - 1) / 2], leads[leads.len() / 2]);
+    (!others.is_empty() && is_near(low, high)).then(|| match low {
         median if is_near(median, 0) => (0, 0),
-        median if is_near(median, system_ms) => (system_ms, 0),
+        median if is_near(median, system) => (system, 0),
         median => (0, median),
     })
 }
@@ -122,13 +151,20 @@ mod tests {
     #[test]
     fn a_clock_gives_way_only_to_most_machines() {
         const HOUR: i64 = 3_600_000;
-        assert_eq!(corrections(0, vec![HOUR, HOUR]), Some((0, HOUR)));
-        assert_eq!(corrections(HOUR + 9, vec![HOUR, HOUR, 2 * HOUR]), Some((HOUR + 9, 0)));
-        // The system's clock has jumped, and perhaps another machine started with the same error.
-        for others in [vec![9], vec![9, -9], vec![9, HOUR]] {
-            assert_eq!(corrections(HOUR, others), Some((0, 0)));
+        let given = |system, others: &[(i64, i64)]| {
+            let others = others.iter().map(|&(own, system)| Reading { own, system });
+            corrections(system, &Vec::from_iter(others))
+        };
+        let (ahead, level, jumped) = ((HOUR, HOUR), (9, 9), (9, HOUR));
+        assert_eq!(given(0, &[ahead, ahead]), Some((0, HOUR)));
+        assert_eq!(given(HOUR, &[ahead, ahead, (2 * HOUR, 2 * HOUR)]), Some((HOUR, 0)));
+        // The system's clock has jumped, alone or with others.
+        for others in [&[level][..], &[level, level], &[level, ahead], &[jumped, jumped]] {
+            assert_eq!(given(HOUR, others), Some((0, 0)));
         }
-        assert_eq!([vec![], vec![HOUR]].map(|others| corrections(HOUR, others)), [None; 2]);
+        assert_eq!([given(HOUR, &[]), given(0, &[ahead])], [None; 2]);
+        // Two of three started wrong, and every system has been put right.
+        assert_eq!(given(HOUR, &[jumped, ahead]), Some((HOUR, 0)));
     }
 
     #[test]
