@@ -42,8 +42,8 @@ impl Folder {
     pub fn create_empty(&self, path: &str) -> io::Result<()> {
         let path = self.root.join(path);
         create_durably(parent_of(&path))?;
-        File::create(&path)?.sync_all()?;
-        File::open(parent_of(&path))?.sync_all()
+        File::create(&path)?;
+        path.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())
     }
 
     /// Replaces a damaged object atomically and durably.

@@ -137,6 +137,7 @@ impl Host<'_> {
             Name::Replay(id) => format!("replays/0/{}/{id}.replay", id.group()),
             Name::Status(id) => format!("replays/0/{}/{id}.json", id.group()),
             Name::Batch { stream, number } => format!("feed/0/{stream}/0/{number}.json"),
+            Name::InheritedBatch { .. } => unreachable!("no cell is retired here"),
         })
     }
 
