@@ -1,7 +1,7 @@
 //! Retires a cell in two steps, so that none of its replays or results is lost.
 //!
 //! First the running cell is closed, and records in etcd when it has archived its last match. Then
-//! it is stopped, and another cell, which must find that record and share that archive, becomes its
+//! it is stopped, and another cell, which that record must name as sharing its archive, becomes its
 //! heir. Silence proves nothing here, because a cell that is cut off is silent too.
 
 use crate::admin::nothing_changed;
@@ -12,9 +12,10 @@ use crate::rpc::Rpc;
 use crate::{Error, Node, Result, archive};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, GroupView, Reply, Role};
-use ironfield_protocol::CellId;
+use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_membership::{CellRecord, Draft, Stage};
 use serde::{Deserialize, Serialize};
+use std::fmt::Display;
 
 fn etcd_failed(error: anyhow::Error) -> Error {
     Error::caused_by("recording that in etcd", error)
@@ -36,11 +37,12 @@ pub async fn close(node: &Node) -> Result<()> {
     }
     let mut draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
     move_to(&mut draft, Stage::Closed).await?;
-    tokens_of_empty_hosts(node, &draft.record).await?;
+    confirm_empty(node, &draft.record).await?;
     // A create that was under way may have finished since its host was asked.
     move_to(&mut draft, Stage::Sealed).await?;
-    match tokens_of_empty_hosts(node, &draft.record).await {
-        Ok(tokens) => move_to(&mut draft, Stage::Empty { tokens }).await,
+    let sharers = async { find_sharers(node, confirm_empty(node, &draft.record).await?).await };
+    match sharers.await {
+        Ok(sharers) => move_to(&mut draft, Stage::Empty { sharers }).await,
         Err(why) => move_to(&mut draft, Stage::Closed).await.and(Err(why)),
     }
 }
@@ -57,31 +59,93 @@ pub async fn reopen(node: &Node) -> Result<()> {
     move_to(&mut draft, Stage::Open).await
 }
 
-async fn tokens_of_empty_hosts(node: &Node, record: &CellRecord) -> Result<Vec<u64>> {
-    let hosts = node.own_hosts();
-    let answers = node.call_each(&hosts, &ConfirmEmpty(record.clone())).await;
-    let token = |(host, answer): (&ironfield_protocol::NodeInfo, Result<u64>)| {
-        answer.map_err(|why| {
-            Error::conflict(format_args!(
-                "cell {} takes no new matches now, but may not be stopped yet: host {}: {why}. \
-                 Give the command again later",
-                node.info.cell, host.id
-            ))
-        })
-    };
-    hosts.iter().zip(answers).map(token).collect()
+fn not_yet(node: &Node, why: impl Display) -> Error {
+    Error::conflict(format_args!(
+        "cell {} takes no new matches now, but may not be stopped yet: {why}. Give the command \
+         again later",
+        node.info.cell
+    ))
 }
 
-/// Tells a host how far its cell has closed. If it then holds no match, it leaves a token in its
-/// archive, and returns that.
+async fn confirm_empty(node: &Node, record: &CellRecord) -> Result<Vec<Bequest>> {
+    let hosts = node.own_hosts();
+    let answers = node.call_each(&hosts, &ConfirmEmpty(record.clone())).await;
+    let explain = |(host, answer): (NodeInfo, Result<Bequest>)| {
+        answer.map_err(|why| not_yet(node, format_args!("host {}: {why}", host.id)))
+    };
+    hosts.into_iter().zip(answers).map(explain).collect()
+}
+
+/// Finds the cells that could be this one's heir. The tokens are only a moment old, so a cell that
+/// sees them has the archive itself, and not a copy that may be partial or never be repaired.
+async fn find_sharers(node: &Node, bequests: Vec<Bequest>) -> Result<Vec<CellId>> {
+    let question = CouldInherit { cell: node.info.cell, bequests, is_forwarded: false };
+    let mut others = node.membership.view().cells();
+    others.retain(|&cell| cell != node.info.cell);
+    let answers = join_all(others.iter().map(|&cell| node.call_cell(cell, &question))).await;
+    let answers = Vec::from_iter(others.into_iter().zip(answers));
+    let sharers =
+        Vec::from_iter(answers.iter().filter(|it| matches!(it.1, Ok(true))).map(|it| it.0));
+    match answers.iter().find_map(|(cell, answer)| Some((cell, answer.as_ref().err()?))) {
+        Some((cell, why)) if sharers.is_empty() => Err(not_yet(
+            node,
+            format_args!("cell {cell} may share its archive, but cannot say: {why}"),
+        )),
+        _ => Ok(sharers),
+    }
+}
+
+/// What an heir must be able to take over from one host.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Bequest {
+    /// The host has left this in its archive, if its cell is sealed.
+    token: u64,
+    /// How long it keeps replays.
+    retention_s: u64,
+}
+
+fn retention_s(node: &Node) -> Result<u64> {
+    Ok(node.host()?.archive.own_retention().map_or(u64::MAX, |retention| retention.as_secs()))
+}
+
+/// Asks whether every host of a cell sees all the tokens of `cell`, and keeps replays as long.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CouldInherit {
+    cell: CellId,
+    bequests: Vec<Bequest>,
+    /// The host is to answer only for itself.
+    is_forwarded: bool,
+}
+
+impl Rpc for CouldInherit {
+    const NAME: &str = "could-inherit";
+    type Response = bool;
+
+    async fn handle(self, node: &Node) -> Result<bool> {
+        let seen = node.host()?.archive.store().tokens(self.cell).await.map_err(archive::failed)?;
+        let retention_s = retention_s(node)?;
+        let can_take = |it: &Bequest| seen.contains(&it.token) && it.retention_s <= retention_s;
+        let could = self.bequests.iter().all(can_take);
+        if !could || self.is_forwarded {
+            return Ok(could);
+        }
+        let question = CouldInherit { is_forwarded: true, ..self };
+        let others = node.own_hosts().into_iter().filter(|host| !node.is_me(host));
+        let ask = async |host: NodeInfo| node.call_at(&node.target(&host)?, &question).await;
+        join_all(others.map(ask)).await.into_iter().try_fold(true, |all, could| Ok(all & could?))
+    }
+}
+
+/// Tells a host how far its cell has closed, and fails unless it then holds no match.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ConfirmEmpty(CellRecord);
 
 impl Rpc for ConfirmEmpty {
     const NAME: &str = "confirm-empty";
-    type Response = u64;
+    type Response = Bequest;
 
-    async fn handle(self, node: &Node) -> Result<u64> {
+    async fn handle(self, node: &Node) -> Result<Bequest> {
+        let is_sealed = self.0.stage == Stage::Sealed;
         let host = node.host()?;
         node.membership.update(|view| view.merge_record(self.0));
         let Reply::Overview(overview) = host.core.call(Call::Overview).await? else {
@@ -95,9 +159,11 @@ impl Rpc for ConfirmEmpty {
         if overview.groups.iter().any(is_unsure) || !overview.ready && !node.is_draining() {
             return Err(Error::conflict("it has not caught up"));
         }
-        let token = node.membership.view().me().run.0;
-        host.archive.store().leave_token(token).await.map_err(archive::failed)?;
-        Ok(token)
+        let token = fastrand::u64(..);
+        if is_sealed {
+            host.archive.store().leave_token(token).await.map_err(archive::failed)?;
+        }
+        Ok(Bequest { token, retention_s: retention_s(node)? })
     }
 }
 
@@ -125,7 +191,7 @@ pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool) -> Result<()>
         return Err(nothing_changed(format_args!("cell {cell} is already retired")));
     }
     if !accepts_loss {
-        ensure_nothing_is_lost(node, cell, &draft.record.stage).await?;
+        ensure_nothing_is_lost(node, cell, &draft.record.stage)?;
     }
     (draft.record.retired, draft.record.heir) = (true, Some(node.info.cell));
     draft.record.contacts.clear();
@@ -134,20 +200,19 @@ pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool) -> Result<()>
     Ok(())
 }
 
-async fn ensure_nothing_is_lost(node: &Node, cell: CellId, stage: &Stage) -> Result<()> {
-    let Stage::Empty { tokens } = stage else {
+fn ensure_nothing_is_lost(node: &Node, cell: CellId, stage: &Stage) -> Result<()> {
+    let Stage::Empty { sharers } = stage else {
         return Err(nothing_changed(format_args!(
             "cell {cell} may hold matches that are not archived; start it, and run `close-cell` \
              until that succeeds. If its disks are gone, say `--accept-loss`"
         )));
     };
-    let found = node.host()?.archive.store().tokens(cell).await;
-    let found = found.map_err(archive::failed)?;
-    if !tokens.iter().all(|token| found.contains(token)) {
+    if !sharers.contains(&node.info.cell) {
+        let sharers = Vec::from_iter(sharers.iter().map(|cell| cell.0));
         return Err(nothing_changed(format_args!(
-            "cell {} does not share the archive of cell {cell}, whose replays and results could no \
-             longer be read; ask a cell that does, copy that archive into this one, or say \
-             `--accept-loss`",
+            "cell {} does not share the archive of cell {cell}, or keeps replays less long, so \
+             they would be lost; ask one of the cells that could take them over, which are \
+             {sharers:?}, or say `--accept-loss`",
             node.info.cell
         )));
     }

@@ -72,6 +72,11 @@ impl Archive {
         Archive { store, identity, gaps, ingest, monitor, clock }
     }
 
+    /// How long this host keeps replays. `None` is for ever.
+    pub fn own_retention(&self) -> Option<Duration> {
+        self.identity.own_retention()
+    }
+
     /// What this host can read and write by itself.
     pub fn store(&self) -> &Store {
         &self.store

@@ -296,9 +296,6 @@ impl Store {
 
     /// Leaves a token, by which a host of another cell can tell that it sees this very store.
     pub async fn leave_token(&self, token: u64) -> Result<()> {
-        if self.tokens(self.cell).await?.contains(&token) {
-            return Ok(());
-        }
         let path = format!("{}/{token}", layout::tokens_path(self.cell));
         match &self.place {
             Place::Folder(..) => self.in_folder(move |folder| folder.create_empty(&path)).await,

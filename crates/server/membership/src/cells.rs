@@ -34,9 +34,9 @@ pub enum Stage {
     Closed,
     /// Nor does it confirm a match that was allocated earlier, so its matches can be counted.
     Sealed,
-    /// It is sealed, and every host has said that it holds no match. Each has left one of these
-    /// tokens in its archive, by which another cell can tell that it shares that archive.
-    Empty { tokens: Vec<u64> },
+    /// It is sealed, and every host has said that it holds no match. `sharers` are the cells that
+    /// use the very same archive, and keep replays at least as long.
+    Empty { sharers: Vec<CellId> },
 }
 
 impl CellRecord {

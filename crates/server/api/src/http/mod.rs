@@ -122,6 +122,7 @@ fn rpcs() -> Vec<Route> {
         route::<results::ListBatches>(),
         route::<results::ReadResults>(),
         route::<crate::retirement::ConfirmEmpty>(),
+        route::<crate::retirement::CouldInherit>(),
         route::<health::GetReport>(),
         route::<health::CheckHealth>(),
         route::<leader::AtCore>(),

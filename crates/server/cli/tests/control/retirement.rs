@@ -29,8 +29,12 @@ fn assert_refused(lab: &Lab, command: &str, words: &str) {
     assert!(!output.status.success() && text(&output).contains(words), "{}", text(&output));
 }
 
-fn close_and_stop(lab: &mut Lab) {
+fn close(lab: &Lab) {
     until("the cell is empty", || lab.run(11, "admin close-cell 2").status.success().then_some(()));
+}
+
+fn close_and_stop(lab: &mut Lab) {
+    close(lab);
     LEAVING.into_iter().for_each(|id| lab.kill(id));
 }
 
@@ -83,22 +87,32 @@ fn a_cell_is_retired_only_once_it_has_archived_every_match_and_its_heir_serves_t
 }
 
 #[test]
-fn a_cell_is_retired_only_by_one_that_has_its_archive_which_then_expires_it() {
-    let (mut lab, _etcd) = two_cells("--archive other --retention-days 0.00005");
+fn a_cell_that_has_only_a_copy_of_the_archive_inherits_it_only_if_loss_is_accepted() {
+    let (mut lab, _etcd) = two_cells("--archive other");
     let id = lab.api(11).create("last", json!({ "cell": 2 })).status.id;
     lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
-    close_and_stop(&mut lab);
-    assert_refused(&lab, "admin retire-cell 2", "does not share the archive");
-
+    close(&lab);
     for section in ["replays", "feed", "cells"] {
         let [from, to] = ["archive", "other"].map(|it| lab.path(&format!("{it}/{section}/2")));
         std::fs::create_dir_all(to.parent().unwrap()).unwrap();
         disk::copy(&from, &to).unwrap();
     }
-    let replay = lab.path(&format!("other/replays/2/{}/{id}.replay", id.group()));
-    assert!(replay.exists());
-    lab.run_ok(11, "admin retire-cell 2");
+    close_and_stop(&mut lab);
+    assert_refused(&lab, "admin retire-cell 2", "does not share the archive");
+    lab.run_ok(11, "admin retire-cell 2 --accept-loss");
     await_cells(&lab, 12, 1);
     assert!(feed(&lab, "cell=2").0.contains(&id));
+}
+
+#[test]
+fn a_cell_that_keeps_replays_less_long_expires_anothers_only_if_loss_is_accepted() {
+    let (mut lab, _etcd) = two_cells("--archive archive --retention-days 0.00005");
+    let id = lab.api(11).create("last", json!({ "cell": 2 })).status.id;
+    lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
+    close_and_stop(&mut lab);
+    assert_refused(&lab, "admin retire-cell 2", "less long");
+    let replay = lab.path(&format!("archive/replays/2/{}/{id}.replay", id.group()));
+    assert!(replay.exists());
+    lab.run_ok(11, "admin retire-cell 2 --accept-loss");
     until("the replay has expired", || (!replay.exists()).then_some(()));
 }
