@@ -20,6 +20,9 @@ Honest connections were made with the old certificate too. Dialling them again w
 host, so each end instead sends its new certificate on the open connection. It signs a secret exported from that TLS
 session, with a label for its own end, so the proof is of no use on another connection or in the other direction.
 
+A thief could also leave an entry with the highest version, which no restart could outbid. Versions now have a ceiling
+that rises with time.
+
 ## Test
 
 `retiring_an_authority_closes_a_thiefs_connections_and_no_honest_one`, `a_proof_is_good_only_for_its_own_session`.

@@ -89,6 +89,9 @@ pub fn run(command: Command) -> Result<ExitCode> {
                 (RotationStep::Add, _) => "go on with `use`",
                 (RotationStep::Use, Kind::Ticket) => "`retire` once the old tickets have expired",
                 (RotationStep::Use, _) => "`retire` once nobody uses the old key",
+                (RotationStep::Retire, Kind::Authority) => {
+                    "give clients the new trust.pem, so that they refuse the old authority too"
+                }
                 (RotationStep::Retire, _) => "the rotation is done",
             };
             println!(

@@ -1,6 +1,7 @@
 //! The cells of the cluster. A cell that a node has once heard of stays in its view for good: it
 //! can be recorded as retired, but a list that lacks it says nothing.
 
+use crate::entry::can_be_outbid;
 use crate::view::HOSTS_MIN;
 use crate::{Member, Ousted, View};
 use ironfield_protocol::{CellId, Identity, NodeId};
@@ -138,7 +139,10 @@ impl View {
     pub fn merge_record(&mut self, record: CellRecord) -> bool {
         let cell = record.identity.cell;
         let is_stranger = record.identity.check(self.identity_of(cell, None)).is_err();
-        if is_stranger || self.record(cell).is_some_and(|known| !record.outranks(known)) {
+        if is_stranger
+            || !can_be_outbid(record.version)
+            || self.record(cell).is_some_and(|known| !record.outranks(known))
+        {
             return false;
         }
         if record.retired && cell == self.me().info.cell {

@@ -8,6 +8,14 @@ use serde::{Deserialize, Serialize};
 /// higher one, so a newcomer never displaces another by merely appearing.
 pub(crate) const NEWCOMER: u64 = 1;
 
+/// Whether a version leaves room above it. One that does not can only be a thief's, and would hold
+/// its id for ever, whatever keys were rotated. The ceiling rises with time, so one that is just
+/// below it can be outbid too. No honest version comes near it, even on a clock that says 1970.
+pub(crate) fn can_be_outbid(version: u64) -> bool {
+    let unix = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    version < (1 << 32) + unix.as_secs()
+}
+
 /// Names one process, from its start to its end. It is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunId(pub u64);

@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use crate::entry::NEWCOMER;
+use crate::entry::{NEWCOMER, can_be_outbid};
 use crate::{CellRecord, Entry, Member, Ousted};
 use ironfield_protocol::{CellId, FoundingId, NodeId, NodeInfo};
 use std::collections::BTreeMap;
@@ -165,7 +165,8 @@ impl View {
 
     pub(crate) fn merge(&mut self, entry: Entry) -> bool {
         let id = entry.info.id;
-        if entry.identity().check(self.me.identity().any_node()).is_err() || id == NodeId(0) {
+        let is_stranger = entry.identity().check(self.me.identity().any_node()).is_err();
+        if is_stranger || id == NodeId(0) || !can_be_outbid(entry.version) {
             return false;
         }
         if id == self.me.info.id {

@@ -109,3 +109,10 @@ fn any_number_of_gateways_can_come_and_go() {
     assert_eq!(b.members(), [host(1, "a"), host(2, "b")]);
     assert_eq!(b.removed().count(), 256);
 }
+
+#[test]
+fn a_version_that_could_never_be_outbid_is_ignored() {
+    let mut a = view(1, "a");
+    assert!(!a.merge(Entry { version: u64::MAX, ..view(2, "b").me().clone() }));
+    assert!(!a.merge_record(CellRecord { version: u64::MAX, ..CellRecord::default() }));
+}
