@@ -35,7 +35,8 @@ pub enum Notice {
         /// The sequence number that `send` returned.
         seq: InputSeq,
     },
-    /// A snapshot was wrong, so the client falls back to an older one or to the seed.
+    /// A snapshot was wrong or has lost its backing, so the client starts again from another one or
+    /// from the seed.
     SnapshotRejected {
         /// The turn of that snapshot.
         turn: TurnNumber,
@@ -63,7 +64,8 @@ pub enum Failure {
     /// An edge closed the connection for a reason that retrying will not fix.
     #[error(transparent)]
     Closed(CloseReason),
-    /// Several connections in a row sent a turn that does not continue the hash chain.
+    /// The match no longer has turns that this client was given. Several connections in a row sent a
+    /// turn that does not continue the hash chain, or the match has ended without such a turn.
     #[error("no edge has sent a turn {turn} that follows from the turns before it")]
     BrokenChain {
         /// The number of the turn that was expected.

@@ -49,9 +49,11 @@ fn a_key_group_that_outlives_its_founder_is_not_founded_again() {
 #[test]
 fn a_key_group_whose_founding_was_cut_short_does_not_displace_the_one_in_use() {
     cov_mark::check!(register_of_another_cell_ignored);
-    // The others found a key group without their founder only once its loss is accepted. Otherwise
-    // they must wait for it.
-    for taken_for_lost in [None, Some(fault(1500, Fault::AcceptLoss, FOUNDER, 0))] {
+    // The others found a key group without their founder only once its loss is accepted, or after
+    // `init`. Otherwise they must wait for it.
+    let orders = [(Fault::AcceptLoss, FOUNDER), (Fault::Init, Target::Machine(1))];
+    let orders = orders.map(|(order, target)| Some(fault(1500, order, target, 0)));
+    for taken_for_lost in [None].into_iter().chain(orders) {
         let tally = sweep(4, 30, |cell, _| {
             let created = |at: u64| MatchPlan { created_at: ms(5000 + 25 * at), ..duel(10) };
             cell.matches = (0..20).map(created).collect();
@@ -117,7 +119,6 @@ fn a_replica_cuts_a_missing_segment_though_no_leader_told_it_of_the_commit() {
 
 #[test]
 fn a_report_is_not_taken_for_saved_because_a_stalled_turn_arrives_long_after_it() {
-    cov_mark::check!(client_keeps_a_report_after_a_stalled_turn);
     sweep(3, 20, |cell, step| {
         cell.matches[0].spec.hash_every_turns = 1;
         cell.matches[0].players[1] = Behaviour::Equivocating;

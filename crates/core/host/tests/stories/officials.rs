@@ -141,3 +141,35 @@ fn edges_hear_of_a_revocation_only_once_it_is_saved() {
     cell.next_reply().unwrap();
     assert!(cell.revoked.contains(&FEED));
 }
+
+#[test]
+fn a_leader_gives_receipts_and_confirms_only_while_it_can_save_even_in_a_pause() {
+    let (mut cell, room, [leader, followers @ ..]) = playing();
+    cell.call(leader, Call::Officiate(room, Order::Pause { limit_s: 60, after: 0 })).unwrap();
+    for is_cut_off in [false, false, true] {
+        cell.cut_off.extend(followers.into_iter().filter(|_| is_cut_off));
+        let action = Action::Report { turn: 0, hash: 7.into() };
+        cell.tell(leader, &ToHost::Act { feed: FEED, seat: SEAT, action });
+        cell.run_ms(150);
+        cell.tell(leader, &ToHost::Confirm { feed: FEED });
+        cell.run_ms(150);
+    }
+    assert_eq!((&cell.receipts[..], cell.confirmations), (&[1, 2][..], 2));
+}
+
+#[test]
+fn a_follower_tells_of_a_revocation_once_and_ahead_of_the_later_turns_that_it_relays() {
+    for is_relaying_already in [true, false] {
+        let (mut cell, room, [leader, follower, _]) = playing();
+        let from = cell.turns.len();
+        if is_relaying_already {
+            cell.ask_for_relay(follower, room, from);
+        }
+        let Ok(Reply::Status(status)) = cell.call(leader, reissue(room)) else { panic!("refused") };
+        cell.run_ms(500);
+        cell.ask_for_relay(follower, room, from);
+        cell.run_ms(500);
+        let [relayed] = cell.relayed_before_revocations[..] else { panic!("not told once") };
+        assert!(from + relayed <= status.room.turns as usize && relayed < cell.relayed.len());
+    }
+}

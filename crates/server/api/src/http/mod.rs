@@ -12,6 +12,7 @@ mod readiness;
 mod scopes;
 mod streams;
 mod tls;
+mod unkept;
 
 pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;
@@ -114,9 +115,10 @@ fn rpcs() -> Vec<Route> {
     vec![
         route::<admin::Drain>(),
         route::<admin::AdminCommand>(),
+        route::<admin::ReadVersion>(),
         route::<admission::Reserve>(),
-        route::<crate::clocks::ReadClock>(),
         route::<archive::AcceptGaps>(),
+        route::<crate::clocks::ReadClock>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
         route::<results::ListBatches>(),
