@@ -7,7 +7,6 @@ use crate::leader::AtCore;
 use crate::members::ListMembers;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, edge_list, retirement};
-use futures_util::future::join_all;
 use ironfield_core_host::{Call, Overview, Refusal, Reply};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{CellId, EdgeOrder, GroupId, NodeId};
