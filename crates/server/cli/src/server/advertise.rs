@@ -3,7 +3,7 @@
 
 use anyhow::{Result, bail, ensure};
 use reqwest::Url;
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 /// For each listener, the most specific of these settings wins.
@@ -149,9 +149,31 @@ fn websocket_url(text: &str) -> Result<Url, &'static str> {
     url.ok_or("expected a URL such as wss://play.example.com/edge-1")
 }
 
+/// Where a listener is reached from its own machine. One on `[::]` takes IPv4 too, and that is all
+/// that it takes where IPv6 is turned off.
+pub fn from_this_machine(bound: SocketAddr, has_ipv6: bool) -> SocketAddr {
+    match bound {
+        _ if !bound.ip().is_unspecified() => bound,
+        SocketAddr::V6(_) if has_ipv6 => (Ipv6Addr::LOCALHOST, bound.port()).into(),
+        _ => (Ipv4Addr::LOCALHOST, bound.port()).into(),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_wildcard_is_reached_at_a_loopback_address_that_the_machine_has() {
+        for (bound, has_ipv6, reached) in [
+            ("10.0.0.1:7", true, "10.0.0.1:7"),
+            ("0.0.0.0:7", true, "127.0.0.1:7"),
+            ("[::]:7", true, "[::1]:7"),
+            ("[::]:7", false, "127.0.0.1:7"),
+        ] {
+            assert_eq!(from_this_machine(bound.parse().unwrap(), has_ipv6).to_string(), reached);
+        }
+    }
 
     #[test]
     fn an_endpoint_is_a_name_or_an_address_with_or_without_a_port() {

@@ -15,7 +15,7 @@ use ironfield_server_archive::{Archive, Home, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Registry};
 use ironfield_server_net::{Faults, Keys};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::net::{Ipv6Addr, SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -207,12 +207,8 @@ fn start_host(
     let home = Home { cluster: keys.cluster()?.to_string(), data: data.clone() };
     let archive = Archive::new(store, home, host.retention_days);
     let listener = listen("peer-address", host.peer_address)?;
-    let mut local = listener.local_addr()?;
-    match local {
-        _ if !local.ip().is_unspecified() => {}
-        SocketAddr::V4(_) => local.set_ip(Ipv4Addr::LOCALHOST.into()),
-        SocketAddr::V6(_) => local.set_ip(Ipv6Addr::LOCALHOST.into()),
-    }
+    let has_ipv6 = TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok();
+    let local = advertise::from_this_machine(listener.local_addr()?, has_ipv6);
     membership.update(|view| view.set_local_peer_address(local.to_string()));
     let config = ironfield_server_host::Config {
         replica: host.replica(node),
