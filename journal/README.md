@@ -210,6 +210,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [One spectator made an edge refuse all other spectators and standbys](bug-displaced-connections-had-others-refused.md) | fixed | X5 |
 | [One spectator throttled every UDP player of an edge thread](bug-displaced-connections-throttled-an-edge.md) | fixed | X4 |
 | [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
+| [Retiring a cell by the runbook lost replays and results](bug-retiring-a-cell-lost-its-results.md) | fixed | L5, S17 |
 | [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
 | [Rotating the datagram key by the runbook locked games out of UDP](bug-rotation-locked-games-out-of-udp.md) | fixed | L13 |
 | [Six tests on real processes had races of their own](bug-six-tests-had-races.md) | fixed | T7 |
@@ -222,6 +223,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Two `admin init` at once wedged a new cell](bug-two-inits-wedged-a-new-cell.md) | fixed | L16 |
 | [Two accepted losses could begin the same era](bug-two-losses-began-one-era.md) | fixed | T2 |
 | [Two backups forked a match after a reboot, though the third host had heard both later](bug-backups-passed-after-a-reboot.md) | fixed | R5 |
+| [Two cells could use the same node ids, and their edges then could not serve each other](bug-cells-with-the-same-ids.md) | fixed | L15 |
 | [Two cheats of eight had a forgery served, and those who loaded it were not told](bug-a-minority-had-a-forgery-served.md) | fixed | K2 |
 | [Two processes shared one incarnation through the restart marker](bug-two-processes-shared-a-marker.md) | fixed | R3 |
 | [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |
