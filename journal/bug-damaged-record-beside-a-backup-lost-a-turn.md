@@ -26,5 +26,5 @@ ages](bug-backups-passed-after-a-reboot.md) show that the backup is old.
 ## Cost
 
 A group stops for `accept-damage` if damage takes an entry that only one disk had, while no majority of its voters is
-current. That happens in about one of the simulator's ordinary seeds in a thousand. The simulator gives the order only
+current. That happens in about four of the simulator's ordinary seeds in a thousand. The simulator gives the order only
 for a group of which it has destroyed a sole copy, and still demands every promise.

@@ -58,7 +58,6 @@ enum Step {
     /// to finish.
     Transferring {
         source: NodeId,
-        at_least: Position,
         until: Option<Time>,
     },
     Fetching,
@@ -69,6 +68,17 @@ impl Step {
         Step::Asking { answers: BTreeMap::new(), next_ask: at, next_refresh: at + REFRESH_EVERY }
     }
 }
+
+/// A complete survey's conclusion that any copy which reaches `at_least` will do.
+#[derive(Clone, Copy)]
+struct Requested {
+    at_least: Position,
+    after_loss: bool,
+}
+
+/// The nonce of every replica that only fell behind. It has forgotten nothing, so a copy that it
+/// asked for at any time will do, if that is no shorter than its own log.
+const BEHIND_NONCE: u64 = 0;
 
 /// The result of one tick of recovery.
 pub enum Progress {
@@ -83,6 +93,11 @@ pub struct Recovery {
     group: GroupId,
     /// Tells the answers to the present survey from those to any earlier one.
     nonce: u64,
+    /// The same for copies of logs and of their pieces. It outlasts a survey, because on a slow link a
+    /// copy takes longer than any timeout.
+    copy_nonce: u64,
+    /// What the surveys so far would have accepted, had a copy come in time.
+    requested: Option<Requested>,
     log: Option<Log>,
     repair: Repair,
     term: u64,
@@ -130,9 +145,12 @@ impl Recovery {
         damage: Option<Damage>,
         cx: &mut Context,
     ) -> Box<Recovery> {
+        let nonce = cx.rng.u64(..);
         Box::new(Recovery {
             group,
-            nonce: cx.rng.u64(..),
+            nonce,
+            copy_nonce: nonce,
+            requested: None,
             term: log.as_ref().map_or(0, |log| log.hard_state.term),
             log,
             repair: Repair::new(damage),
@@ -150,9 +168,16 @@ impl Recovery {
     /// Starts recovery for a running replica whose leader no longer has the entries that it lacks.
     /// It copies the leader's log, and need not ask anyone else.
     pub fn behind(group: GroupId, log: Log, leader: NodeId, cx: &mut Context) -> Box<Recovery> {
-        let step = Step::Transferring { source: leader, at_least: log.last(), until: None };
+        let step = Step::Transferring { source: leader, until: None };
+        let requested = Some(Requested { at_least: log.last(), after_loss: false });
         let recovery = Recovery::new(group, Some(log), None, cx);
-        Box::new(Recovery { only_fell_behind: true, step, ..*recovery })
+        Box::new(Recovery {
+            only_fell_behind: true,
+            copy_nonce: BEHIND_NONCE,
+            requested,
+            step,
+            ..*recovery
+        })
     }
 
     pub fn log(&self) -> Option<&Log> {
@@ -195,23 +220,23 @@ impl Recovery {
 
     /// Takes the pieces of a damaged log that a peer has sent.
     pub fn on_remains(&mut self, from: NodeId, nonce: u64, remains: Remains) {
-        if nonce == self.nonce {
+        if nonce == self.copy_nonce {
             self.repair.on_remains(from, remains);
         }
     }
 
     /// Takes the log that this replica asked a peer for.
     pub fn on_log_copy(&mut self, nonce: u64, image: Image, cx: &mut Context) {
-        let (Step::Transferring { at_least, .. }, true) = (&self.step, nonce == self.nonce) else {
+        let Some(requested) = self.requested.filter(|_| nonce == self.copy_nonce) else { return };
+        // The peer may itself have restarted since it answered, and now hold less than it said.
+        let Some(log) = Log::from_image(image).filter(|log| log.last() >= requested.at_least)
+        else {
             return;
         };
-        // The peer may itself have restarted since it answered, and now hold less than it said.
-        match Log::from_image(image).filter(|log| log.last() >= *at_least) {
-            Some(log) => match self.log.take() {
-                Some(own) => self.adopt(log.grafted_onto(&own), cx),
-                None => self.adopt(log, cx),
-            },
-            None => self.give_up_transfer(cx),
+        self.after_loss = requested.after_loss;
+        match self.log.take() {
+            Some(own) => self.adopt(log.grafted_onto(&own), cx),
+            None => self.adopt(log, cx),
         }
     }
 
@@ -312,7 +337,7 @@ impl Recovery {
             return true;
         }
         self.term = self.term.max(survey.highest_term());
-        let (group, nonce, own) = (self.group, self.nonce, self.log.as_ref());
+        let (group, nonce, own) = (self.group, self.copy_nonce, self.log.as_ref());
         match self.repair.judge(&Findings { group, nonce, survey, own }, cx) {
             Verdict::Proceed => return true,
             Verdict::ProceedAfterLoss => {
@@ -326,6 +351,7 @@ impl Recovery {
             }
             Verdict::AskAgain { at } => self.ask_again(at, cx),
         }
+        self.requested = None;
         false
     }
 
@@ -333,6 +359,7 @@ impl Recovery {
     fn choose_log(&mut self, survey: &Survey, cx: &mut Context) -> bool {
         let Some(best) = survey.best() else { return false };
         self.answered.merge(survey.answers.iter().map(|(&host, it)| (host, it.incarnation)));
+        let earlier = self.requested.take().filter(|it| it.after_loss == self.after_loss);
         let is_member = best.members.contains(cx.me());
         if !is_member && self.log.is_none() {
             return false;
@@ -346,8 +373,10 @@ impl Recovery {
         } else if let Some(own) = self.log.take_if(|_| best.holder == cx.me()) {
             self.adopt(own, cx);
         } else {
-            let (source, at_least) = (best.holder, best.last);
-            self.step = Step::Transferring { source, at_least, until: None };
+            // A group that is playing would otherwise stay ahead of every copy.
+            let at_least = earlier.map_or(best.last, |it| it.at_least.min(best.last));
+            self.requested = Some(Requested { at_least, after_loss: self.after_loss });
+            self.step = Step::Transferring { source: best.holder, until: None };
         }
         true
     }
@@ -388,7 +417,7 @@ impl Recovery {
         } else if until.is_none() && cx.start_transfer(self.group, cx.now + self.timeout) {
             *until = Some(cx.now + self.timeout);
             self.timeout = TRANSFER_TIMEOUT_MAX.min(2 * self.timeout);
-            cx.out.group(*source, self.group, GroupMessage::RequestLog { nonce: self.nonce });
+            cx.out.group(*source, self.group, GroupMessage::RequestLog { nonce: self.copy_nonce });
         }
     }
 
@@ -396,7 +425,7 @@ impl Recovery {
         cx.transfers.release(self.group);
         if self.only_fell_behind {
             // This replica's own log is still safe to vote with, and the group may need that vote.
-            self.step = Step::Fetching;
+            (self.step, self.requested) = (Step::Fetching, None);
         } else {
             self.ask_again(cx.now, cx);
         }
@@ -425,7 +454,7 @@ impl Recovery {
 
     fn adopt(&mut self, mut log: Log, cx: &mut Context) {
         cx.transfers.release(self.group);
-        self.repair = Repair::default();
+        (self.repair, self.requested) = (Repair::default(), None);
         // This replica may have voted in the highest term and forgotten it. So it records a vote
         // for itself in that term, which nobody counts and which stops it from voting again.
         log.hard_state.term = log.hard_state.term.max(self.term);

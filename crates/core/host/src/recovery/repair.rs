@@ -48,16 +48,21 @@ pub enum Verdict {
     },
 }
 
-/// The pieces that have been collected from the group's disks so far.
+/// The hosts whose remains are wanted, and how long they have.
 struct Gathering {
-    awaited: BTreeSet<NodeId>,
+    hosts: BTreeSet<NodeId>,
     until: Time,
+}
+
+/// The pieces of all the group's disks.
+#[derive(Default)]
+struct Collection {
     logs: Vec<Log>,
     pieces: Pieces,
     extents: Vec<Extent>,
 }
 
-impl Gathering {
+impl Collection {
     fn take(&mut self, log: Option<Log>, damage: Option<Damage>) {
         if let Some(log) = log {
             self.pieces.add_log(&log);
@@ -93,6 +98,8 @@ pub struct Repair {
     /// The latest entry that the tombstones of earlier surveys showed to be committed.
     known_commit: Position,
     gathering: Option<Gathering>,
+    /// The remains that have come and are still unused. Those that missed one gathering serve the next.
+    arrived: BTreeMap<NodeId, Remains>,
     timeout: Duration,
     blocked: bool,
     loss_accepted: bool,
@@ -121,11 +128,7 @@ impl Repair {
     }
 
     pub fn on_remains(&mut self, from: NodeId, remains: Remains) {
-        if let Some(gathering) = &mut self.gathering
-            && gathering.awaited.remove(&from)
-        {
-            gathering.take(remains.intact.and_then(Log::from_image), remains.damage);
-        }
+        self.arrived.insert(from, remains);
     }
 
     /// Decides whether the best intact log is good enough, gathering pieces from the peers first if
@@ -181,7 +184,7 @@ impl Repair {
             }
             return Some(Verdict::Wait);
         };
-        let is_complete = gathering.awaited.is_empty();
+        let is_complete = gathering.hosts.iter().all(|host| self.arrived.contains_key(host));
         if !is_complete && cx.now < gathering.until {
             return Some(Verdict::Wait);
         }
@@ -189,8 +192,13 @@ impl Repair {
         if !is_complete {
             return Some(Verdict::AskAgain { at: cx.now });
         }
+        let mut collection = Collection::default();
+        collection.take(findings.own.cloned(), self.damage.clone());
+        for remains in std::mem::take(&mut self.arrived).into_values() {
+            collection.take(remains.intact.and_then(Log::from_image), remains.damage);
+        }
         // Another replica may have assembled the same log since it answered. That does no harm.
-        let log = gathering.assemble().filter(|log| log.last() > best)?;
+        let log = collection.assemble().filter(|log| log.last() > best)?;
         cov_mark::hit!(log_assembled_from_pieces);
         tracing::info!(group = %findings.group, from = ?best, to = ?log.last(), "repaired the log from the pieces on several disks");
         // The replica keeps its damage: an assembled log does not tell it any more about what it
@@ -205,15 +213,11 @@ impl Repair {
 
     fn begin_gathering(&mut self, findings: &Findings, cx: &mut Context) {
         let others = findings.survey.answers.iter().filter(|(host, _)| **host != cx.me());
-        let awaited: BTreeSet<_> =
+        let hosts: BTreeSet<_> =
             others.filter(|(_, answer)| answer.has_remains()).map(|(&host, _)| host).collect();
-        for &host in &awaited {
+        for &host in hosts.iter().filter(|host| !self.arrived.contains_key(host)) {
             cx.out.group(host, findings.group, GroupMessage::Gather { nonce: findings.nonce });
         }
-        let (logs, pieces, extents) = Default::default();
-        let mut gathering =
-            Gathering { awaited, until: cx.now + self.timeout, logs, pieces, extents };
-        gathering.take(findings.own.cloned(), self.damage.clone());
-        self.gathering = Some(gathering);
+        self.gathering = Some(Gathering { hosts, until: cx.now + self.timeout });
     }
 }

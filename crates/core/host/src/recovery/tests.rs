@@ -93,6 +93,16 @@ fn a_replica_comes_back_in_the_highest_term_heard_of_with_its_vote_spent() {
     assert_eq!((log.last(), log.hard_state.term, log.hard_state.vote), (at(2, 3), 7, 1));
 }
 
+#[test]
+fn a_replica_that_fell_behind_takes_a_copy_that_it_asked_for_on_an_earlier_occasion() {
+    let (own, leaders) = (log(Position::FOUNDING, &[2]), log(Position::FOUNDING, &[2, 2]));
+    let cx = &mut context(1);
+    let earlier = Recovery::behind(GROUP, own.clone(), NodeId(2), cx).copy_nonce;
+    let mut recovery = Recovery::behind(GROUP, own, NodeId(2), cx);
+    recovery.on_log_copy(earlier, leaders.image(), cx);
+    assert_eq!(recovery.log().map(Log::last), Some(leaders.last()));
+}
+
 /// Whether host 1, whose disk has lost an unknown part of the log, declares the log lost. Host 2
 /// has an intact log in which host 4 is a learner, and host 4 reports the damage `learner`.
 fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {

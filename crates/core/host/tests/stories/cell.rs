@@ -53,6 +53,9 @@ pub struct Cell {
     /// What is sent to these hosts waits in `held` until it is released.
     pub stalled: BTreeSet<NodeId>,
     held: Vec<(NodeId, Effect)>,
+    /// How long everything on the bulk channel takes, and what is on its way there.
+    pub bulk_delay: Duration,
+    in_transit: VecDeque<(Time, NodeId, Effect)>,
     /// The disks of these hosts lose every write, and never say that it is done.
     pub full_disks: BTreeSet<NodeId>,
     /// No message passes between the two hosts of each pair.
@@ -280,7 +283,17 @@ impl Cell {
             host.tick(self.now);
             effects.extend(std::iter::from_fn(|| host.poll()).map(|effect| (id, effect)));
         }
-        effects.into_iter().for_each(|(from, effect)| self.perform(from, effect));
+        for (from, effect) in effects {
+            match effect {
+                Effect::ToPeer { channel: PeerChannel::Bulk, .. } if !self.bulk_delay.is_zero() => {
+                    self.in_transit.push_back((self.now + self.bulk_delay, from, effect));
+                }
+                _ => self.perform(from, effect),
+            }
+        }
+        while let Some((_, from, effect)) = self.in_transit.pop_front_if(|it| it.0 <= self.now) {
+            self.perform(from, effect);
+        }
     }
 
     pub fn give(&mut self, to: NodeId, input: Input) {

@@ -22,7 +22,7 @@ fn stopped_match() -> (Cell, MatchId, [NodeId; 3]) {
 }
 
 /// Takes from a host's disk the turn that is `age` turns older than the newest.
-fn lose(cell: &mut Cell, host: NodeId, age: usize) {
+pub fn lose(cell: &mut Cell, host: NodeId, age: usize) {
     let turn = &cell.turns[cell.turns.len() - 1 - age].1;
     let batches = &mut cell.disks.get_mut(&host).unwrap().batches;
     let before = batches.len();

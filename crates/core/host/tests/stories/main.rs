@@ -16,6 +16,7 @@ mod placement;
 mod relays;
 mod revival;
 mod slow_apply;
+mod slow_copies;
 mod unanimity;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
