@@ -73,7 +73,20 @@ pub fn spare<K: Ord>(
     beside: &[NodeId],
     burden: impl Fn(NodeId) -> K,
 ) -> Option<NodeId> {
+    spare_except(cell, now, rng, beside, &[], burden)
+}
+
+/// Like [`spare`], but it chooses none of `unfit`.
+pub fn spare_except<K: Ord>(
+    cell: &Cell,
+    now: Time,
+    rng: &mut Rng,
+    beside: &[NodeId],
+    unfit: &[NodeId],
+    burden: impl Fn(NodeId) -> K,
+) -> Option<NodeId> {
     with_room(cell, now)
+        .filter(|(id, _)| !unfit.contains(id))
         .filter_map(|(id, peer)| {
             // The random factor keeps leaders that choose at the same moment from all choosing the
             // same host.

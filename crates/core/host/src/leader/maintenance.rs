@@ -182,14 +182,24 @@ impl Leading<'_> {
         };
         let lost = members.voters.iter().copied().find(given_up);
         let lacks_a_voter = members.voters.len() < REPLICAS || lost.is_some();
-        let last_lacked = &mut self.leader.maintenance.last_lacked_a_voter;
+        let maintenance = &mut self.leader.maintenance;
         if lacks_a_voter {
-            *last_lacked = cx.now;
+            maintenance.last_lacked_a_voter = cx.now;
+        } else {
+            maintenance.slow_learners.clear();
         }
+        // Copying a large group may rightly take long, so that time is not held against a learner.
+        let is_running = |&host: &NodeId| {
+            cx.cell.get(host).is_some_and(|peer| peer.status.groups_recovering == 0)
+        };
+        if !members.learners.iter().any(is_running) {
+            maintenance.learner_lags_since = cx.now;
+        }
+        let staying: Vec<_> = members.voters.iter().copied().filter(|it| !given_up(it)).collect();
         // A replacement is abandoned only for a voter that has caught up, or has stayed for long.
         // One that is barely well enough would otherwise have a learner added and removed for ever.
         let is_whole = !lacks_a_voter
-            && (cx.now - *last_lacked > cx.config.replace_after
+            && (cx.now - maintenance.last_lacked_a_voter > cx.config.replace_after
                 || self.consensus.stragglers(cx).all(|host| members.learners.contains(&host)));
         match members.learners.first().copied() {
             _ if members.voters.len() > REPLICAS => {
@@ -205,8 +215,10 @@ impl Leading<'_> {
                 lost.or(laggard).map(Change::Remove)
             }
             None if lacks_a_voter => {
-                let staying: Vec<_> = members.all().filter(|host| !given_up(host)).collect();
-                let spare = placement::spare(&cx.cell, cx.now, &mut cx.rng, &staying, |_| ())?;
+                let mut spare = |unfit: &[NodeId]| {
+                    placement::spare_except(&cx.cell, cx.now, &mut cx.rng, &staying, unfit, |_| ())
+                };
+                let spare = spare(&maintenance.slow_learners).or_else(|| spare(&[]))?;
                 Some(Change::AddLearner(spare, cx.cell.incarnation_of(spare)))
             }
             None => None,
@@ -218,8 +230,17 @@ impl Leading<'_> {
                 let is_invited = invited == Some(cx.cell.incarnation_of(learner));
                 if !is_invited {
                     cov_mark::hit!(learner_lost_its_invitation);
+                    return Some(Change::Remove(learner));
                 }
-                (!is_invited).then_some(Change::Remove(learner))
+                // A slow learner may never keep up, so it makes way for a spare that is still untried.
+                let is_slow = cx.cell.health(cx.now, learner) == Health::Degraded
+                    || cx.now - maintenance.learner_lags_since > cx.config.replace_after;
+                let unfit =
+                    is_slow.then(|| [&maintenance.slow_learners[..], &[learner]].concat())?;
+                placement::spare_except(&cx.cell, cx.now, &mut cx.rng, &staying, &unfit, |_| ())?;
+                cov_mark::hit!(slow_learner_exchanged);
+                maintenance.slow_learners = unfit;
+                Some(Change::Remove(learner))
             }
             Some(learner) => {
                 cx.stats.replicas_replaced += 1;

@@ -89,6 +89,10 @@ pub struct Maintenance {
     pub(super) last_used: Time,
     /// When the group last lacked a voter, or else when this term began.
     pub(super) last_lacked_a_voter: Time,
+    /// Since when the learner has been running without keeping up, or else when this term began.
+    pub(super) learner_lags_since: Time,
+    /// The learners that were too slow for the replacement that is under way.
+    pub(super) slow_learners: Vec<NodeId>,
     /// Whether a `Disband` has been proposed. If so, no more ids are given out.
     pub(super) disbanding: bool,
 }
@@ -105,6 +109,8 @@ impl Maintenance {
             unarchived: 0,
             last_used: cx.now,
             last_lacked_a_voter: cx.now,
+            learner_lags_since: cx.now,
+            slow_learners: Vec::new(),
             disbanding: false,
         }
     }

@@ -55,9 +55,11 @@ pub struct Cell {
     held: Vec<(NodeId, Effect)>,
     /// How long everything on the bulk channel takes, and what is on its way there.
     pub bulk_delay: Duration,
-    in_transit: VecDeque<(Time, NodeId, Effect)>,
+    in_transit: Vec<(Time, NodeId, Effect)>,
     /// The disks of these hosts lose every write, and never say that it is done.
     pub full_disks: BTreeSet<NodeId>,
+    /// What these hosts send arrives this much later.
+    pub lags: BTreeMap<NodeId, Duration>,
     /// No message passes between the two hosts of each pair.
     pub cut_links: Vec<[NodeId; 2]>,
     /// Every frame for which [`inspect::is_notice`] holds is lost.
@@ -286,14 +288,16 @@ impl Cell {
         for (from, effect) in effects {
             match effect {
                 Effect::ToPeer { channel: PeerChannel::Bulk, .. } if !self.bulk_delay.is_zero() => {
-                    self.in_transit.push_back((self.now + self.bulk_delay, from, effect));
+                    self.in_transit.push((self.now + self.bulk_delay, from, effect));
+                }
+                Effect::ToPeer { .. } if self.lags.contains_key(&from) => {
+                    self.in_transit.push((self.now + self.lags[&from], from, effect));
                 }
                 _ => self.perform(from, effect),
             }
         }
-        while let Some((_, from, effect)) = self.in_transit.pop_front_if(|it| it.0 <= self.now) {
-            self.perform(from, effect);
-        }
+        let due: Vec<_> = self.in_transit.extract_if(.., |it| it.0 <= self.now).collect();
+        due.into_iter().for_each(|(_, from, effect)| self.perform(from, effect));
     }
 
     pub fn give(&mut self, to: NodeId, input: Input) {

@@ -206,3 +206,30 @@ fn a_founding_that_nobody_joined_is_abandoned_though_its_founder_has_restarted()
     cell.run_ms(30_000);
     assert_eq!(cell.overview(founder).groups.len(), 1);
 }
+
+/// A host whose disk stalls says that it is degraded. One that is merely far away does not.
+#[test]
+fn a_spare_that_turns_out_to_be_slow_makes_way_for_another() {
+    for is_degraded in [true, false] {
+        let mut cell = Cell::new(5);
+        let Ok(Reply::Id(id)) = cell.call(NodeId(1), Call::Allocate) else { panic!("no id") };
+        let spec = MatchSpec { turn_hz: 60, start_timeout_s: 0, ..Default::default() };
+        cell.call(NodeId(1), create_call(id, spec)).unwrap();
+        let members = |cell: &Cell| cell.possible_members(NodeId(1), id);
+        let dead = members(&cell)[2];
+        cell.stop(dead);
+        cell.call(NodeId(1), Call::GiveUp { host: dead, given_up: true }).unwrap();
+        while members(&cell).len() == 3 {
+            cell.run_ms(1);
+        }
+        let slow = members(&cell)[3];
+        if is_degraded {
+            cell.full_disks.insert(slow);
+        } else {
+            cell.lags.insert(slow, std::time::Duration::from_millis(350));
+        }
+        cell.run_ms(if is_degraded { 5000 } else { 40_000 });
+        let after = members(&cell);
+        assert!(after.len() == 3 && !after.contains(&dead) && !after.contains(&slow), "{after:?}");
+    }
+}
