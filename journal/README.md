@@ -161,10 +161,12 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
+| [A dead host was never replaced if the first spare turned out to be slow](bug-slow-spare-was-never-exchanged.md) | fixed | K3, T4 |
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
 | [A late copy of `give-up` or `accept-loss` could undo a later order](bug-late-order-undid-a-later-one.md) | fixed | A2 |
+| [A leader that no edge could reach kept its matches](bug-unreachable-leader-kept-its-matches.md) | fixed | K4, A4 |
 | [A log that took over 8 s to copy was never copied](bug-slow-log-was-never-copied.md) | fixed | R7 |
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
 | [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |

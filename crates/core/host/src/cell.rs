@@ -13,6 +13,7 @@ pub mod failure_detector;
 pub mod formats;
 pub mod incarnation;
 pub mod placement;
+pub mod reach;
 pub mod register;
 pub mod status;
 pub mod tombstones;

@@ -5,6 +5,7 @@ use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
 use crate::cell::incarnation::{Incarnation, Incarnations};
+use crate::cell::reach::Reach;
 use crate::cell::register::Register;
 use crate::feeds::Feeds;
 use crate::ids::{SegmentId, SegmentNumber};
@@ -19,6 +20,7 @@ use crate::storage::doubt::Doubt;
 use crate::storage::notes::FoundNotes;
 use crate::storage::segments::Segments;
 use crate::storage::wal::Wal;
+use crate::wire::PeerMessage;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_protocol::{GroupId, MatchId, NodeId, PackedDigest, Time};
@@ -51,6 +53,7 @@ pub struct Context {
     pub wal: Wal,
     pub cell: Cell,
     pub failure_detector: FailureDetector,
+    pub reach: Reach,
     pub formats: Formats,
     pub segments: Segments,
     pub feeds: Feeds,
@@ -85,6 +88,7 @@ impl Context {
             wal: Wal::default(),
             cell: Cell::new(&config),
             failure_detector: FailureDetector::new(config.failure_timeout, now),
+            reach: Reach::default(),
             formats: Formats::new(config.format_max),
             segments: Segments::new(segments),
             feeds: Feeds::default(),
@@ -160,11 +164,19 @@ impl Context {
         self.degraded = self.degraded.filter(|&(_, until)| now < until);
     }
 
-    /// Marks this host as degraded if its network is slow, so that it gets no new work.
+    /// Marks this host as degraded if its network is slow or no edge reaches it, so that it gets no
+    /// new work.
     pub fn check_network(&mut self) {
         if self.now >= self.unsure_until && self.cell.has_slow_network(self.now) {
             cov_mark::hit!(host_found_its_network_slow);
             self.mark_degraded();
+        }
+        let edges = self.reach.edges(self.now, |node| self.cell.get(node).is_some());
+        if self.reach.is_unreached(self.now, &edges) {
+            cov_mark::hit!(host_found_that_no_edge_reaches_it);
+            self.mark_degraded();
+        } else if !edges.is_empty() {
+            self.cell.broadcast(&mut self.out, &PeerMessage::Edges(edges));
         }
     }
 

@@ -70,6 +70,8 @@ pub enum PeerMessage<'a> {
         room: MatchId,
         result: ScanResult,
     },
+    /// The edges of these nodes take clients, and reach the sender.
+    Edges(Vec<NodeId>),
 }
 
 /// A message between two replicas of one group.

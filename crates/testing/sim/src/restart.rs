@@ -127,16 +127,11 @@ impl Sim<'_> {
             }
         }
         // A host that is not current must hear from every other member, so a link to one is mended.
-        // So is one that keeps the last edge from a host.
         for (from, to) in std::mem::take(&mut self.world.operator.cut_links) {
             let census = Census::take(&self.machines[..hosts]);
-            let mut edges =
-                self.world.scenario.edges.iter().filter(|&&it| self.machines[it].can_be_an_edge());
-            let is_of_last_edge =
-                edges.clone().count() == 1 && edges.all(|edge| [from, to].contains(edge));
             let are_current =
                 to >= hosts || from >= hosts || census.is_current(from) && census.is_current(to);
-            if are_current && !is_of_last_edge {
+            if are_current {
                 self.world.operator.cut_links.push((from, to));
             } else {
                 self.world.oracle.tally.add("links mended by an operator", 1);

@@ -63,3 +63,13 @@ fn a_slow_edge_does_not_displace_a_player_again_and_again() {
     let connections = tally.get("connections of one client at most");
     assert!(connections <= 3, "a player connected {connections} times");
 }
+
+#[test]
+fn a_leader_that_the_only_edge_cannot_reach_hands_its_matches_over() {
+    cov_mark::check!(host_found_that_no_edge_reaches_it);
+    let tally = sweep(3, 6, |cell, step| {
+        cell.edges = vec![3];
+        cell.faults = vec![lasting(5000 + 30 * step, Fault::StallPathTo(3), LEADER)];
+    });
+    assert!(tally.get("handovers") >= 6 && tally.get("elections") == 0, "{tally}");
+}

@@ -21,6 +21,7 @@ impl Host {
         self.cx.out.edge_formats.insert(edge, format);
         if !foreign {
             self.cx.formats.on_edge_opened(edge, format);
+            self.cx.reach.on_edge_opened(edge, node);
         }
         self.cx.feeds.add_edge(edge, node);
         for (group, term) in self.replicas.led() {
@@ -35,6 +36,7 @@ impl Host {
         }
         self.cx.out.edge_formats.remove(&edge);
         self.cx.formats.on_edge_closed(edge);
+        self.cx.reach.on_edge_closed(edge);
     }
 
     /// Handles one frame from an edge. A malformed frame closes the connection.
@@ -42,11 +44,13 @@ impl Host {
         let cx = &mut self.cx;
         match cx.out.edge_format(edge).decode(body) {
             Ok(ToHost::Ping) => {
+                cx.reach.on_ping(edge, cx.now);
                 cx.out.edge(edge, &ToEdge::Pong { connected: cx.cell.is_connected(cx.now) });
             }
             Ok(ToHost::Heartbeat) => {
                 if let Some(node) = cx.feeds.node_of(edge) {
                     cx.failure_detector.on_edge_heartbeat(node, cx.now);
+                    cx.reach.on_players(edge);
                 }
             }
             Ok(ToHost::Open { feed, match_id: room, from, urgency })

@@ -41,7 +41,9 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<String> {
         _ if is_seen_as(Health::GivenUp) => "has been given up",
         NodeState::Unreachable => "does not answer",
         NodeState::Draining => "is draining",
-        _ if is_seen_as(Health::Degraded) => "has a slow or full disk, or a slow network",
+        _ if is_seen_as(Health::Degraded) => {
+            "has a slow or full disk, or a slow network, or no gateway reaches it"
+        }
         NodeState::Unready => "is not ready: it is catching up, or hears too few hosts",
         NodeState::Ready => return None,
     };

@@ -1,0 +1,66 @@
+//! Notices that no edge can reach this host, though they reach others.
+//!
+//! Such a host goes on leading, since its peers hear it, while its matches stand still for every
+//! client. So each host tells the others which edges ping it. An edge pings again only once it has been
+//! answered, so a ping shows that the path works both ways.
+
+use crate::ids::EdgeId;
+use ironfield_protocol::{NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// A ping, or a peer's word of one, counts for this long. Both come every 150 ms or sooner.
+const FRESH_FOR: Duration = Duration::from_millis(400);
+
+/// How long after that a host stays out of reach before it acts. Followers relay turns through a
+/// shorter stall.
+const UNREACHED_FOR: Duration = Duration::from_millis(1100);
+
+#[derive(Default)]
+pub struct Reach {
+    /// The connections of this cell's own edges.
+    nodes: BTreeMap<EdgeId, NodeId>,
+    pinged: BTreeMap<NodeId, Time>,
+    /// The nodes whose edges have had players. A host's edge may take no clients at all.
+    with_players: BTreeSet<NodeId>,
+    /// When a peer last said that each edge which takes clients reaches it.
+    reach_a_peer: BTreeMap<NodeId, Time>,
+    unreached_since: Option<Time>,
+}
+
+impl Reach {
+    pub fn on_edge_opened(&mut self, edge: EdgeId, node: NodeId) {
+        self.nodes.insert(edge, node);
+    }
+
+    pub fn on_edge_closed(&mut self, edge: EdgeId) {
+        self.nodes.remove(&edge);
+    }
+
+    pub fn on_ping(&mut self, edge: EdgeId, now: Time) {
+        self.pinged.extend(self.nodes.get(&edge).map(|&node| (node, now)));
+    }
+
+    pub fn on_players(&mut self, edge: EdgeId) {
+        self.with_players.extend(self.nodes.get(&edge));
+    }
+
+    pub fn on_peers_edges(&mut self, nodes: Vec<NodeId>, now: Time) {
+        self.reach_a_peer.extend(nodes.into_iter().map(|node| (node, now)));
+    }
+
+    /// The nodes that take clients, and whose edges reach this host.
+    pub fn edges(&mut self, now: Time, is_host: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        self.pinged.retain(|_, at| now - *at <= FRESH_FOR);
+        let takes_clients = |node: &NodeId| !is_host(*node) || self.with_players.contains(node);
+        self.pinged.keys().copied().filter(takes_clients).collect()
+    }
+
+    /// Whether this host has been out of reach for too long, given its own [`edges`](Self::edges).
+    pub fn is_unreached(&mut self, now: Time, edges: &[NodeId]) -> bool {
+        self.reach_a_peer.retain(|_, at| now - *at <= FRESH_FOR);
+        let is_unreached = edges.is_empty() && !self.reach_a_peer.is_empty();
+        self.unreached_since = self.unreached_since.or(Some(now)).filter(|_| is_unreached);
+        self.unreached_since.is_some_and(|since| now - since >= UNREACHED_FOR)
+    }
+}
