@@ -21,8 +21,9 @@ pub struct Reach {
     /// The connections of this cell's own edges.
     nodes: BTreeMap<EdgeId, NodeId>,
     pinged: BTreeMap<NodeId, Time>,
-    /// The nodes whose edges have had players. A host's edge may take no clients at all.
-    with_players: BTreeSet<NodeId>,
+    /// The nodes that are known to take clients. A host's edge may take none, so it counts only once
+    /// it has had players.
+    take_clients: BTreeSet<NodeId>,
     /// When a peer last said that each edge which takes clients reaches it.
     reach_a_peer: BTreeMap<NodeId, Time>,
     unreached_since: Option<Time>,
@@ -42,17 +43,18 @@ impl Reach {
     }
 
     pub fn on_players(&mut self, edge: EdgeId) {
-        self.with_players.extend(self.nodes.get(&edge));
+        self.take_clients.extend(self.nodes.get(&edge));
     }
 
     pub fn on_peers_edges(&mut self, nodes: Vec<NodeId>, now: Time) {
+        self.take_clients.extend(&nodes);
         self.reach_a_peer.extend(nodes.into_iter().map(|node| (node, now)));
     }
 
     /// The nodes that take clients, and whose edges reach this host.
     pub fn edges(&mut self, now: Time, is_host: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
         self.pinged.retain(|_, at| now - *at <= FRESH_FOR);
-        let takes_clients = |node: &NodeId| !is_host(*node) || self.with_players.contains(node);
+        let takes_clients = |node: &NodeId| !is_host(*node) || self.take_clients.contains(node);
         self.pinged.keys().copied().filter(takes_clients).collect()
     }
 
@@ -62,5 +64,30 @@ impl Reach {
         let is_unreached = edges.is_empty() && !self.reach_a_peer.is_empty();
         self.unreached_since = self.unreached_since.or(Some(now)).filter(|_| is_unreached);
         self.unreached_since.is_some_and(|since| now - since >= UNREACHED_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a host that has just started finds itself out of reach, in an idle cell where the edge of
+    /// host 2 once had players.
+    fn is_unreached(is_pinged: bool) -> bool {
+        let (mut reach, edge, node) = (Reach::default(), EdgeId(1), NodeId(2));
+        reach.on_edge_opened(edge, node);
+        (0..30).map(|step| Time::ZERO + step * Duration::from_millis(100)).any(|now| {
+            if is_pinged {
+                reach.on_ping(edge, now);
+            }
+            reach.on_peers_edges(vec![node], now);
+            let edges = reach.edges(now, |_| true);
+            reach.is_unreached(now, &edges)
+        })
+    }
+
+    #[test]
+    fn a_host_is_reached_by_an_edge_whose_players_only_its_peers_have_seen() {
+        assert!(!is_unreached(true) && is_unreached(false));
     }
 }
