@@ -10,6 +10,7 @@ use crate::disk::{Damage, Files};
 use crate::event_queue::ms;
 use crate::fault::Fault;
 use crate::machine::{Machine, node};
+use crate::matchmaker::MatchmakerState;
 use crate::sim::Sim;
 use crate::tally;
 use ironfield_core_host::inspect::{DiskState, Incarnation, Past};
@@ -125,6 +126,13 @@ impl Sim<'_> {
                 if official.is_done() || self.world.oracle.has_accepted_a_loss {
                     matchmaker.end_at = matchmaker.end_at.min(now);
                 }
+            }
+        }
+        // A loss may have undone the end of a match whose matchmaker has finished.
+        let finished = self.matchmakers.iter().filter(|it| it.state == MatchmakerState::Done);
+        for id in finished.filter_map(|it| it.id).collect::<Vec<_>>() {
+            if problem.is_some() && self.world.oracle.has_accepted_a_loss {
+                self.call_at_every_host(Call::End(id));
             }
         }
         self.finished = problem.is_none() && now > self.heal_at + RUN_MIN;

@@ -1,8 +1,10 @@
 //! What a host knows of its disk having forgotten an unknown amount.
 
-use crate::cell::ages::INCARNATIONS_KEPT;
 use crate::cell::incarnation::Incarnation;
 use serde::{Deserialize, Serialize};
+
+/// A doubt names at most this many incarnations. One that it has dropped can only stop a group.
+const SINCE_MAX: usize = 64;
 
 /// A host is in doubt if its disk was blank, was found to be old, or lost batches without a trace.
 /// It then cannot tell that it never held a group. The doubt lasts until the cell has settled.
@@ -19,7 +21,7 @@ impl Doubt {
         if !self.since.contains(&incarnation) {
             self.since.push(incarnation);
         }
-        if self.since.len() > INCARNATIONS_KEPT {
+        if self.since.len() > SINCE_MAX {
             self.since.remove(0);
         }
     }

@@ -157,6 +157,12 @@ fn a_host_that_began_blank_is_not_in_doubt_about_a_group_that_invited_it_later()
     cell.stop(third);
     cell.run_ms(1000);
     cell.play();
+    cell.cut_off.insert(third);
+    for _ in 0..12 {
+        cell.start(third);
+        cell.run_ms(10);
+    }
+    cell.cut_off.clear();
     come_back(&mut cell, second, Wiped, &Disk::default());
     [first, third].into_iter().for_each(|host| cell.start(host));
     let before = cell.turns.len();
