@@ -34,7 +34,9 @@ test("a new edge is asked for the next turn, and gets what was not saved, in ord
   assert.equal(second.url, "b");
   assert.deepEqual(
     second.heard(),
-    framed(from(1), report, input(6, 11), input(7, 12), { kind: "ready" }),
+    framed(from(1), { kind: "want_receipts" }, report, input(6, 11), input(7, 12), {
+      kind: "ready",
+    }),
   );
   second.turns(log.turns[0]!, log.add(items.input(0, 7, [12])), log.add(items.ended));
   assert.deepEqual(play("input_saved", "input_lost", "ended"), [
@@ -65,7 +67,7 @@ test("a report or outcome that may have died with its connection is sent on ever
   }
 });
 
-test("every report of a long catch-up is sent again, until a later input is saved", (t) => {
+test("every report of a long catch-up is sent again, until its receipt", (t) => {
   const { client, log, newest, play, wait } = scripted(t);
   const first = newest().open().welcome();
   for (let turns = 0; turns < 3000; turns++) first.turns(log.add());
@@ -76,10 +78,27 @@ test("every report of a long catch-up is sent again, until a later input is save
   const second = newest().open().welcome({ head: 3000 });
   assert.ok(second.heard().includes(oldest));
 
-  second.turns(log.add(items.input(0, client.send(Uint8Array.of(7)), [7])));
-  second.reset();
+  second.say(new Writer().u32(11).u32(1)).reset();
   wait(100);
-  assert.ok(!newest().open().welcome({ head: 3001 }).heard().includes(oldest));
+  const heard = newest().open().welcome({ head: 3000 }).heard();
+  const next = framed({ kind: "report", turn: 10, hash: 11n })[0]!;
+  assert.deepEqual([heard.includes(oldest), heard.includes(next)], [false, true]);
+});
+
+test("reports beyond the window wait for a receipt, and no input overtakes them", (t) => {
+  const { client, newest, play } = scripted(t);
+  const edge = newest().open().welcome();
+  play();
+  edge.heard();
+  const turns = Array.from({ length: 9000 }, (_, turn) => turn);
+  for (const turn of turns) client.report(turn, 7n);
+  const seq = client.send(Uint8Array.of(1));
+  client.finish();
+  const reports = framed(...turns.map((turn) => ({ kind: "report", turn, hash: 7n }) as const));
+  assert.deepEqual(edge.heard().slice(1), reports.slice(0, 8192));
+  edge.say(new Writer().u32(11).u32(1000));
+  const rest = [...reports.slice(8192), ...framed(input(seq, 1), { kind: "finish" })];
+  assert.deepEqual(edge.heard(), rest);
 });
 
 test("silence starts a race of the other edges, and a false alarm costs no turn", (t) => {
@@ -110,6 +129,35 @@ test("a turn off the chain never reaches the game, and fails the client in the e
   }
   assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("broken_chain") }]);
   assert.equal(client.playedTurns, 1);
+});
+
+test("a fork is not blamed on a snapshot that later turns have followed", (t) => {
+  const { log, newest, play, wait } = scripted(t, null);
+  const links = Array.from({ length: 10 }, () => (log.add(), log.link));
+  const [fork, state] = [new Log(), counting.save({ turns: 5n })];
+  for (let turn = 0; turn <= 10; turn++) fork.add(...(turn === 8 ? [items.paused] : []));
+  const edge = newest().open().welcome({ seat: null, head: 10 });
+  edge.snapshot(claimOf(4, 5n, state), links[4]!, state).turns(...log.turns.slice(5));
+  edge.reset();
+  for (let attempt = 0; attempt < 4; attempt++) {
+    wait(1500);
+    newest().open().welcome({ seat: null, head: 11 }).turns(fork.turns[10]!);
+  }
+  const told = play("failed", "snapshot_rejected");
+  assert.deepEqual(told, [{ kind: "failed", failure: new Failure("broken_chain") }]);
+});
+
+test("a match that has ended short of the client's turn is a fork", (t) => {
+  const { log, newest, play } = scripted(t);
+  newest().open().welcome().turns(log.add(), log.add()).bye(0);
+  const told = play("failed", "ended");
+  assert.deepEqual(told, [{ kind: "failed", failure: new Failure("broken_chain") }]);
+});
+
+test("an outcome is refused once it can no longer be sent", (t) => {
+  const { client, log, newest } = scripted(t);
+  newest().open().welcome().turns(log.add(items.ended));
+  assert.throws(() => client.finishWith(Uint8Array.of(1)), new SendError("over"));
 });
 
 test("bad snapshots give way to older ones, and then to the seed", (t) => {
@@ -151,6 +199,23 @@ test("a snapshot is given up if its own turn is disputed, even in a tie", (t) =>
   assert.deepEqual(play("snapshot_rejected"), [{ kind: "snapshot_rejected", turn: 10 }]);
 });
 
+test("a snapshot is named on each connection, and given up when it is withdrawn", (t) => {
+  const { log, newest, play, wait } = scripted(t, null);
+  const links = Array.from({ length: 40 }, () => (log.add(), log.link));
+  const state = counting.save({ turns: 11n });
+  const first = newest().open().welcome({ seat: null, head: 40 });
+  first.snapshot(claimOf(10, 11n, state), links[10]!, state).turns(...log.turns.slice(11));
+  assert.deepEqual(first.heard(), framed(hello(NEWEST), { kind: "loaded", turn: 10 }));
+  first.reset();
+  wait(20);
+  const second = newest().open().welcome({ seat: null, head: 40 });
+  assert.deepEqual(second.heard(), framed(from(40), { kind: "loaded", turn: 10 }));
+  second.say(new Writer().u32(10).u32(10));
+  assert.deepEqual(play("snapshot_rejected"), [{ kind: "snapshot_rejected", turn: 10 }]);
+  wait(20);
+  assert.deepEqual(newest().open().heard(), framed(hello({ kind: "snapshot", before: 40 })));
+});
+
 test("a player vouches when it is due, and uploads only what it still has", (t) => {
   const { log, newest, play } = scripted(t);
   const edge = newest().open().welcome();
@@ -164,6 +229,7 @@ test("a player vouches when it is due, and uploads only what it still has", (t) 
   assert.deepEqual(
     edge.heard(),
     framed(
+      { kind: "want_receipts" },
       { kind: "vouch", claim: claimOf(0, 1n, state) },
       { kind: "cannot_upload", turn: 77 },
       { kind: "upload", turn: 0, packedLen: bytes.length, offset: 0, bytes },

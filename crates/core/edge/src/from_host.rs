@@ -1,6 +1,6 @@
 //! Handles the messages that hosts send to an edge.
 
-use crate::conn::{Client, Cursor};
+use crate::conn::{Client, Cursor, Player};
 use crate::feed::{Feed, FeedKey, FeedState, Route};
 use crate::fetch_queue::Fetch;
 use crate::scheduler::{Class, Work};
@@ -50,6 +50,13 @@ impl Edge {
                 self.upstreams.entry(host).and_modify(|upstream| upstream.pong(now, connected));
                 return Ok(());
             }
+            // A follower that relays a feed's turns tells of its revocations too.
+            ToEdge::Revoked { feed, seat, below } => {
+                if let Some(key) = self.feeds.of_id(feed) {
+                    self.revoke_below(now, key, seat, below);
+                }
+                return Ok(());
+            }
             ToEdge::Relayed { feed, bytes } => {
                 self.on_relayed(now, host, feed, Turn::parse(bytes)?);
                 return Ok(());
@@ -59,7 +66,8 @@ impl Edge {
             | ToEdge::Closed { feed, .. }
             | ToEdge::Attached { feed, .. }
             | ToEdge::Displaced { feed, .. }
-            | ToEdge::Revoked { feed, .. }
+            | ToEdge::Confirmed { feed }
+            | ToEdge::Receipt { feed, .. }
             | ToEdge::Page { feed, .. }
             | ToEdge::Snapshot { feed, .. }
             | ToEdge::SnapshotWithdrawn { feed, .. }
@@ -93,9 +101,11 @@ impl Edge {
             _ if self.feeds[key].state != FeedState::Open(route) => {
                 return Err(Malformed::BadMessage);
             }
-            ToEdge::Turn { bytes, .. } => {
-                self.feeds[key].round_trip = self.upstream(route).round_trip(now);
-                self.on_turn(now, key, Turn::parse(bytes)?)?;
+            ToEdge::Turn { bytes, .. } => self.on_turn(now, key, Turn::parse(bytes)?)?,
+            ToEdge::Receipt { seat, conn, reports, .. } => {
+                if let Some((id, _)) = self.seated(key, seat, conn) {
+                    self.on_receipt(now, id, reports);
+                }
             }
             ToEdge::Attached { seat, conn, epoch, first_seq, .. } => {
                 if let Some((id, client)) = self.seated(key, seat, conn) {
@@ -109,7 +119,6 @@ impl Edge {
                     self.disconnect(now, id, CloseReason::Displaced, "");
                 }
             }
-            ToEdge::Revoked { seat, below, .. } => self.revoke_below(now, key, seat, below),
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
                 self.upstream(route).fetches.answered(Fetch::Page { feed, from });
@@ -125,8 +134,12 @@ impl Edge {
                 self.feeds[key].snapshot_lookups.answer(now, before, snapshot);
                 self.wake_waiters(now, key);
             }
+            ToEdge::Confirmed { .. } => {
+                self.feeds[key].snapshot_lookups.confirmed();
+                self.wake_waiters(now, key);
+            }
             ToEdge::SnapshotWithdrawn { turn, .. } => {
-                self.feeds[key].snapshot_lookups.withdraw(|it| it.header.claim.turn == turn);
+                self.feeds[key].snapshot_lookups.withdraw(turn);
             }
             ToEdge::SnapshotPart { name, offset, bytes, .. } => {
                 self.on_snapshot_part(now, key, route, name, offset, bytes);
@@ -135,6 +148,7 @@ impl Edge {
             | ToEdge::Disbanded { .. }
             | ToEdge::Suspects { .. }
             | ToEdge::Pong { .. }
+            | ToEdge::Revoked { .. }
             | ToEdge::Relayed { .. } => {
                 unreachable!("these are about no feed of this host's")
             }
@@ -220,6 +234,21 @@ impl Edge {
         }
     }
 
+    fn on_receipt(&mut self, now: Time, id: ConnId, reports: u64) {
+        let conn = self.conns.get_mut(id).expect("it holds a seat");
+        let was_unread = conn.awaits_receipt();
+        let player = conn.client().and_then(|client| client.role.player());
+        let player = player.expect("only players are seated");
+        player.reports_saved += player.unsaved.take_receipt(reports) as u64;
+        // It goes with the next write, which is usually the turn that has just come.
+        if let Player { wants_receipts: true, reports_saved: reports, .. } = *player {
+            conn.notify(&ServerMessage::Receipt { reports });
+        }
+        if was_unread && conn.is_readable {
+            self.readable(now, id);
+        }
+    }
+
     fn on_upload_wanted(&mut self, now: Time, key: FeedKey, seat: Seat, turn: TurnNumber) {
         let feed = &self.feeds[key];
         let Some(id) = feed.player(seat) else { return };
@@ -254,7 +283,7 @@ impl Edge {
                 self.wake_waiters(now, key);
             }
             // The joiners ask again at the next sweep.
-            Added::Failed => self.feeds[key].snapshot_lookups.withdraw(|it| it.name == name),
+            Added::Failed => self.feeds[key].snapshot_lookups.forget(|it| it.name == name),
             Added::Ignored => {}
         }
     }

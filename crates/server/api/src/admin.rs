@@ -2,12 +2,14 @@
 //! health. One that changed nothing is answered with an error that says why, so repeating a command
 //! is harmless.
 
+use crate::envelope::Target;
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
 use crate::members::ListMembers;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, edge_list};
-use ironfield_core_host::{Call, Overview, Refusal};
+use futures_util::future::join_all;
+use ironfield_core_host::{Call, Overview, Refusal, Reply};
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{CellId, EdgeOrder, GroupId, NodeId};
 use ironfield_server_membership::gossip::Introduction;
@@ -133,9 +135,15 @@ async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
     }
 }
 
-/// Only this host gets the order, since two that do not hear each other would found two cells.
+/// Only one host gets the order, since two that do not hear each other would found two cells. It is
+/// the lowest that is heard, so that orders which are given at two hosts at once meet there.
 async fn init(node: &Node) -> Result<()> {
-    match AtCore(Call::Init).handle(node).await? {
+    let Reply::Overview(overview) = AtCore(Call::Overview).handle(node).await?? else {
+        return Err(crate::leader::unexpected());
+    };
+    let heard = overview.hosts.iter().filter(|host| host.heard).map(|host| host.id);
+    let founder = node.own_member(heard.fold(node.info.id, NodeId::min))?;
+    match node.call(&founder, &AtCore(Call::Init)).await? {
         Ok(_) => Ok(()),
         Err(Refusal::NoEffect(why) | Refusal::Invalid(why)) => Err(nothing_changed(why)),
         Err(refusal) => Err(refusal.into()),
@@ -145,6 +153,7 @@ async fn init(node: &Node) -> Result<()> {
 async fn add(node: &Node, url: &str) -> Result<()> {
     match node.membership.introduce(node, url).await? {
         Introduction::Made => Ok(()),
+        Introduction::NoRoom => Err(nothing_changed("the cell is full; remove its dead nodes")),
         Introduction::AlreadyKnown(id) => {
             Err(nothing_changed(format_args!("node {id} is already a member")))
         }
@@ -166,7 +175,11 @@ async fn retire(node: &Node, cell: CellId) -> Result<()> {
     if view.is_retired(cell) {
         return Err(nothing_changed(format_args!("cell {cell} is already retired")));
     }
-    if node.call_cell(cell, &ListMembers).await.is_ok() {
+    // All are asked at once, so that those that are dead use up nobody's time.
+    let meant = view.identity_of(cell, None);
+    let ask = async |url| node.call_at(&Target::new(url, meant), &ListMembers).await;
+    let answers = join_all(node.entry_points_of(cell).into_iter().map(ask)).await;
+    if cell == node.info.cell || answers.iter().any(Result::is_ok) {
         return Err(nothing_changed(format_args!(
             "cell {cell} is still running; stop its nodes, and ask a node of another cell"
         )));

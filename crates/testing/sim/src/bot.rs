@@ -13,6 +13,7 @@ use ironfield_client::{Config, ConnId, Effect, Failure, Notice, Request, Session
 use ironfield_demo_game::{Script, World as Game};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{ClientMessage, CloseReason, SnapshotClaim};
+use ironfield_protocol::limits::WINDOW_REPORTS;
 use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber, frame};
 use std::time::Duration;
 use udp::UdpSockets;
@@ -28,10 +29,14 @@ pub enum Behaviour {
     Diverging,
     /// The bot follows some true hash reports with a false one, about any turn however old.
     Equivocating,
+    /// Now and then the bot sends more than a window of reports at once, with a false one at each end.
+    Bursting,
     /// The bot vouches for the true snapshot, but uploads other bytes.
     BadBytes,
     /// The bot plays truly, but vouches for a false state under that state's hash.
     Forging,
+    /// The bot forges as above, and vouches for the true state once the vote has closed.
+    Recanting,
     /// The bot vouches for a few false bytes under the true hash.
     ForgingBytes,
     /// The bot uploads the true state in a packing of its own, just as another such seat finishes.
@@ -234,6 +239,11 @@ impl Bot {
                     let turn = world.events.rng.u32(..=turn) / every * every;
                     self.session.report(now, turn, world.events.rng.u64(..).into());
                 }
+                if self.is(Behaviour::Bursting, now) && turn % 100 == 50 {
+                    self.session.report(now, turn - 40, world.events.rng.u64(..).into());
+                    (0..WINDOW_REPORTS).for_each(|_| self.session.report(now, turn, game.hash()));
+                    self.session.report(now, turn - 20, world.events.rng.u64(..).into());
+                }
             }
             Request::Save { turn } => self.save(game, turn, world),
             _ => {}
@@ -242,7 +252,7 @@ impl Bot {
 
     fn save(&mut self, game: &Game, turn: TurnNumber, world: &mut World) {
         let (hash, mut state) = match self.behaviour {
-            Behaviour::Forging => {
+            Behaviour::Forging | Behaviour::Recanting => {
                 let mut forged = game.clone();
                 forged.corrupt();
                 (forged.hash(), forged.encode())
@@ -254,6 +264,10 @@ impl Bot {
         match (self.behaviour, self.pass.seat) {
             (Behaviour::BadBytes, _) => state[10] ^= 1,
             (Behaviour::Repacking, Some(seat)) => self.repacker.keep(seat, turn, &state),
+            (Behaviour::Recanting, _) => {
+                let truth = ironfield_client::claim(turn, game.hash(), &game.encode());
+                self.late_vouch = Some((world.events.now + TARDY_BY, truth, game.encode()));
+            }
             (Behaviour::Tardy, _) => {
                 return self.late_vouch = Some((world.events.now + TARDY_BY, claim, state));
             }

@@ -12,6 +12,7 @@ mod readiness;
 mod scopes;
 mod streams;
 mod tls;
+mod unkept;
 
 pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;
@@ -117,6 +118,7 @@ fn rpcs() -> Vec<Route> {
         route::<admin::ReadVersion>(),
         route::<admission::Reserve>(),
         route::<archive::AcceptGaps>(),
+        route::<crate::clocks::ReadClock>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
         route::<results::ListBatches>(),
