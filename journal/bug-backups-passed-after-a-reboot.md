@@ -17,6 +17,9 @@ ages of each host's last eight incarnations. A host that finds a higher age than
 answers do not count until it has found that out. One counter for each host would not do, because a restored host would
 soon count past it.
 
+An incarnation ages only once one of its replicas has taken part. In a first version every start counted, so eight restarts
+pushed the evidence out of the register.
+
 ## Test
 
 `two_backups_that_the_third_host_heard_later_stop_their_group_though_all_have_rebooted` and

@@ -22,4 +22,5 @@ missing.
 
 ## Cost
 
-None.
+The absent host may have replaced a voter, and have the only copy of the latest turns. If the voter that knew of that is on
+[a backup that nobody knows to be old](bug-unwitnessed-backup-passes-for-a-power-cut.md), the group now goes on without them.

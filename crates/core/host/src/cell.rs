@@ -62,12 +62,15 @@ pub struct Peer {
     ever_heard: bool,
     /// When it was last silent, draining, degraded or recovering.
     last_unwell: Time,
+    /// When it was last silent, or had a replica that was recovering or had no leader.
+    last_unled: Time,
 }
 
 impl Peer {
     fn new(now: Time, member: Member) -> Peer {
         let (status, contact) = Default::default();
-        Peer { member, status, contact, heard: now, ever_heard: false, last_unwell: now }
+        let (heard, last_unwell, last_unled) = (now, now, now);
+        Peer { member, status, contact, heard, ever_heard: false, last_unwell, last_unled }
     }
 
     /// A slow link also spaces messages unevenly, so it is given longer.
@@ -153,6 +156,9 @@ impl Cell {
         if let Some(peer) = self.hosts.get_mut(&from) {
             if was_silent || status.draining || status.degraded || status.groups_recovering > 0 {
                 peer.last_unwell = now;
+            }
+            if was_silent || status.groups_recovering > 0 || status.groups_leaderless > 0 {
+                peer.last_unled = now;
             }
             (peer.status, peer.heard, peer.ever_heard) = (status, now, true);
         }
@@ -353,6 +359,12 @@ impl Cell {
     pub fn is_settled(&self, now: Time, host: NodeId) -> bool {
         let calm = self.get(host).is_some_and(|peer| now - peer.last_unwell >= SETTLED_AFTER);
         calm && self.health(now, host) == Health::Up
+    }
+
+    /// Whether that host is heard, and each of its replicas has had a leader for [`SETTLED_AFTER`].
+    pub fn has_led_replicas_only(&self, now: Time, host: NodeId) -> bool {
+        let calm = self.get(host).is_some_and(|peer| now - peer.last_unled >= SETTLED_AFTER);
+        calm && !self.is_silent(now, host)
     }
 
     /// Whether every group of the cell must by now have been heard of. One host may have been given

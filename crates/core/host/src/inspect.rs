@@ -3,7 +3,7 @@
 //! A broken invariant of Raft, such as a second vote in one term, becomes a fork only when several
 //! more rare things happen. Checking the invariant itself finds the bug without waiting for those.
 
-pub use crate::cell::ages::{Age, FORGOTTEN, Past};
+pub use crate::cell::ages::{Age, Past};
 pub use crate::cell::incarnation::Incarnation;
 pub use crate::raft::log::{Entry, Log};
 pub use crate::raft::members::{Change, Members};

@@ -131,6 +131,7 @@ pub fn answer(group: GroupId, log: Option<&Log>, damage: Option<&Damage>, cx: &C
         damage: damage.map(|damage| damage.extent).or(doubt),
         tombstone: notes.tombstone(group),
         past: notes.register().ages.of(cx.me()).clone(),
+        owned_up: notes.owned_up(),
         sound_since: cx.wal.doubt().map(|doubt| doubt.since.clone()).unwrap_or_default(),
         forgiven: cx.forgiven.get(&group).cloned().unwrap_or_default(),
     }

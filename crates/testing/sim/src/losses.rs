@@ -15,7 +15,7 @@ use crate::sim::Sim;
 use crate::tally;
 use ironfield_core_host::inspect::{DiskState, Incarnation, Past};
 use ironfield_core_host::{Call, Stored, contents};
-use ironfield_protocol::{GroupId, Time};
+use ironfield_protocol::{FoundingId, GroupId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -62,6 +62,8 @@ pub struct Losses {
     pub sole_copies: BTreeSet<GroupId>,
     /// The disks that have started with nothing to show that they are old, since the cell was whole.
     pub hidden: Vec<Rollback>,
+    /// A cell is founded anew if all its disks are wiped at once, and then knows no earlier key.
+    pub foundings: BTreeSet<FoundingId>,
     next_orders: Time,
 }
 
@@ -110,6 +112,7 @@ impl Sim<'_> {
         if now > self.heal_at + ORDERS_AFTER {
             self.accept_damage(self.world.operator.groups_with_a_loss());
             if let Some(at) = self.world.operator.awaits_init(&self.machines[..hosts]) {
+                self.world.oracle.has_accepted_a_loss = true;
                 self.call_as_operator(at, Call::Init);
             }
             for at in 0..hosts {

@@ -8,13 +8,10 @@ use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// How many batches one incarnation of a host has synced. Only its first batch counts, and those
-/// that change a replica, so an idle host does not age.
+/// How many batches one incarnation of a host has synced. Only those count that change a replica
+/// which has taken part. So a host that is idle, or has yet to recover, does not age, and no number of
+/// restarts makes a witness forget it.
 pub type Age = u64;
-
-/// The age that a host gives an incarnation of which it knows that it has forgotten a part. No
-/// witness can then tell it anything new.
-pub const FORGOTTEN: Age = Age::MAX;
 
 /// How many of a host's incarnations are remembered.
 pub const INCARNATIONS_KEPT: usize = 8;
@@ -42,11 +39,6 @@ impl Past {
             self.0.pop_first();
         }
         self.0.contains_key(&incarnation)
-    }
-
-    /// Whether a part of this incarnation, or of a later one, is known to be forgotten.
-    pub fn has_a_hole_from(&self, incarnation: Incarnation) -> bool {
-        self.0.range(incarnation..).any(|(_, &age)| age == FORGOTTEN)
     }
 
     /// The incarnations that saved more than this past has, by what a witness has `heard`. The

@@ -33,7 +33,7 @@ pub struct Status {
     pub tombstones: u64,
     /// Set if it holds no key group. One is founded when every host gives the same vote.
     pub founding_vote: Option<u64>,
-    /// Damage may have destroyed every record that it had of some group.
+    /// Its disk may have lost every record of a key group, and no operator has accepted that.
     pub may_lack_groups: bool,
     /// It sends heartbeats often enough to be suspected after this much silence.
     pub failure_timeout: Option<Duration>,

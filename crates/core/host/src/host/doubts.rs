@@ -1,14 +1,11 @@
 //! How a running host comes to doubt its disk, and when it stops.
 
-use crate::cell::Peer;
-use crate::cell::ages::FORGOTTEN;
-use crate::cell::incarnation::Incarnation;
 use crate::host::state::Host;
 
 impl Host {
-    /// Acts on a witness's word that these incarnations saved more than this disk has. A replica that
+    /// Acts on a witness's word that this host once saved more than this disk has. A replica that
     /// has recovered since has made up for it, and every other may have come further than it knows.
-    pub(super) fn own_up(&mut self, forgotten: Vec<Incarnation>) {
+    pub(super) fn own_up(&mut self) {
         cov_mark::hit!(witness_showed_that_the_disk_is_old);
         tracing::warn!("other hosts have heard this one save more than its disk has: it is old");
         let cx = &mut self.cx;
@@ -18,9 +15,6 @@ impl Host {
             if !cx.wal.notes.has_taken_part(id) {
                 self.replicas.recover_in_doubt(id, cx);
             }
-        }
-        for incarnation in forgotten {
-            cx.cell.register.ages.note(cx.config.id, incarnation, FORGOTTEN);
         }
         cx.wal.add_ages(&cx.cell.register.ages);
     }
@@ -35,10 +29,8 @@ impl Host {
             first.is_some_and(|it| doubt.since.contains(&it.founders.incarnations.of(cell.me)));
         // Once every replica in the cell has a leader, every group that counts on this host has
         // contacted it, unless that is an erased key group.
-        let is_settled = |(host, peer): (_, &Peer)| {
-            cell.is_settled(now, host) && peer.status.groups_leaderless == 0 || cell.is_lost(host)
-        };
-        let has_settled = cell.has_seen_its_key_group_led() && cell.hosts().all(is_settled);
+        let has_settled = cell.has_seen_its_key_group_led()
+            && cell.hosts_not_lost().all(|host| cell.has_led_replicas_only(now, host));
         if is_founder || has_settled {
             self.cx.wal.end_doubt();
         }

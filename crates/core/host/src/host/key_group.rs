@@ -58,7 +58,14 @@ impl Host {
         self.founding_vote().is_some_and(|vote| hosts.all(|host| vote_of(host) == Some(vote)))
     }
 
-    /// Whether damage may have erased a key group. That takes two disks, since every key is on two.
+    /// A blank disk counts only in a cell that has had a key group, and only if no loss has been accepted.
+    pub(super) fn may_have_erased_the_key_group(&self) -> bool {
+        let Register { key_group, decisions, .. } = &self.cx.cell.register;
+        let is_unexplained = key_group.is_some() && !decisions.is_any_host_lost();
+        self.cx.wal.doubt().is_some_and(|doubt| doubt.is_damage || is_unexplained)
+    }
+
+    /// Whether a key group may have been erased. That takes two disks, since every key is on two.
     fn may_have_been_erased(&self) -> bool {
         self.cx.cell.hosts().filter(|(_, peer)| peer.status.may_lack_groups).count() >= 2
     }

@@ -110,7 +110,7 @@ impl Host {
             tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
             founding_vote: self.founding_vote(),
-            may_lack_groups: self.cx.wal.doubt().is_some_and(|doubt| doubt.is_damage),
+            may_lack_groups: self.may_have_erased_the_key_group(),
             failure_timeout: Some(self.cx.config.failure_timeout),
         };
         let cx = &mut self.cx;

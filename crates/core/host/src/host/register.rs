@@ -46,9 +46,9 @@ impl Host {
         let forgotten = register.ages.of(me).forgotten(other.ages.of(me), running);
         register.merge(other);
         self.cx.out.sender.founding = register.founding;
-        if !forgotten.is_empty() {
+        if forgotten.iter().any(|&it| it >= self.cx.wal.notes.owned_up()) {
             self.start_over_if_superseded();
-            self.own_up(forgotten);
+            self.own_up();
         }
         if self.cx.cell.register.key_group_id() != former {
             self.review_doubt();

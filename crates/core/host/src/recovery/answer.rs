@@ -18,6 +18,8 @@ pub struct Answer {
     pub tombstone: Option<Tombstone>,
     /// What the host knows that it has saved. A witness may know better.
     pub past: Past,
+    /// The host knows that it has forgotten something from before this incarnation.
+    pub owned_up: Incarnation,
     /// If the host is in doubt, its incarnations that began after its disk forgot.
     pub sound_since: Vec<Incarnation>,
     /// If the host began the group's era, the incarnations that had answered it. An operator has

@@ -66,8 +66,8 @@ impl Survey {
                 best.members.contains(self.me) && !self.is_current(self.me, best.members);
             members.filter(|_| may_have_forgotten).collect()
         } else if self.is_accounted_for(best) {
-            // The voters may have been replaced, and then restored from backups. But the group would
-            // then be on two other disks, so one of the other hosts may stay away.
+            // The voters may have been replaced, and then restored from backups. But a group that has
+            // left them is on two other disks, so one of the other hosts may stay away.
             let mut others: BTreeMap<_, _> = cell.filter(|it| it.1 != Absence::Accepted).collect();
             best.members.electable().for_each(|host| _ = others.remove(&host));
             let is_away = |host: &NodeId, absence: &Absence| {

@@ -52,6 +52,9 @@ pub struct HostNote {
     pub register: Register,
     /// A register with a new key group, which this host proposes until it hears of one.
     pub proposal: Option<Register>,
+    /// The incarnation that last heard from a witness that the disk is old. It has made up for
+    /// whatever the earlier ones saved.
+    pub owned_up: Incarnation,
     /// The last batch of each of the latest runs before this one.
     pub earlier_runs: Vec<Marker>,
 }
@@ -74,6 +77,10 @@ impl Notes {
     /// The age of the present incarnation, with the batches that are still to be synced.
     pub fn age(&self) -> Age {
         self.host.register.ages.of(self.me).age_of(self.host.incarnation)
+    }
+
+    pub fn owned_up(&self) -> Incarnation {
+        self.host.owned_up
     }
 
     pub fn register(&self) -> &Register {

@@ -82,6 +82,8 @@ pub struct Wal {
     extents: BTreeMap<GroupId, Extent>,
     changed_since_inventory: bool,
     doubt: Option<Doubt>,
+    /// Whether the open batch adds to this host's age.
+    is_aging: bool,
     /// The ages that go into the next batch.
     unwritten_ages: Ages,
     /// The latest incarnation that has synced a batch, and its age on the disk.
@@ -197,6 +199,8 @@ impl Wal {
     pub fn begin_doubt(&mut self) {
         self.doubt.get_or_insert_default().since = vec![self.notes.incarnation()];
         self.repeat_doubt();
+        self.notes.host.owned_up = self.notes.incarnation();
+        self.note_host();
     }
 
     /// Notes that this host knows of every group that counts on it. The next inventory says so.
@@ -357,6 +361,7 @@ impl Wal {
             }
         }
         self.changed_since_inventory = true;
+        self.is_aging |= self.notes.has_taken_part(group);
         self.open_groups.push(group);
         self.issued + 1
     }
@@ -368,7 +373,7 @@ impl Wal {
         }
         if !self.open.is_empty() {
             let (incarnation, age) = (self.notes.incarnation(), self.notes.age());
-            if age == 0 || !self.open_groups.is_empty() {
+            if std::mem::take(&mut self.is_aging) {
                 self.add_age(self.notes.me, incarnation, age.saturating_add(1));
             }
             self.write_ages();

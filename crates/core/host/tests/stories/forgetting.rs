@@ -2,8 +2,8 @@
 //! ends any of these stories.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::{Call, Refusal, Role};
-use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
+use ironfield_core_host::{Call, Refusal, Reply, Role};
+use ironfield_protocol::{CellId, Digest, GroupId, MatchId, NodeId};
 
 /// How a host comes back.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -314,4 +314,80 @@ fn a_group_goes_on_from_a_learners_log_if_the_loss_of_all_its_voters_logs_is_acc
     while !has_joined(&mut cell) {}
     voters.into_iter().for_each(|host| come_back(&mut cell, host, Wiped, &Disk::default()));
     assert_waits_for_the_order(&mut cell, &hosts, id);
+}
+
+#[test]
+fn a_witness_is_believed_however_often_two_backups_have_restarted_while_it_was_down() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, c], backups) = leave_the_third_behind(&mut cell, 2000);
+    cell.stop(c);
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
+    for _ in 0..20 {
+        cell.run_ms(300);
+        [a, b].into_iter().for_each(|host| cell.start(host));
+    }
+    cell.restart(c);
+    assert_waits_for_the_order(&mut cell, &hosts, id);
+}
+
+#[test]
+fn a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, _]) = cell.play();
+    let own = [a, b].map(|host| cell.disks[&host].clone());
+    [a, b].into_iter().for_each(|host| come_back(&mut cell, host, Wiped, &Disk::default()));
+    cell.run_ms(5000);
+    assert!(is_stopped(&mut cell, &hosts, id));
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &own[at]));
+    cell.run_ms(8000);
+    assert!(is_led(&mut cell, &hosts, id));
+}
+
+#[test]
+fn a_key_group_whose_three_disks_were_wiped_is_replaced_only_after_init() {
+    let mut cell = Cell::new(6);
+    let (hosts, holders) =
+        ((1..=6).map(NodeId), cell.overview(NodeId(1)).groups.remove(0).replicas);
+    let claim = |cell: &mut Cell, serial| {
+        let candidate = MatchId::new(CellId(0), GroupId([1; _]), serial);
+        let call = Call::Claim { key: Digest::of(b"key"), request: Digest::of(b""), candidate };
+        hosts.clone().any(|host| cell.call(host, call.clone()) == Ok(Reply::Id(candidate)))
+    };
+    assert!(claim(&mut cell, 1));
+    holders.iter().for_each(|&host| come_back(&mut cell, host, Wiped, &Disk::default()));
+    cell.run_ms(15_000);
+    assert!(!claim(&mut cell, 2) && cell.overview(NodeId(1)).awaits_init);
+    assert_eq!(cell.call(NodeId(1), Call::Init), Ok(Reply::Done));
+    cell.run_ms(2000);
+    assert!(claim(&mut cell, 2));
+}
+
+#[test]
+fn the_doubts_of_new_hosts_end_although_a_host_has_been_given_up() {
+    let mut cell = Cell::new(4);
+    cell.call(NodeId(1), Call::GiveUp { host: NodeId(4), given_up: true }).unwrap();
+    cell.disks.extend((5..=6).map(|host| (NodeId(host), Disk::default())));
+    (5..=6).for_each(|host| cell.start(NodeId(host)));
+    cell.run_ms(10_000);
+    let unknown = MatchId::new(CellId(0), GroupId([1; _]), 1);
+    assert_eq!(cell.call(NodeId(1), Call::Inspect(unknown)), Err(Refusal::NoSuchMatch));
+}
+
+/// The three that run see a power cut with one wiped disk, beside a dead host that never held the group.
+#[test]
+#[should_panic(expected = "the match goes on without turns that were delivered")]
+fn an_unwitnessed_backup_beside_a_wiped_disk_waits_for_the_one_host_that_is_down() {
+    let mut cell = Cell::new(4);
+    let (id, hosts @ [a, b, c]) = cell.play();
+    let replacement = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+    cell.stop(c);
+    let backup = cell.disks[&b].clone();
+    cell.run_ms(40_000);
+    cell.stop(replacement);
+    come_back(&mut cell, a, Wiped, &backup);
+    come_back(&mut cell, b, RestoredAndRebooted, &backup);
+    cell.start(c);
+    cell.stop_watching();
+    cell.run_ms(8000);
+    assert!(!is_led(&mut cell, &hosts, id), "the match goes on without turns that were delivered");
 }

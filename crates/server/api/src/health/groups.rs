@@ -91,7 +91,7 @@ fn tally(evidence: &Evidence, fault: &str, has_it: impl Fn(&Group) -> bool) -> V
 
 pub fn cell_is_founded(evidence: &Evidence) -> Vec<String> {
     let problem = "The cell has no key group. A new cell founds one when all its hosts are running. \
-                   To go on without an absent host, or without keys that damage has erased, run \
+                   To go on without an absent host, or without keys that are on no disk, run \
                    `ironfield admin init`.";
     let awaits_init = evidence.cores().any(|(_, core)| core.awaits_init);
     awaits_init.then(|| problem.into()).into_iter().collect()
