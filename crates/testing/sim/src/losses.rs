@@ -11,6 +11,7 @@ use crate::event_queue::ms;
 use crate::fault::Fault;
 use crate::machine::{Machine, node};
 use crate::matchmaker::MatchmakerState;
+use crate::net::MachineState;
 use crate::sim::Sim;
 use crate::tally;
 use ironfield_core_host::inspect::{DiskState, Incarnation, Past};
@@ -115,6 +116,7 @@ impl Sim<'_> {
                 self.world.oracle.has_accepted_a_loss = true;
                 self.call_as_operator(at, Call::Init);
             }
+            self.wipe_disks_of_a_former_cell();
             for at in 0..hosts {
                 if self.machines[at].is_lost() {
                     self.switch_off(at);
@@ -142,6 +144,25 @@ impl Sim<'_> {
         if let Some(problem) = problem.filter(|_| now > self.heal_at + RUN_MAX) {
             let states: Vec<_> = self.matchmakers.iter().map(|it| it.state).collect();
             self.world.oracle.fail("whole", format!("{problem}; the matches are in {states:?}"));
+        }
+    }
+
+    /// A cell that was founded anew refuses a backup from before, so the runbook has that disk emptied.
+    fn wipe_disks_of_a_former_cell(&mut self) {
+        let hosts = &self.machines[..self.world.scenario.hosts];
+        let live = hosts.iter().filter(|host| !host.is_lost());
+        let foundings: Vec<_> = live.filter_map(|host| host.disk.files.founding).collect();
+        let count = |it: &FoundingId| foundings.iter().filter(|other| *other == it).count();
+        let usual = foundings.iter().copied().max_by_key(count);
+        for at in 0..hosts.len() {
+            let machine = &mut self.machines[at];
+            if !machine.is_lost() && machine.disk.files.founding.is_some_and(|it| Some(it) != usual)
+            {
+                self.world.oracle.has_accepted_a_loss = true;
+                machine.stop(MachineState::NoProcess, &mut self.world);
+                machine.disk.files = Files::default();
+                machine.start(&mut self.world);
+            }
         }
     }
 
