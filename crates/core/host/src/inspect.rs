@@ -3,7 +3,7 @@
 //! A broken invariant of Raft, such as a second vote in one term, becomes a fork only when several
 //! more rare things happen. Checking the invariant itself finds the bug without waiting for those.
 
-pub use crate::cell::ages::{Age, Past};
+pub use crate::cell::ages::{Age, Ages, Past};
 pub use crate::cell::incarnation::Incarnation;
 pub use crate::raft::log::{Entry, Log};
 pub use crate::raft::members::{Change, Members};
@@ -70,6 +70,11 @@ pub fn is_notice(frame: &[u8]) -> bool {
     use PeerMessage::{Group, Register};
     let message = wire::decode::<PeerFrame>(frame).map(|(_, message)| message);
     matches!(message, Ok(Register(_) | Group(_, GroupMessage::NotAMember { .. })))
+}
+
+/// The incarnation and the age that a frame between hosts gives for its sender.
+pub fn sender_age(frame: &[u8]) -> Option<(Incarnation, Age)> {
+    wire::decode::<PeerFrame>(frame).ok().map(|(sender, _)| (sender.incarnation, sender.age))
 }
 
 /// The Raft message in one frame between hosts, if that is what it holds.

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
-use ironfield_core_host::inspect::Past;
+use ironfield_core_host::inspect::{Ages, Past};
 use ironfield_core_host::{
     BatchNumber, Block, Marker, Restored, SegmentFile, SegmentId, SegmentNumber,
 };
@@ -92,6 +92,8 @@ fn is_damaged(segment: &Segment) -> bool {
 pub struct Files {
     /// The founding that the directory's owner file names. It outlives any damage to the log.
     pub founding: Option<FoundingId>,
+    /// What the host had heard long enough ago that it should have saved it. No host reads this.
+    pub heard: Ages,
     pub log: VecDeque<Batch>,
     pub segments: BTreeMap<SegmentId, Segment>,
 }

@@ -9,14 +9,14 @@
 use crate::disk::{Damage, Files};
 use crate::event_queue::ms;
 use crate::fault::Fault;
-use crate::machine::{Machine, node};
+use crate::machine::node;
 use crate::matchmaker::MatchmakerState;
 use crate::net::MachineState;
 use crate::sim::Sim;
 use crate::tally;
-use ironfield_core_host::inspect::{DiskState, Incarnation, Past};
+use ironfield_core_host::inspect::{Ages, Incarnation, Past, sender_age};
 use ironfield_core_host::{Call, Stored, contents};
-use ironfield_protocol::{FoundingId, GroupId, Time};
+use ironfield_protocol::{FoundingId, GroupId, NodeId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -30,6 +30,9 @@ const ORDERS_EVERY: Duration = ms(8000);
 const END_AFTER: Duration = ms(10_000);
 const RUN_MIN: Duration = ms(20_000);
 const RUN_MAX: Duration = ms(150_000);
+
+/// A host writes what it has heard within a second, and its disk may then be slow.
+const AGES_SAVED_WITHIN: Duration = ms(2000);
 
 /// How much harm a scenario may do at once. Each includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +78,32 @@ pub struct Rollback {
     pub forgotten: Vec<Incarnation>,
 }
 
+/// What one process has heard of the other hosts' ages. The simulator keeps this apart from the
+/// register, so that a host which forgets what it heard excuses nothing.
+pub struct Witness {
+    heard: Ages,
+    /// What it had heard by that time.
+    earlier: (Time, Ages),
+}
+
+impl Witness {
+    pub fn new(now: Time, files: &Files) -> Witness {
+        Witness { heard: files.heard.clone(), earlier: (now, files.heard.clone()) }
+    }
+
+    pub fn on_frame(&mut self, from: NodeId, frame: &[u8]) {
+        if let Some((incarnation, age)) = sender_age(frame) {
+            self.heard.note(from, incarnation, age);
+        }
+    }
+
+    pub fn on_synced(&mut self, now: Time, files: &mut Files) {
+        if now - self.earlier.0 >= AGES_SAVED_WITHIN {
+            files.heard = std::mem::replace(&mut self.earlier, (now, self.heard.clone())).1;
+        }
+    }
+}
+
 fn entries(files: &Files) -> BTreeSet<Stored> {
     files.log.iter().flat_map(|batch| contents(&batch.bytes)).collect()
 }
@@ -85,11 +114,15 @@ impl Sim<'_> {
         let is_corruption = damage == Damage::Corruption;
         let before = is_corruption.then(|| entries(&self.machines[at].disk.files));
         self.machines[at].disk.apply_damage(damage, &mut self.world.events.rng);
-        let Some(mut lost) = before else { return };
-        for machine in self.machines.iter().filter(|machine| !machine.is_lost()) {
-            lost = &lost - &entries(&machine.disk.files);
-        }
-        self.world.operator.losses.sole_copies.extend(lost.iter().map(|entry| entry.group));
+        let Some(before) = before else { return };
+        let live = self.machines.iter().filter(|machine| !machine.is_lost());
+        let left: BTreeSet<_> = live.flat_map(|machine| entries(&machine.disk.files)).collect();
+        let is_compacted = |entry: &Stored| {
+            left.iter()
+                .any(|it| it.is_checkpoint && it.group == entry.group && it.index >= entry.index)
+        };
+        let lost = before.difference(&left).filter(|it| !it.is_checkpoint && !is_compacted(it));
+        self.world.operator.losses.sole_copies.extend(lost.map(|entry| entry.group));
     }
 
     /// Gives the order for each group that has stopped because a sole copy was destroyed.
@@ -170,8 +203,8 @@ impl Sim<'_> {
     /// after a power cut, so the guarantees excuse a turn that changes.
     pub fn has_an_unwitnessed_rollback(&self) -> bool {
         let running = self.machines.iter().filter(|it| it.is_running_host(&self.world));
-        let read = |it: &Machine| (it.index, DiskState::from(it.disk.read_log()).register.ages);
-        let witnesses: Vec<_> = running.map(read).collect();
+        let witnesses: Vec<_> =
+            running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
         self.world.operator.losses.hidden.iter().any(|Rollback { machine, past, forgotten }| {
             let mut heard = witnesses.iter().filter(|it| self.world.net.reaches(it.0, *machine));
             !heard.any(|(_, ages)| {

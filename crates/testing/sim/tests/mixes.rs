@@ -16,6 +16,7 @@ fn play(mix: &str, seeds: impl IntoIterator<Item = u64>) -> Tally {
 fn no_turn_changes_without_an_order_however_many_disks_forget() {
     let total = play("plain,forget", 0..30);
     assert!(total.get("groups that stopped for accept-damage") > 0);
+    assert!(total.get("runs that ended at a rollback with no witness") <= 1);
 }
 
 #[test]
