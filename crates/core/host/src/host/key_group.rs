@@ -58,10 +58,10 @@ impl Host {
         self.founding_vote().is_some_and(|vote| hosts.all(|host| vote_of(host) == Some(vote)))
     }
 
-    /// A blank disk counts only in a cell that has had a key group, and only if no loss has been accepted.
+    /// A blank disk counts only in a cell that has been founded, and only if no loss has been accepted.
     pub(super) fn may_have_erased_the_key_group(&self) -> bool {
-        let Register { key_group, decisions, .. } = &self.cx.cell.register;
-        let is_unexplained = key_group.is_some() && !decisions.is_any_host_lost();
+        let Register { founding, decisions, .. } = &self.cx.cell.register;
+        let is_unexplained = founding.is_some() && !decisions.is_any_host_lost();
         self.cx.wal.doubt().is_some_and(|doubt| doubt.is_damage || is_unexplained)
     }
 

@@ -2,7 +2,7 @@
 
 use crate::cell::{Cell, Disk};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::{CellId, Digest, GroupId, MatchId, NodeId};
+use ironfield_protocol::{CellId, Digest, FoundingId, GroupId, MatchId, NodeId};
 
 /// Ties one fixed key to a match that depends on `serial`, at whichever of these hosts can.
 fn claim(cell: &mut Cell, hosts: &[NodeId], serial: u64) -> Option<MatchId> {
@@ -159,4 +159,17 @@ fn a_damaged_disk_is_not_taken_for_the_only_one_while_a_host_is_silent() {
     hosts[..2].iter().for_each(|&host| cell.start(host));
     cell.run_ms(20_000);
     assert_eq!(claim(&mut cell, &hosts[..2], 2), None);
+}
+
+#[test]
+fn a_founded_cell_whose_logs_are_all_blank_takes_keys_only_after_init() {
+    let (hosts, mut cell) = ([1, 2, 3].map(NodeId), Cell::default());
+    cell.configure = Some(|config| config.founding = Some(FoundingId([1; _])));
+    cell.disks.extend(hosts.map(|host| (host, Disk::default())));
+    hosts.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(10_000);
+    assert_eq!(claim(&mut cell, &hosts, 1), None);
+    assert_eq!(cell.call(hosts[0], Call::Init), Ok(Reply::Done));
+    cell.run_ms(1000);
+    assert!(claim(&mut cell, &hosts, 1).is_some());
 }
