@@ -18,7 +18,7 @@ answers do not count until it has found that out. One counter for each host woul
 soon count past it.
 
 An incarnation ages only once one of its replicas has taken part. In a first version every start counted, so eight restarts
-pushed the evidence out of the register.
+pushed the evidence out of the register. A replica that has not recovered while its host aged in eight incarnations is in doubt.
 
 ## Test
 

@@ -23,7 +23,7 @@ use crate::context::Context;
 use crate::raft::log::{Image, Log};
 use crate::raft::position::{Position, new_era};
 use crate::recovery::answer::{Answer, Holding};
-use crate::recovery::damage::{Damage, Remains};
+use crate::recovery::damage::{Damage, Extent, Remains};
 use crate::recovery::repair::{Findings, Repair, Verdict};
 use crate::recovery::survey::{Absence, Survey};
 use crate::wire::GroupMessage;
@@ -125,10 +125,14 @@ pub fn answer(group: GroupId, log: Option<&Log>, damage: Option<&Damage>, cx: &C
         has_taken_part: notes.has_taken_part(group),
     });
     let doubt = cx.wal.doubt_about(group).filter(|_| log.is_none());
+    let mut extent = damage.map(|damage| damage.extent);
+    if notes.is_beyond_witnesses(group) {
+        extent = extent.or(log.map(Extent::of)).map(|it| Extent { open_ended: true, ..it });
+    }
     Answer {
         incarnation: notes.incarnation(),
         holding,
-        damage: damage.map(|damage| damage.extent).or(doubt),
+        damage: extent.or(doubt),
         tombstone: notes.tombstone(group),
         past: notes.register().ages.of(cx.me()).clone(),
         owned_up: notes.owned_up(),

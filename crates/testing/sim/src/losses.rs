@@ -9,7 +9,7 @@
 use crate::disk::{Damage, Files};
 use crate::event_queue::ms;
 use crate::fault::Fault;
-use crate::machine::node;
+use crate::machine::{Machine, node};
 use crate::matchmaker::MatchmakerState;
 use crate::net::MachineState;
 use crate::sim::Sim;
@@ -66,8 +66,8 @@ pub struct Losses {
     pub sole_copies: BTreeSet<GroupId>,
     /// The disks that have started with nothing to show that they are old, since the cell was whole.
     pub hidden: Vec<Rollback>,
-    /// A cell is founded anew if all its disks are wiped at once, and then knows no earlier key.
-    pub foundings: BTreeSet<FoundingId>,
+    /// Set once no disk knows the cell's founding. It is then founded anew, and knows no earlier key.
+    pub is_cell_erased: bool,
     next_orders: Time,
 }
 
@@ -114,6 +114,9 @@ impl Sim<'_> {
         let is_corruption = damage == Damage::Corruption;
         let before = is_corruption.then(|| entries(&self.machines[at].disk.files));
         self.machines[at].disk.apply_damage(damage, &mut self.world.events.rng);
+        let is_blank = |machine: &Machine| machine.disk.files.founding.is_none();
+        self.world.operator.losses.is_cell_erased |=
+            self.world.scenario.harm == Harm::Anything && self.machines.iter().all(is_blank);
         let Some(before) = before else { return };
         let live = self.machines.iter().filter(|machine| !machine.is_lost());
         let left: BTreeSet<_> = live.flat_map(|machine| entries(&machine.disk.files)).collect();
@@ -149,7 +152,9 @@ impl Sim<'_> {
                 self.world.oracle.has_accepted_a_loss = true;
                 self.call_as_operator(at, Call::Init);
             }
-            self.wipe_disks_of_a_former_cell();
+            if self.world.operator.losses.is_cell_erased {
+                self.wipe_disks_of_a_former_cell();
+            }
             for at in 0..hosts {
                 if self.machines[at].is_lost() {
                     self.switch_off(at);

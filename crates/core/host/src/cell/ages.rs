@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// How many batches one incarnation of a host has synced. Only those count that change a replica
-/// which has taken part. So a host that is idle, or has yet to recover, does not age, and no number of
-/// restarts makes a witness forget it.
+/// which has taken part. So a host that is idle, or has yet to recover, does not age.
 pub type Age = u64;
 
 /// How many of a host's incarnations are remembered.
@@ -41,12 +40,17 @@ impl Past {
         self.0.contains_key(&incarnation)
     }
 
+    /// The incarnations before this one may have been dropped, so no witness can speak of them.
+    pub fn horizon(&self) -> Incarnation {
+        let oldest = self.0.keys().next().filter(|_| self.0.len() >= INCARNATIONS_KEPT);
+        oldest.copied().unwrap_or_default()
+    }
+
     /// The incarnations that saved more than this past has, by what a witness has `heard`. The
     /// `running` one is left out, since it may have aged meanwhile.
     pub fn forgotten(&self, heard: &Past, running: Incarnation) -> Vec<Incarnation> {
-        let oldest = self.0.keys().next().filter(|_| self.0.len() >= INCARNATIONS_KEPT);
         let ahead = heard.0.iter().filter(|&(&it, &age)| age > self.age_of(it));
-        ahead.map(|(&it, _)| it).filter(|it| *it != running && Some(it) >= oldest).collect()
+        ahead.map(|(&it, _)| it).filter(|it| *it != running && *it >= self.horizon()).collect()
     }
 }
 

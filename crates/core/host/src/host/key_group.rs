@@ -58,11 +58,14 @@ impl Host {
         self.founding_vote().is_some_and(|vote| hosts.all(|host| vote_of(host) == Some(vote)))
     }
 
-    /// A blank disk counts only in a cell that has been founded, and only if no loss has been accepted.
+    /// A blank disk counts only in a cell that has been founded. After an accepted loss a host that
+    /// nobody knows to have run is taken for a new one.
     pub(super) fn may_have_erased_the_key_group(&self) -> bool {
         let Register { founding, decisions, .. } = &self.cx.cell.register;
-        let is_unexplained = founding.is_some() && !decisions.is_any_host_lost();
-        self.cx.wal.doubt().is_some_and(|doubt| doubt.is_damage || is_unexplained)
+        self.cx.wal.doubt().is_some_and(|doubt| {
+            let has_run = doubt.since.contains(&self.cx.wal.notes.owned_up());
+            doubt.is_damage || founding.is_some() && (has_run || !decisions.is_any_host_lost())
+        })
     }
 
     /// Whether a key group may have been erased. That takes two disks, since every key is on two.

@@ -37,7 +37,9 @@ impl Survey {
         let damage = |(&host, answer): (&NodeId, &Answer)| {
             // A host's doubt ends, but a group that was out of sight until then may still count on it.
             let is_forgotten = answer.holding.is_none()
-                && self.invited(host).is_some_and(|it| it < answer.owned_up);
+                && self
+                    .invited(host)
+                    .is_some_and(|it| it < answer.owned_up.max(answer.past.horizon()));
             let mut extent = answer.damage.or(is_forgotten.then_some(Extent::UNKNOWN))?;
             extent.open_ended &= !self.is_past_its_doubt(host, answer);
             // What is known to be lost from before an accepted loss no longer counts. But a disk

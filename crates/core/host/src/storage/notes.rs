@@ -38,7 +38,7 @@ pub enum Note {
     /// It follows every `Base`, so that no trim removes the last copy, and is written again when it
     /// changes.
     Host(Box<HostNote>),
-    /// The replica has taken part in its group under this incarnation. It follows each `Base`.
+    /// The replica last took part in its group under this incarnation. It follows each `Base`.
     TookPart(GroupId, Incarnation),
     Tombstone(GroupId, Tombstone),
     /// An age to add to the register, this host's own or a peer's. It is in the summary too.
@@ -94,6 +94,13 @@ impl Notes {
     /// Whether this host's replica has taken part in the group under the present incarnation.
     pub fn has_taken_part(&self, group: GroupId) -> bool {
         self.took_part.get(&group) == Some(&self.host.incarnation)
+    }
+
+    /// Whether the replica last took part so many incarnations ago that no witness could show it to be old.
+    pub fn is_beyond_witnesses(&self, group: GroupId) -> bool {
+        let horizon = self.host.register.ages.of(self.me).horizon();
+        self.took_part.get(&group).is_some_and(|&last| last < horizon)
+            && !self.has_taken_part(group)
     }
 
     pub fn tombstone(&self, group: GroupId) -> Option<Tombstone> {

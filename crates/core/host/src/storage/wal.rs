@@ -141,8 +141,8 @@ impl Wal {
             self.put(&Record::Append(group, hard_state, previous, entries.into()));
         }
         self.bases.insert(group, (batch, now));
-        if self.notes.has_taken_part(group) {
-            self.note(Note::TookPart(group, self.notes.host.incarnation));
+        if let Some(&incarnation) = self.notes.took_part.get(&group) {
+            self.note(Note::TookPart(group, incarnation));
         }
         self.note_host();
         batch

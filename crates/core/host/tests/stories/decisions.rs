@@ -99,6 +99,9 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
 
     cell.call(b, Call::AcceptLoss(a)).unwrap();
     cell.run_ms(8000);
+    // That order did not cover the two wiped disks.
+    assert_eq!(cell.call(hosts[0], Call::Init), Ok(Reply::Done));
+    cell.run_ms(2000);
     assert!(hosts.iter().all(|&host| cell.overview(host).ready));
     let Ok(Reply::Id(candidate)) = cell.call(hosts[0], Call::Allocate) else { panic!() };
     let claim = Call::Claim { key: Digest::of(b"key"), request: Digest::of(b""), candidate };

@@ -318,16 +318,21 @@ fn a_group_goes_on_from_a_learners_log_if_the_loss_of_all_its_voters_logs_is_acc
 
 #[test]
 fn a_witness_is_believed_however_often_two_backups_have_restarted_while_it_was_down() {
-    let mut cell = Cell::new(3);
-    let (id, hosts @ [a, b, c], backups) = leave_the_third_behind(&mut cell, 2000);
-    cell.stop(c);
-    (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
-    for _ in 0..20 {
-        cell.run_ms(300);
-        [a, b].into_iter().for_each(|host| cell.start(host));
+    for founds_groups in [false, true] {
+        let mut cell = Cell::new(3);
+        let (id, hosts @ [a, b, c], backups) = leave_the_third_behind(&mut cell, 2000);
+        cell.stop(c);
+        (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
+        for _ in 0..12 {
+            cell.run_ms(600);
+            if founds_groups {
+                cell.call(a, Call::Allocate).unwrap();
+            }
+            [a, b].into_iter().for_each(|host| cell.start(host));
+        }
+        cell.restart(c);
+        assert_waits_for_the_order(&mut cell, &hosts, id);
     }
-    cell.restart(c);
-    assert_waits_for_the_order(&mut cell, &hosts, id);
 }
 
 #[test]
