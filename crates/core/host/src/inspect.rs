@@ -31,8 +31,6 @@ pub struct ActiveReplica<'a> {
 pub struct DiskState {
     /// The incarnation that a start would inherit, if the disk is proven.
     pub proven: Option<Incarnation>,
-    /// Whether a start would see by itself that the disk has forgotten something.
-    pub shows_a_loss: bool,
     pub register: Register,
     pub has_proposal: bool,
     /// Each log, as far as it is intact.
@@ -44,13 +42,10 @@ pub struct DiskState {
 }
 
 impl From<Restored> for DiskState {
-    fn from(mut restored: Restored) -> DiskState {
-        let shows_a_loss = restored.find_doubt().is_some_and(|doubt| doubt.since.is_empty());
-        let Restored { groups, notes: found, tombstones: disbanded, .. } = restored;
+    fn from(Restored { groups, notes: found, tombstones: disbanded, .. }: Restored) -> DiskState {
         let notes = &found.notes;
         DiskState {
             proven: found.is_proven().then(|| notes.incarnation()),
-            shows_a_loss,
             register: notes.register().clone(),
             has_proposal: notes.proposal().is_some(),
             took_part: groups.keys().copied().filter(|&id| notes.has_taken_part(id)).collect(),
