@@ -8,13 +8,9 @@ use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// How many batches one incarnation of a host has synced. Only its first batch counts, and those
-/// that change a replica, so an idle host does not age.
+/// How many batches one incarnation of a host has synced. Only those count that change a replica
+/// which has taken part. So a host that is idle, or has yet to recover, does not age.
 pub type Age = u64;
-
-/// The age that a host gives an incarnation of which it knows that it has forgotten a part. No
-/// witness can then tell it anything new.
-pub const FORGOTTEN: Age = Age::MAX;
 
 /// How many of a host's incarnations are remembered.
 pub const INCARNATIONS_KEPT: usize = 8;
@@ -44,17 +40,17 @@ impl Past {
         self.0.contains_key(&incarnation)
     }
 
-    /// Whether a part of this incarnation, or of a later one, is known to be forgotten.
-    pub fn has_a_hole_from(&self, incarnation: Incarnation) -> bool {
-        self.0.range(incarnation..).any(|(_, &age)| age == FORGOTTEN)
+    /// The incarnations before this one may have been dropped, so no witness can speak of them.
+    pub fn horizon(&self) -> Incarnation {
+        let oldest = self.0.keys().next().filter(|_| self.0.len() >= INCARNATIONS_KEPT);
+        oldest.copied().unwrap_or_default()
     }
 
     /// The incarnations that saved more than this past has, by what a witness has `heard`. The
     /// `running` one is left out, since it may have aged meanwhile.
     pub fn forgotten(&self, heard: &Past, running: Incarnation) -> Vec<Incarnation> {
-        let oldest = self.0.keys().next().filter(|_| self.0.len() >= INCARNATIONS_KEPT);
         let ahead = heard.0.iter().filter(|&(&it, &age)| age > self.age_of(it));
-        ahead.map(|(&it, _)| it).filter(|it| *it != running && Some(it) >= oldest).collect()
+        ahead.map(|(&it, _)| it).filter(|it| *it != running && *it >= self.horizon()).collect()
     }
 }
 
