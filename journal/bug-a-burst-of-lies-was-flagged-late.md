@@ -15,7 +15,7 @@ could wait for as long as the lies went on.
 
 A turn holds up to 500 flags. Recent turns go first, and the rest in the order in which they were found. When 8,192 flags are owed, or
 may be once late reports are compared, the room takes reports more slowly than it flags them. Each seat keeps a share, so ordinary
-reports do not wait. A scan begins early when half that many turns wait for one, so an honest burst is not slowed.
+reports do not wait, in a pause either. A scan begins early when half that many turns wait for one, so an honest burst is not slowed.
 
 ## Test
 

@@ -18,7 +18,8 @@ withdrawn for good, which the replicated state remembers. Its turn is flagged if
 
 Hashes need not differ, as when the forgers are removed and the others were silent. P17 (divergence flagged) forbids a flag then, and no
 other message makes a client start again. So a client may name its snapshot in `Loaded`, and only such a client is sent `Withdrawn`.
-A download that is under way is cut off.
+A download that is under way is cut off. A player whose own seat still backs the snapshot is not told, or a reissue in a duel would
+throw away the opponent's game. A few bytes are kept of each older win, since an official may take many minutes to act.
 
 A backer's second claim with the same hash is ignored once the first has won. It would raise no flag, so it would let a player in a duel
 make its opponent start again at no cost.
@@ -33,5 +34,5 @@ make its opponent start again at no cost.
 ## Cost
 
 While half of the seats in play are silent, joiners play from an older snapshot or the seed. When an official replaces a backer whose
-vote was needed, the clients that came from its last few snapshots start again, though those were probably true. A room's checkpoint
+vote was needed, the other clients that came from its snapshots start again, though those were probably true. A room's checkpoint
 has a new layout, and the client protocol has two optional messages.

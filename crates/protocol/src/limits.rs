@@ -32,7 +32,7 @@ pub fn reports_per_turn(period: Duration) -> usize {
 }
 
 /// How many of a match's withdrawn snapshots the room and the edge remember.
-pub const WITHDRAWALS_KEPT: usize = 256;
+pub const WITHDRAWALS_KEPT: usize = 512;
 
 /// The longest encoded turn. It has space for a full window from each of eight seats, and for
 /// events.

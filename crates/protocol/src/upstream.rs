@@ -11,7 +11,8 @@
 
 use crate::client::{Action, SnapshotHeader};
 use crate::{
-    GroupId, InputSeq, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat, TurnNumber,
+    GroupId, InputSeq, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat, SeatSet,
+    TurnNumber,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -62,6 +63,15 @@ pub struct StoredSnapshot {
     pub header: SnapshotHeader,
     /// The name of its bytes, by which an edge fetches, checks and caches them.
     pub name: PackedDigest,
+}
+
+/// A snapshot that has lost its backing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// The snapshot's turn.
+    pub turn: TurnNumber,
+    /// The seats that still back it. It is their own state, so their players need not start again.
+    pub backers: SeatSet,
 }
 
 /// A message from an edge to a host.
@@ -163,9 +173,9 @@ pub enum ToEdge<'a> {
     },
     /// The answer to `FindSnapshot`. With no snapshot, the client starts from the seed.
     Snapshot { feed: FeedId, before: TurnNumber, snapshot: Option<StoredSnapshot> },
-    /// The snapshot of this turn has lost its backing, for good. A feed is told when that happens,
+    /// A snapshot has lost its backing, for good. A feed is told when that happens,
     /// or else just after its `Opened`, before any turn.
-    SnapshotWithdrawn { feed: FeedId, turn: TurnNumber },
+    SnapshotWithdrawn { feed: FeedId, withdrawal: Withdrawal },
     /// Some of a snapshot's bytes. It is empty if the host no longer has that snapshot.
     SnapshotPart {
         feed: FeedId,

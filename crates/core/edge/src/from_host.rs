@@ -138,8 +138,8 @@ impl Edge {
                 self.feeds[key].snapshot_lookups.confirmed();
                 self.wake_waiters(now, key);
             }
-            ToEdge::SnapshotWithdrawn { turn, .. } => {
-                self.feeds[key].snapshot_lookups.withdraw(turn);
+            ToEdge::SnapshotWithdrawn { withdrawal, .. } => {
+                self.feeds[key].snapshot_lookups.withdraw(withdrawal);
             }
             ToEdge::SnapshotPart { name, offset, bytes, .. } => {
                 self.on_snapshot_part(now, key, route, name, offset, bytes);

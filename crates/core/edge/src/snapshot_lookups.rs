@@ -7,8 +7,8 @@
 //! the leader has answered a `Confirm` that left after the joiner came. Joiners share those too.
 
 use ironfield_protocol::limits::WITHDRAWALS_KEPT;
-use ironfield_protocol::upstream::StoredSnapshot;
-use ironfield_protocol::{Time, TurnNumber};
+use ironfield_protocol::upstream::{StoredSnapshot, Withdrawal};
+use ironfield_protocol::{Seat, Time, TurnNumber};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -49,8 +49,8 @@ pub enum Lookup {
 pub struct SnapshotLookups {
     asked: Vec<(TurnNumber, Time)>,
     answers: Vec<Answer>,
-    /// The turns of the last snapshots that the leader has withdrawn.
-    withdrawn: VecDeque<TurnNumber>,
+    /// The last snapshots that the leader has withdrawn.
+    withdrawn: VecDeque<Withdrawal>,
     /// When the last `Confirm` that has been answered was sent, and when the unanswered one was.
     confirmed_at: Option<Time>,
     confirming_since: Option<Time>,
@@ -109,15 +109,17 @@ impl SnapshotLookups {
         self.answers.retain(|answer| !answer.snapshot.is_some_and(&is_useless));
     }
 
-    pub fn withdraw(&mut self, turn: TurnNumber) {
-        self.forget(|it| it.header.claim.turn == turn);
+    pub fn withdraw(&mut self, withdrawal: Withdrawal) {
+        self.forget(|it| it.header.claim.turn == withdrawal.turn);
         if self.withdrawn.len() == WITHDRAWALS_KEPT {
             self.withdrawn.pop_front();
         }
-        self.withdrawn.push_back(turn);
+        self.withdrawn.push_back(withdrawal);
     }
 
-    pub fn is_withdrawn(&self, turn: TurnNumber) -> bool {
-        self.withdrawn.contains(&turn)
+    /// Whether a client in `seat`, or else a spectator, must give up the snapshot of `turn`.
+    pub fn is_withdrawn(&self, turn: TurnNumber, seat: Option<Seat>) -> bool {
+        let is_own = |it: &Withdrawal| seat.is_some_and(|seat| it.backers.contains(seat));
+        self.withdrawn.iter().any(|it| it.turn == turn && !is_own(it))
     }
 }

@@ -119,7 +119,9 @@ impl Edge {
             out.extend(std::mem::take(&mut conn.notices));
         }
         let feed = &mut self.feeds[client.feed];
-        if let Some(turn) = client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn))
+        let seat = client.role.player().map(|player| player.seat);
+        if let Some(turn) =
+            client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn, seat))
         {
             frame::put(out, &ServerMessage::Withdrawn { turn });
         }
@@ -270,7 +272,7 @@ impl Writer<'_> {
         if self.out.len() >= self.out_max() {
             return Err(Stop::More);
         }
-        if self.feed.snapshot_lookups.is_withdrawn(turn) {
+        if self.feed.snapshot_lookups.is_withdrawn(turn, None) {
             return Err(Stop::Over(CloseReason::Overloaded, "the snapshot has lost its backing"));
         }
         let lost =

@@ -23,6 +23,7 @@ mod size;
 mod snapshot;
 mod snapshot_vote;
 mod state;
+mod withdrawals;
 
 pub use endings::{END_RULES, EndRule, EndWait};
 pub use officials::{Order, OrderError};

@@ -28,7 +28,7 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::upstream::StoredSnapshot;
+use ironfield_protocol::upstream::{StoredSnapshot, Withdrawal};
 use ironfield_protocol::{
     InputSeq, MatchSpec, Outcome, PackedDigest, Seat, SeatSet, Time, TurnNumber,
 };
@@ -62,8 +62,8 @@ pub enum RoomEffect {
     Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
     /// The answer to [`Sequencer::find_snapshot`].
     Found { requester: u64, before: TurnNumber, snapshot: Option<StoredSnapshot> },
-    /// Tell every edge that the snapshot of this turn has lost its backing, for good.
-    Withdraw { turn: TurnNumber },
+    /// Tell every edge that a snapshot has lost its backing, for good.
+    Withdraw(Withdrawal),
     /// Run [`ReportScan::run`] on another thread, and answer with [`Sequencer::scan_finished`]. A
     /// scan that is not answered is asked for again.
     ScanReports(Arc<ReportScan>),
@@ -111,7 +111,7 @@ impl Sequencer {
             first_turn: room.turns(),
             snapshot_every: snapshot_vote::interval(&spec),
             all_votes_closed: false,
-            withdrawals_told: room.state.snapshot_votes.withdrawals,
+            withdrawals_told: room.state.snapshot_votes.withdrawals.count,
             spec,
         }
     }
@@ -357,19 +357,19 @@ impl Sequencer {
         self.uploads_idle = false;
     }
 
-    /// The turns of the last snapshots that were withdrawn, of which a new feed must be told.
-    pub fn withdrawn_snapshots(&self) -> impl Iterator<Item = TurnNumber> {
-        self.record.state.snapshot_votes.withdrawn(0)
+    /// The last snapshots that were withdrawn, of which a new feed must be told.
+    pub fn withdrawn_snapshots(&self) -> impl Iterator<Item = Withdrawal> {
+        self.record.state.snapshot_votes.withdrawals.after(0)
     }
 
     /// Takes the next withdrawal that the edges have not been told of. It need not be saved, so a
     /// leader that can save nothing still heeds the disputes that it hears.
     fn next_withdrawal(&mut self) -> Option<RoomEffect> {
-        let votes = &self.record.state.snapshot_votes;
-        let mut untold = votes.withdrawn(self.withdrawals_told);
-        let turn = untold.next()?;
-        self.withdrawals_told = votes.withdrawals - untold.len();
-        Some(RoomEffect::Withdraw { turn })
+        let withdrawals = &self.record.state.snapshot_votes.withdrawals;
+        let mut untold = withdrawals.after(self.withdrawals_told);
+        let next = untold.next()?;
+        self.withdrawals_told = withdrawals.count - untold.len();
+        Some(RoomEffect::Withdraw(next))
     }
 
     /// Takes the answer to a [`RoomEffect::Check`]: the name and length of the bytes that are kept, if

@@ -9,12 +9,12 @@
 //! lost, to a backer that changes its word or is revoked, or to a seat that was not in play. The
 //! snapshot is then *withdrawn* for good, and whoever has loaded it is told.
 
+use crate::withdrawals::{Backing, Withdrawals};
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::limits::WITHDRAWALS_KEPT;
 use ironfield_protocol::turn::Divergence;
+use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
 
 /// How many votes are kept beyond the spectator delay, for a joiner that must fall back to an older
 /// snapshot.
@@ -69,8 +69,10 @@ enum Stage {
     /// No claim has won yet.
     Closed,
     Won,
-    /// The winner has lost its backing. The flags since then have shown this many hashes.
+    /// The winner, which had this hash, has lost its backing. The last flag since then showed so many
+    /// hashes.
     Withdrawn {
+        hash: StateHash,
         hashes_flagged: usize,
     },
 }
@@ -97,20 +99,26 @@ impl SnapshotVote {
 
     /// The winning claim and the seats that back it.
     pub fn winner(&self) -> Option<(SnapshotClaim, SeatSet)> {
-        if self.stage == Stage::Won { self.leading_claim() } else { None }
+        let (claim, backing) = self.leading_claim().filter(|_| self.stage == Stage::Won)?;
+        Some((claim, backing.backers))
     }
 
-    /// The claim that two or more seats back and fewer dispute, and its backers.
+    /// The claim that has the backing to win, if one has.
+    fn leading_claim(&self) -> Option<(SnapshotClaim, Backing)> {
+        let backed = |&(claim, seats)| (claim, self.backing(seats));
+        self.claims.iter().map(backed).find(|(_, backing)| backing.wins())
+    }
+
+    /// The backing of the claim that `seats` have made.
     ///
-    /// Every seat that was in play or has spoken of this turn disputes a claim, unless it has made
-    /// it. An equal hash is no support: it says nothing of the bytes, and it is all that an honest
-    /// seat sends when its state is too large.
-    fn leading_claim(&self) -> Option<(SnapshotClaim, SeatSet)> {
-        self.claims.iter().find_map(|&(claim, seats)| {
-            let backers = seats - self.equivocating - self.barred;
-            let against = ((self.playing | everyone(&self.hashes)) - seats) | self.equivocating;
-            (backers.len() >= 2 && backers.len() > against.len()).then_some((claim, backers))
-        })
+    /// Every other seat that was in play or has spoken of this turn is against it. An equal hash is no
+    /// support: it says nothing of the bytes, and it is all that an honest seat sends when its state is
+    /// too large.
+    fn backing(&self, seats: SeatSet) -> Backing {
+        Backing {
+            backers: seats - self.equivocating - self.barred,
+            against: ((self.playing | everyone(&self.hashes)) - seats) | self.equivocating,
+        }
     }
 
     fn count_hash(&mut self, seat: Seat, hash: StateHash) {
@@ -123,18 +131,23 @@ impl SnapshotVote {
     /// The flag that tells the clients of a withdrawn snapshot what the seats have said of its turn,
     /// unless they have been told, or no hashes differ.
     fn owed_flag(&self) -> Option<Divergence> {
-        let Stage::Withdrawn { hashes_flagged } = self.stage else { return None };
-        let (reporters, second) = (everyone(&self.hashes), self.second_hash);
+        let Stage::Withdrawn { hash, hashes_flagged } = self.stage else { return None };
+        // Revoked backers must not make a majority for the snapshot, so the flag leaves them out. If
+        // no other seat has that hash, one of them stays to show the difference.
+        let (for_it, second) = (holders(&self.hashes, hash), self.second_hash);
+        let unsteady: SeatSet = second.iter().map(|&(seat, _)| seat).collect();
+        let revoked = (for_it & self.barred) - unsteady;
+        let omitted = revoked.iter().skip(usize::from(revoked == for_it)).collect();
+        let reporters = everyone(&self.hashes) - omitted;
         let differs = self.hashes.len() > 1 || second.is_some();
-        if !differs || hashes_flagged >= reporters.len() + second.iter().len() {
+        if !differs || hashes_flagged == reporters.len() + unsteady.len() {
             return None;
         }
-        let camps = || self.hashes.iter().copied();
+        let camps = || self.hashes.iter().map(|&(hash, seats)| (hash, seats - omitted));
         let firsts = camps().flat_map(|(hash, seats)| seats.iter().map(move |seat| (seat, hash)));
         let mut hashes: Vec<_> = firsts.collect();
         hashes.sort_by_key(|&(seat, _)| seat);
         hashes.extend(second);
-        let unsteady: SeatSet = second.iter().map(|&(seat, _)| seat).collect();
         let majority =
             camps().map(|(_, seats)| seats - unsteady).find(|it| 2 * it.len() > reporters.len());
         let minority = majority.map_or(SeatSet::EMPTY, |seats| reporters - seats);
@@ -176,10 +189,7 @@ pub(crate) struct SnapshotVotes {
     /// The turn of the newest vote. Most hash reports are about later turns, and this lets them
     /// skip the search of `all`.
     newest: TurnNumber,
-    /// The turns of the last snapshots that were withdrawn, and how many ever were. They outlast
-    /// their votes, for a client that was away at the time.
-    withdrawn: VecDeque<TurnNumber>,
-    pub withdrawals: usize,
+    pub withdrawals: Withdrawals,
 }
 
 impl SnapshotVotes {
@@ -195,23 +205,17 @@ impl SnapshotVotes {
         self.get(claim.turn).and_then(SnapshotVote::winner).is_some_and(|(won, _)| won == claim)
     }
 
-    /// The turns of the snapshots that have been withdrawn, but for the first `skipped`.
-    pub fn withdrawn(&self, skipped: usize) -> impl ExactSizeIterator<Item = TurnNumber> {
-        let forgotten = self.withdrawals - self.withdrawn.len();
-        self.withdrawn.iter().copied().skip(skipped.saturating_sub(forgotten))
-    }
-
     /// The flags that are owed for withdrawn snapshots. A run of disagreement has only one flag
     /// otherwise, which may be older than the snapshot, and so never reach those who loaded it.
     pub fn owed_flags(&self) -> impl Iterator<Item = Divergence> {
-        let votes = if self.withdrawals == 0 { &[][..] } else { &self.all };
+        let votes = if self.withdrawals.count == 0 { &[][..] } else { &self.all };
         votes.iter().rev().filter_map(SnapshotVote::owed_flag)
     }
 
     pub fn flagged(&mut self, flag: &Divergence) {
         self.change(flag.turn, |vote| {
-            if let Stage::Withdrawn { hashes_flagged } = &mut vote.stage {
-                *hashes_flagged = flag.hashes.len().max(*hashes_flagged);
+            if let Stage::Withdrawn { hashes_flagged, .. } = &mut vote.stage {
+                *hashes_flagged = flag.hashes.len();
             }
         });
     }
@@ -219,16 +223,13 @@ impl SnapshotVotes {
     /// Changes the vote on `turn`, if it is still kept, and counts it again.
     fn change(&mut self, turn: TurnNumber, change: impl FnOnce(&mut SnapshotVote)) {
         let Some(vote) = self.position(turn).map(|at| &mut self.all[at]) else { return };
+        let won = vote.winner();
         change(vote);
-        match (vote.stage, vote.leading_claim()) {
-            (Stage::Closed, Some(_)) => vote.stage = Stage::Won,
-            (Stage::Won, None) => {
-                vote.stage = Stage::Withdrawn { hashes_flagged: 0 };
-                if self.withdrawn.len() == WITHDRAWALS_KEPT {
-                    self.withdrawn.pop_front();
-                }
-                self.withdrawn.push_back(turn);
-                self.withdrawals += 1;
+        match (won, vote.leading_claim()) {
+            (None, Some(_)) if vote.stage == Stage::Closed => vote.stage = Stage::Won,
+            (Some((claim, seats)), None) => {
+                vote.stage = Stage::Withdrawn { hash: claim.hash, hashes_flagged: 0 };
+                self.withdrawals.add(Withdrawal { turn, backers: vote.backing(seats).backers });
             }
             _ => {}
         }
@@ -267,13 +268,28 @@ impl SnapshotVotes {
         while old > OLD_VOTES_KEPT || self.all.len() > VOTES_MAX as usize {
             // The last vote that had a winner is kept, because cheats may spoil every new one.
             let last_win = self.all[..old].iter().rposition(|vote| vote.winner().is_some());
-            self.all.remove(usize::from(last_win == Some(0)));
+            let vote = self.all.remove(usize::from(last_win == Some(0)));
+            if let (Stage::Won, Some((claim, backing))) = (vote.stage, vote.leading_claim()) {
+                self.withdrawals.watch(vote.turn, claim.hash, backing);
+            }
             old = old.saturating_sub(1);
         }
     }
 
     pub fn report(&mut self, turn: TurnNumber, seat: Seat, hash: StateHash) {
-        self.change(turn, |vote| vote.count_hash(seat, hash));
+        if turn > self.newest {
+            return;
+        }
+        self.withdrawals.report(turn, seat, hash);
+        self.change(turn, |vote| {
+            // A seat that returns and catches up reports old turns without vouching. If it agrees
+            // with a winner, that is no reason to make anybody start again.
+            if vote.winner().is_none_or(|(claim, _)| claim.hash != hash)
+                || (vote.playing | everyone(&vote.hashes)).contains(seat)
+            {
+                vote.count_hash(seat, hash);
+            }
+        });
     }
 
     pub fn vouch(&mut self, seat: Seat, claim: SnapshotClaim) {
@@ -288,6 +304,7 @@ impl SnapshotVotes {
     /// Takes the backing of `seat` out of every vote so far, because its passes are revoked. Its
     /// next player has no part in those votes, and may have had one in another seat.
     pub fn bar(&mut self, seat: Seat) {
+        self.withdrawals.bar(seat);
         for at in 0..self.all.len() {
             self.change(self.all[at].turn, |vote| vote.barred.insert(seat));
         }

@@ -100,7 +100,7 @@ fn a_snapshot_that_the_leader_withdraws_is_not_served_to_the_very_next_joiner() 
     let before = rig.spectator(NEWEST);
     rig.wait_ms(100);
     rig.hosts[0].snapshot = None;
-    rig.host_says(0, &ToEdge::SnapshotWithdrawn { feed: rig.hosts[0].feed.unwrap(), turn: 600 });
+    withdraw(&mut rig, 600);
     let after = rig.spectator(NEWEST);
     rig.wait_ms(100);
     assert_eq!([before, after].map(|viewer| rig.clients[viewer].snapshot().len()), [1000, 0]);
@@ -119,8 +119,22 @@ fn an_edge_that_cannot_hear_of_a_withdrawal_serves_no_new_joiner_from_its_cache(
     assert_eq!([before, after].map(|viewer| rig.clients[viewer].snapshot().len()), [1000, 0]);
 }
 
+/// Withdraws a snapshot that only seat 0 still backs.
 fn withdraw(rig: &mut Rig, turn: TurnNumber) {
-    rig.host_says(0, &ToEdge::SnapshotWithdrawn { feed: rig.hosts[0].feed.unwrap(), turn });
+    let (feed, withdrawal) = (rig.hosts[0].feed.unwrap(), Withdrawal { turn, backers: SeatSet(1) });
+    rig.host_says(0, &ToEdge::SnapshotWithdrawn { feed, withdrawal });
+}
+
+#[test]
+fn a_player_keeps_a_withdrawn_snapshot_that_its_own_seat_still_backs() {
+    let mut rig = delayed(1000);
+    let players = [0, 1].map(|seat| rig.player(seat, 1000));
+    players.into_iter().for_each(|player| rig.says(player, &ClientMessage::Loaded { turn: 600 }));
+    rig.play(1);
+    withdraw(&mut rig, 600);
+    rig.play(1);
+    let notice = ServerMessage::Withdrawn { turn: 600 };
+    assert_eq!(players.map(|it| rig.clients[it].messages().contains(&notice)), [false, true]);
 }
 
 #[test]

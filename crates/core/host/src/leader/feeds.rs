@@ -73,8 +73,8 @@ impl Leading<'_> {
         for seat in SeatSet::all(hosted.room.spec().seats).iter() {
             feed.tell_of_revocation(&hosted.room, seat, self.cx);
         }
-        for turn in led.sequencer.iter().flat_map(Sequencer::withdrawn_snapshots) {
-            self.cx.out.edge(edge, &ToEdge::SnapshotWithdrawn { feed: id, turn });
+        for withdrawal in led.sequencer.iter().flat_map(Sequencer::withdrawn_snapshots) {
+            self.cx.out.edge(edge, &ToEdge::SnapshotWithdrawn { feed: id, withdrawal });
         }
         for bytes in missed {
             self.cx.out.edge(edge, &ToEdge::Turn { feed: id, bytes });

@@ -59,9 +59,9 @@ impl Leading<'_> {
                         self.cx.out.edge(feed.edge, &answer);
                     }
                 }
-                RoomEffect::Withdraw { turn } => {
+                RoomEffect::Withdraw(withdrawal) => {
                     for feed in subscribers.feeds() {
-                        let notice = ToEdge::SnapshotWithdrawn { feed: feed.id, turn };
+                        let notice = ToEdge::SnapshotWithdrawn { feed: feed.id, withdrawal };
                         self.cx.out.edge(feed.edge, &notice);
                     }
                 }

@@ -25,6 +25,10 @@ use std::collections::{BTreeSet, VecDeque};
 /// 20 turns apart, a state that went wrong is then flagged within 32 turns.
 const FLAG_WAIT_TURNS: TurnNumber = 12;
 
+/// The most reports that are taken from a seat between two turns, while too many flags are owed. No flag
+/// goes out in a pause, but the pause may be waiting for a seat's reports.
+const SHARED_BETWEEN_TURNS_MAX: usize = 2048;
+
 /// How many of a seat's reports about turns that do not exist yet are held until their turn comes.
 /// Such a report can only be a guess.
 const EARLY_MAX: usize = 8;
@@ -82,6 +86,8 @@ struct Reporter {
     /// Whether a copy from the seat's standby has found the queue full. No later copy is taken, of an
     /// input either, until the seat has a new connection.
     has_lost_a_copy: bool,
+    /// How many reports it has had taken since the last turn, while too many flags were owed.
+    shared: usize,
     /// How many late reports the seat has had saved. A late report cannot always be told from a
     /// repeat, so a seat may have only one for each turn of the match, plus a full queue. Otherwise
     /// it could fill the disk.
@@ -179,18 +185,25 @@ impl DivergenceDetector {
         let turns = record.state.turns;
         // While too many flags may be owed, the seats share half of what one turn can flag.
         let has_turns = matches!(record.state.phase, Phase::Playing | Phase::Ending);
-        let seats = self.reporting.len().max(1);
-        let share = if has_turns { FLAGS_PER_TURN_MAX / 2 / seats } else { 0 };
+        let share = FLAGS_PER_TURN_MAX / 2 / self.reporting.len().max(1);
         for seat in self.reporting.iter() {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
             // A repeat takes no space in the record, so it is not counted.
             let before = self.appended;
-            while let recorded = (self.appended - before) as usize
-                && recorded < self.reports_per_turn
-                && (recorded < share || self.flags_ahead() < FLAGS_AHEAD_MAX)
-                && let Some((turn, hash)) = self.reporters[seat.index()].queued.pop_front()
-            {
+            if has_turns {
+                self.reporters[seat.index()].shared = 0;
+            }
+            loop {
+                let recorded = (self.appended - before) as usize;
+                let is_rationed = self.flags_ahead() >= FLAGS_AHEAD_MAX;
+                let reporter = &mut self.reporters[seat.index()];
+                let has_share = recorded < share && reporter.shared < SHARED_BETWEEN_TURNS_MAX;
+                if recorded >= self.reports_per_turn || (is_rationed && !has_share) {
+                    break;
+                }
+                let Some((turn, hash)) = reporter.queued.pop_front() else { break };
+                reporter.shared += usize::from(is_rationed);
                 self.record_report(seat, turn, hash, record);
             }
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];

@@ -1,6 +1,7 @@
 use crate::table::{COMPACT_EVERY_TICKS, TRUE, Table, seats, spec};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::limits::WINDOW_REPORTS;
+use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{Divergence, Event};
 use ironfield_protocol::{MatchSpec, Seat, frame};
 
@@ -426,4 +427,24 @@ fn a_burst_of_lies_is_flagged_within_forty_turns_of_being_saved() {
         assert_eq!(table.flags().into_iter().filter(is_in_time).count() as u32, turns / 2);
         assert!(table.turns.iter().all(|turn| turn.len() < 46_000));
     }
+}
+
+#[test]
+fn a_burst_of_lies_in_a_pause_keeps_no_other_seats_report_from_being_saved() {
+    let spec = MatchSpec { hash_every_turns: 1, ..spec(2) };
+    let mut table =
+        Table::registered(spec, Policy { disconnect_pause_s: 300, ..Policy::default() });
+    table.seat_everyone();
+    table.reporting = seats(&[0, 1]);
+    table.run(18_000);
+    table.vanish(0);
+    while table.room.status().paused_by.is_none() {
+        table.run(1);
+    }
+    (0..18_000).step_by(2).for_each(|turn| table.report(1, turn, WRONG));
+    table.run(40);
+    table.join(0);
+    table.report(0, table.room.turns() - 1, TRUE);
+    table.run(2);
+    assert_eq!(table.room.status().paused_by, None);
 }

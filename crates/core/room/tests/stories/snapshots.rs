@@ -1,8 +1,9 @@
-use crate::table::{TRUE, Table, claim, spec};
+use crate::table::{TRUE, Table, claim, seats, spec};
 use ironfield_core_room::{Order, Room, UploadPolicy, check_snapshot};
 use ironfield_protocol::client::{Action, SnapshotHeader};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::registration::Policy;
+use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{Link, MatchSpec, PackedDigest, PassGeneration, Seat, TurnNumber};
 
 const STATE: &[u8] = &[1; 40_000];
@@ -156,7 +157,63 @@ fn the_next_leader_tells_of_a_snapshot_that_has_lost_a_backer() {
     table.fail_over();
     table.run(2);
     assert_eq!(table.flagged(), [500, 600]);
-    assert!(table.sequencer.withdrawn_snapshots().eq([600]));
+    assert!(
+        table.sequencer.withdrawn_snapshots().eq([Withdrawal { turn: 600, backers: seats(&[1]) }])
+    );
+}
+
+/// Two forgers of three have won ten votes, of which the room has forgotten the first.
+fn long_forged() -> Table {
+    let mut table = Table::playing(spec(3));
+    for turn in (600..=6000).step_by(600) {
+        table.run_through(turn);
+        vouch(&mut table, &[0, 1], 666, FORGED);
+        vouch(&mut table, &[2], TRUE, STATE);
+    }
+    table.run(5);
+    assert!(!winners(&table).contains(&600));
+    table
+}
+
+#[test]
+fn a_snapshot_whose_vote_is_forgotten_is_still_withdrawn() {
+    let mut table = long_forged();
+    table.report(0, 1200, TRUE);
+    table.run(1);
+    assert_eq!(table.withdrawn, [1200]);
+    table.order(Order::Remove(Seat(1), PassGeneration(0))).unwrap();
+    table.run(1);
+    table.withdrawn.sort();
+    assert!(table.withdrawn.iter().copied().eq((600..=6000).step_by(600)));
+}
+
+#[test]
+fn revoked_backers_make_no_majority_in_the_flag_of_a_withdrawal() {
+    for removed in 1..=2 {
+        let mut table = long_forged();
+        for seat in 0..removed {
+            table.order(Order::Remove(Seat(seat), PassGeneration(0))).unwrap();
+        }
+        table.run(5);
+        let flags = table.flags().into_iter().filter(|(_, flag)| flag.turn == 6000);
+        let shown: Vec<_> = flags.map(|(_, it)| (it.hashes.len(), it.minority.len())).collect();
+        assert_eq!(shown, [(3, 1), (2, 0)]);
+    }
+}
+
+#[test]
+fn seats_that_return_and_report_the_same_hash_withdraw_nothing() {
+    let mut table = Table::playing(spec(4));
+    (2..4).for_each(|seat| table.vanish(seat));
+    table.run_through(600);
+    vouch(&mut table, &[0, 1], TRUE, STATE);
+    table.run(50);
+    for seat in 2..4 {
+        table.join(seat);
+        table.report(seat, 600, TRUE);
+    }
+    table.run(5);
+    assert_eq!(winners(&table), [600]);
 }
 
 #[test]

@@ -213,7 +213,7 @@ impl Table {
                 RoomEffect::Found { snapshot, .. } => {
                     self.found.push(snapshot.map(|stored| stored.header.claim.turn));
                 }
-                RoomEffect::Withdraw { turn } => self.withdrawn.push(turn),
+                RoomEffect::Withdraw(it) => self.withdrawn.push(it.turn),
                 RoomEffect::Check { seat, header, packed } => {
                     let kept = check_snapshot(&header, &packed)
                         .map(|it| (it.name, it.repacked.unwrap_or(packed).len() as u32));

@@ -55,12 +55,16 @@ pub fn check_attested(model: &MatchModel, served: Served) -> Verdict {
     })
 }
 
-/// Checks that a client which has been given a turn that closed at `closed` may still be playing
-/// from this snapshot: it stood a while before then, or its vote may have been forgotten.
-pub fn check_still_backed(model: &MatchModel, served: Served, closed: Time) -> Verdict {
-    let (Served { turn, digest, .. }, by) = (served, closed - TOLD_WITHIN);
-    let kept_until = model.closed(turn + 4 * model.spec.snapshot_every_turns);
-    let is_past = |time: Time| time < by.min(kept_until - TOLD_WITHIN);
+/// Checks that a client in `seat`, which has been given a turn that closed at `closed`, may still be
+/// playing from this snapshot: it stood a while before then, or the client's own seat backs it.
+pub fn check_still_backed(
+    model: &MatchModel,
+    served: Served,
+    seat: Option<Seat>,
+    closed: Time,
+) -> Verdict {
+    let Served { turn, digest, .. } = served;
+    let is_past = |time: Time| time < closed - TOLD_WITHIN;
     let has_recanted = |vouch: &Vouch| {
         let others = model.reports.iter().filter(|it| (it.seat, it.turn) == (vouch.seat, turn));
         let mut heard =
@@ -71,7 +75,7 @@ pub fn check_still_backed(model: &MatchModel, served: Served, closed: Time) -> V
         !is_past(model.orders.revoked_at(it.seat, it.generation)) && !has_recanted(it)
     };
     let backers: SeatSet = vouches(model, turn, digest).filter(stands).map(|it| it.seat).collect();
-    require("P15", backers.len() >= 2, || {
+    require("P15", backers.len() >= 2 || seat.is_some_and(|it| backers.contains(it)), || {
         format!("the withdrawn snapshot of turn {turn} is in use")
     })
 }
