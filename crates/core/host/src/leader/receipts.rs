@@ -2,16 +2,8 @@
 //! each report for the next leader until it is told.
 
 use crate::leader::state::{Leading, Led};
-use crate::leader::subscribers::Holder;
-use ironfield_protocol::Seat;
+use crate::leader::subscribers::{Holder, Receipt};
 use ironfield_protocol::upstream::ToEdge;
-
-/// How many reports and vouches of one connection have gone into records.
-pub struct Receipt {
-    holder: Holder,
-    seat: Seat,
-    reports: u64,
-}
 
 impl Led {
     /// Adds the receipts that follow from the tick which the room has just closed.

@@ -85,6 +85,13 @@ pub(super) struct Holder {
     pub(super) conn: u64,
 }
 
+/// How many reports and vouches of one connection have gone into records.
+pub(super) struct Receipt {
+    pub(super) holder: Holder,
+    pub(super) seat: Seat,
+    pub(super) reports: u64,
+}
+
 impl Feed {
     /// Tells the edge which of the seat's passes are revoked, if any are.
     pub fn tell_of_revocation(self, room: &Room, seat: Seat, cx: &mut Context) {

@@ -17,8 +17,8 @@ const VOTE_TURN: TurnNumber = 1200;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Attack {
-    /// Two cheats win the vote, and six honest seats vouch after it has closed.
-    Overturned,
+    /// Two cheats vouch in time, and six honest seats only after the vote has closed.
+    LateVotes,
     /// Two cheats outvote one honest seat, until an official removes one and replaces the other.
     Expelled,
     /// The true state is too large to vouch for, and two cheats of eight forge a small one.
@@ -121,17 +121,17 @@ fn withstand(attack: Attack, crowd: usize) {
     let mut all: Vec<_> = created.passes.iter().map(Member::join).collect();
     play_until("the vote opens", &mut all, |all| all.iter().all(|it| it.to_vouch_for.is_some()));
     all[..2].iter_mut().for_each(|cheat| cheat.forge(attack));
-    if attack != Attack::Overturned {
+    if attack != Attack::LateVotes {
         all[2..].iter_mut().for_each(Member::vouch_honestly);
     }
     play_until("it closes", &mut all, |all| all[2].client.played_turns() > VOTE_TURN + 35);
-    let has_forgery_won = attack != Attack::TooLarge;
+    let has_forgery_won = attack == Attack::Expelled;
     assert_eq!(winners() == [VOTE_TURN], has_forgery_won);
     all.extend(early.iter().map(Member::join));
     play_until("half of the crowd is in", &mut all, all_have_played);
 
     match attack {
-        Attack::Overturned => all[2..seats].iter_mut().for_each(Member::vouch_honestly),
+        Attack::LateVotes => all[2..seats].iter_mut().for_each(Member::vouch_honestly),
         Attack::Expelled => {
             let _: MatchStatus = order(&api, id, "seats/0/remove", json!({}));
             let Reissued { pass, .. } = order(&api, id, "seats/1/reissue", json!({}));
@@ -166,7 +166,7 @@ fn withstand(attack: Attack, crowd: usize) {
 fn spectators_who_join_during_an_attack_on_snapshots_reach_the_players_hash() {
     let crowd = std::env::var("IRONFIELD_CROWD").map_or(20, |count| count.parse().unwrap());
     std::thread::scope(|threads| {
-        for attack in [Attack::Overturned, Attack::Expelled, Attack::TooLarge] {
+        for attack in [Attack::LateVotes, Attack::Expelled, Attack::TooLarge] {
             threads.spawn(move || withstand(attack, crowd));
         }
     });
