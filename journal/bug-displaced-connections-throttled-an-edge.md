@@ -12,12 +12,14 @@ A connection stopped counting as a witness of congestion only when it was closed
 
 ## Fix
 
-It stops counting as soon as its `Bye` is written.
+It stops counting as soon as its `Bye` is written. Nor does it count in its first second, since one pass could otherwise lie once on each
+of many new connections.
 
 ## Test
 
-`the_losses_of_clients_that_have_been_told_to_go_limit_nobody`.
+`the_losses_of_clients_that_have_been_told_to_go_limit_nobody`,
+`the_losses_of_connections_in_their_first_second_limit_nobody`.
 
 ## Cost
 
-None.
+Congestion that only new connections suffer is noticed a second later.

@@ -21,5 +21,5 @@ half. A joiner that still has no room after 2 s starts from the seed.
 
 ## Cost
 
-A thread's cache may hold one and a half times its budget, and one large snapshot besides. Threads still do not share their copies, and
-of two large snapshots that are wanted at one thread at once, the second's joiners play from the seed.
+A thread's cache may hold one and a half times its budget, and two large snapshots besides, of which the second must be a player's. Threads still
+do not share their copies, and the joiners of a further large snapshot play from the seed.

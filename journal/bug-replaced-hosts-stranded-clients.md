@@ -12,8 +12,10 @@ A client learns addresses only from its pass and from `Move`, which only a drain
 
 ## Fix
 
-Each edge remembers which others its clients know. When fewer than two of those have served for 5 s, and there are new ones, it sends every
-client `Move` with the present list, at 200 a second in each thread. A new message that only teaches addresses would spare the move, but would
+When a third of the other edges have been removed, or have not served for a minute, an edge sends every client `Move` with the present
+list, at 200 a second in each thread. A first version guessed which edges its clients knew. It missed those that had fled to it with old
+passes, and moved others in the middle of an outage.
+A new message that only teaches addresses would spare the move, but would
 not help games that have shipped.
 
 ## Test
@@ -22,5 +24,5 @@ not help games that have shipped.
 
 ## Cost
 
-Replacing a host of a cell of three moves each client once, without a gap. The edge does not know a pass's age, so a client that first
-connects after all that, with a pass from before it, is not told.
+Removing a node of a small cell, or losing one for a minute, moves each client once, without a gap. A client that is not connected at that
+time is not told.

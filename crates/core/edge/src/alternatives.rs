@@ -1,23 +1,24 @@
 //! Tells clients of the cell's new edges, once those that they know have been replaced.
 //!
 //! A client learns addresses only from its pass and from `Move`. If the other nodes of its pass are
-//! replaced during a match, a crash of this edge would leave it nowhere to go. So when few of the edges
-//! that clients know still serve, and there are new ones, every client is asked to move. That costs it
-//! no turn.
+//! replaced during a match, a crash of this edge would leave it nowhere to go. So when a third of the
+//! other edges have gone for good, every client is asked to move. That costs it no turn. The edge cannot
+//! tell which clients need it, because it does not know what their passes list.
 
 use crate::conn::Cursor;
 use crate::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::ServerMessage;
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// Clients should know this many other edges that serve, so that one is left whichever node fails.
-const KNOWN_MIN: usize = 2;
+/// An edge has gone for good once it is removed, or has not served for this long. Clients are not
+/// moved for a failover or a restart.
+const GONE_AFTER: Duration = Duration::from_secs(60);
 
-/// How long they must have known too few. A failover is over by then, and a restart often is.
-const TOO_FEW_FOR: Duration = Duration::from_secs(5);
+/// Clients are told only once this many other edges serve, so that one is left whichever node fails.
+const SERVING_MIN: usize = 2;
 
 /// How many clients are asked to move in each sweep, which makes 200 a second.
 const MOVES_PER_SWEEP: usize = 10;
@@ -25,40 +26,49 @@ const MOVES_PER_SWEEP: usize = 10;
 /// The most edges that a `Move` lists. The SDKs keep no more.
 const LISTED_MAX: usize = 16;
 
+/// Another node of the cell that takes clients.
+#[derive(Clone, Debug)]
+pub struct OtherEdge {
+    pub address: EdgeAddress,
+    pub is_serving: bool,
+    pub is_gateway: bool,
+}
+
 #[derive(Default)]
 pub struct Alternatives {
-    /// The other edges that every client knows, or is about to be told of.
-    known: BTreeSet<NodeId>,
-    too_few_since: Option<Time>,
+    /// When each other edge last served, unless it has gone.
+    served_at: BTreeMap<NodeId, Time>,
+    /// The edges that have gone since clients were last told.
+    gone: BTreeSet<NodeId>,
     /// The other edges that serve. The list is rotated for each client, which spreads them.
-    serving: Vec<EdgeAddress>,
+    serving: Vec<OtherEdge>,
     /// The clients that have yet to be told, each with the serial number of its claim.
     untold: Vec<(ConnId, u64)>,
 }
 
 impl Edge {
-    /// Gives the edge the cell's other edges, and whether each is serving. Call it about once a second.
-    pub fn set_other_edges(&mut self, now: Time, edges: Vec<(EdgeAddress, bool)>) {
+    /// Gives the edge the cell's other edges. Call it about once a second.
+    pub fn set_other_edges(&mut self, now: Time, mut edges: Vec<OtherEdge>) {
         let it = &mut self.alternatives;
-        let all = edges.iter().map(|(edge, _)| edge.node).collect();
-        it.serving =
-            edges.into_iter().filter(|(_, serves)| *serves).map(|(edge, _)| edge).collect();
-        let known = it.serving.iter().filter(|edge| it.known.contains(&edge.node)).count();
-        if self.counts.welcomed == 0 {
-            // Until the first client comes, the node may still be learning who its cell's members are.
-            it.known = all;
-        } else if known >= KNOWN_MIN.min(it.serving.len()) {
-            it.too_few_since = None;
-        } else if now - *it.too_few_since.get_or_insert(now) >= TOO_FEW_FOR {
-            (it.known, it.too_few_since) =
-                (it.serving.iter().map(|edge| edge.node).collect(), None);
+        let is_member = |node| edges.iter().any(|edge| edge.address.node == node);
+        let has_gone = |&node: &NodeId, at: &mut Time| !is_member(node) || now - *at >= GONE_AFTER;
+        it.gone.extend(it.served_at.extract_if(.., has_gone).map(|(node, _)| node));
+        edges.retain(|edge| edge.is_serving);
+        for edge in &edges {
+            it.served_at.insert(edge.address.node, now);
+            it.gone.remove(&edge.address.node);
+        }
+        it.serving = edges;
+        let serving = it.serving.len().min(LISTED_MAX);
+        if serving >= SERVING_MIN && it.gone.len() >= (serving / 3).max(1) {
+            it.gone.clear();
             let span = self.conns.span();
             let serial = |id| Some((id, self.conns.client(id)?.claim.serial));
             it.untold = (0..span).map(ConnId).filter_map(serial).collect();
         }
     }
 
-    /// Asks a few of the clients that know too few edges to move. The sweep calls this.
+    /// Asks a few of the clients that have yet to be told to move. The sweep calls this.
     pub(crate) fn tell_of_alternatives(&mut self, now: Time) {
         let Alternatives { serving, untold, .. } = &mut self.alternatives;
         if serving.is_empty() {
@@ -69,7 +79,10 @@ impl Edge {
             match conn.client().filter(|client| client.claim.serial == serial).map(|it| it.cursor) {
                 Some(Cursor::Turn(_)) => {
                     serving.rotate_left(1);
-                    let edges = serving.iter().take(LISTED_MAX).cloned().collect();
+                    // As in a pass, gateways come first.
+                    let mut best: Vec<_> = serving.iter().collect();
+                    best.sort_by_key(|edge| !edge.is_gateway);
+                    let edges = best.iter().take(LISTED_MAX).map(|it| it.address.clone()).collect();
                     conn.notify(&ServerMessage::Move { edges });
                     self.scheduler.push(Class::Spectator, Work::Write(id), now);
                 }

@@ -43,6 +43,7 @@ mod to_client;
 mod unsaved;
 mod upstream;
 
+pub use alternatives::OtherEdge;
 pub use capacity::NON_PLAYERS_STOP_AT_PERCENT;
 pub use interface::{
     ConnId, Job, PassUse, Settings, SocketKind, Source, Stats, Task, UpstreamEffect, refusal,

@@ -6,8 +6,8 @@
 //! all are here and match their name, because a client cannot be told to forget half a snapshot.
 //!
 //! A slow reader keeps its snapshot in use for long, and must not keep other matches' joiners out. So
-//! a snapshot of over half the budget is not counted in it, and one such is held at a time. Small
-//! snapshots, and those that a player needs, may go over the budget by half.
+//! a snapshot of over half the budget is not counted in it, and one such is held at a time, or a second
+//! for a player. Small snapshots, and those that a player needs, may go over the budget by half.
 
 use ironfield_protocol::upstream::{StoredSnapshot, Urgency};
 use ironfield_protocol::{PackedDigest, Time};
@@ -92,18 +92,16 @@ impl Snapshots {
     fn make_room(&mut self, now: Time, len: usize, urgency: Urgency) -> bool {
         let half = self.bytes_max / 2;
         let is_favoured = urgency == Urgency::Player || len <= self.bytes_max / SMALL_SHARE;
-        let (budget, excess) = if len > half {
-            (len, 0)
-        } else {
-            (self.bytes_max, if is_favoured { half } else { 0 })
-        };
+        let budget = if len > half { len } else { self.bytes_max };
+        let excess = if is_favoured { half } else { 0 };
         loop {
             let rivals = self.held.iter().filter(|(_, held)| (held.len > half) == (len > half));
             let needed = len + rivals.clone().map(|(_, held)| held.len).sum::<usize>();
-            match rivals.min_by_key(|(_, held)| held.used_at) {
+            match rivals.clone().min_by_key(|(_, held)| held.used_at) {
                 Some((&idle, held)) if needed > budget && now - held.used_at >= IN_USE_FOR => {
                     self.forget(idle);
                 }
+                _ if len > half => return rivals.count() <= usize::from(is_favoured),
                 _ => return needed <= budget + excess,
             }
         }

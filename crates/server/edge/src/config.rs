@@ -1,8 +1,7 @@
 //! What [`start`](crate::start) is given, and each thread's share of the process's limits.
 
 use crate::Addresses;
-use ironfield_core_edge::Settings;
-use ironfield_protocol::EdgeAddress;
+use ironfield_core_edge::{OtherEdge, Settings};
 use ironfield_server_membership::{Membership, Status};
 use ironfield_server_net::{Descriptors, Faults, Keys};
 use std::time::Duration;
@@ -66,12 +65,16 @@ impl Config {
         (in_all * self.threads, with_sockets * self.threads)
     }
 
-    /// The cell's other nodes that take clients, and whether each is serving.
-    pub(crate) fn other_edges(&self) -> Vec<(EdgeAddress, bool)> {
+    /// The cell's other nodes that take clients.
+    pub(crate) fn other_edges(&self) -> Vec<OtherEdge> {
         let members = self.membership.members(Status::default()).into_iter();
         let others = members.filter(|it| it.info.id != self.membership.me().id);
-        let edges = others.map(|it| (it.info.edge, it.status.serving));
-        edges.filter(|(edge, _)| edge.takes_clients()).collect()
+        let edges = others.map(|it| OtherEdge {
+            is_serving: it.status.serving,
+            is_gateway: it.info.peer_address.is_none(),
+            address: it.info.edge,
+        });
+        edges.filter(|edge| edge.address.takes_clients()).collect()
     }
 
     pub(crate) fn share(&self) -> Share {

@@ -214,6 +214,17 @@ fn the_losses_of_clients_that_have_been_told_to_go_limit_nobody() {
     assert!(!crowd.play(2.0, 3).was_limited);
 }
 
+/// One pass can make any number of new connections, each of which displaces the last.
+#[test]
+fn the_losses_of_connections_in_their_first_second_limit_nobody() {
+    let mut crowd = Crowd::new(|_| 0.0);
+    crowd.server = server(1);
+    crowd.under_way.clear();
+    crowd.players = (0..PLAYERS).map(|_| Player::new(crowd.now, 0.0)).collect();
+    assert!(!crowd.play(2.0, 1).was_limited);
+    assert!(crowd.play(2.0, 2).was_limited);
+}
+
 #[test]
 fn an_outage_in_either_direction_or_both_is_not_congestion_and_hides_no_bottleneck() {
     for (directions, loss) in

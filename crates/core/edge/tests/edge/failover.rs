@@ -299,10 +299,14 @@ fn a_foreign_cell_is_awaited_only_while_a_feed_lacks_its_leader() {
 #[test]
 fn clients_are_told_of_new_edges_at_a_measured_pace_once_few_that_they_know_are_left() {
     let mut rig = Rig::new();
-    let list = |rig: &mut Rig, serving: &[u32], seconds| {
-        let edge = |node| EdgeAddress { node: NodeId(node), ..EdgeAddress::default() };
+    let list = |rig: &mut Rig, members: &[u32], down: &[u32], seconds| {
+        let edge = |node: &u32| OtherEdge {
+            address: EdgeAddress { node: NodeId(*node), ..EdgeAddress::default() },
+            is_serving: !down.contains(node),
+            is_gateway: *node == 6,
+        };
         for _ in 0..seconds {
-            rig.edge.set_other_edges(rig.now, serving.iter().map(|&it| (edge(it), true)).collect());
+            rig.edge.set_other_edges(rig.now, members.iter().map(edge).collect());
             rig.play(10);
         }
     };
@@ -313,17 +317,20 @@ fn clients_are_told_of_new_edges_at_a_measured_pace_once_few_that_they_know_are_
         };
         rig.clients.iter().flat_map(|client| client.pick(nodes)).collect()
     };
-    list(&mut rig, &[2, 3], 1);
+    // The edge has had no client when the cell grows, but those that come later may have old passes.
+    list(&mut rig, &[2, 3], &[], 1);
+    list(&mut rig, &[2, 3, 4], &[], 1);
     (0..300).for_each(|_| _ = rig.spectator(Start::Turn(0)));
-    rig.play(1);
-    // A death with no newcomer, a newcomer alone, and a short absence beside one, need no move.
-    for (serving, seconds) in [(&[2][..], 7), (&[2, 3, 4], 7), (&[2, 4], 4), (&[2, 3, 4], 1)] {
-        list(&mut rig, serving, seconds);
+    for down in [&[2, 3][..], &[], &[4], &[2]] {
+        list(&mut rig, &[2, 3, 4], down, 10);
     }
-    assert_eq!(moves(&rig).len(), 0);
-    list(&mut rig, &[3, 4], 6);
+    assert_eq!(moves(&rig).len(), 0, "outages and restarts move nobody");
+    list(&mut rig, &[3, 4], &[], 1);
     assert!((1..=200).contains(&moves(&rig).len()));
-    list(&mut rig, &[3, 4], 7);
-    let first_at = |node| moves(&rig).iter().filter(|it| it.len() == 2 && it[0] == node).count();
-    assert_eq!((moves(&rig).len(), first_at(3), first_at(4)), (300, 150, 150));
+    list(&mut rig, &[3, 4], &[], 7);
+    let first_at = |rig: &Rig, node| moves(rig).iter().filter(|it| it[0] == node).count();
+    assert_eq!((moves(&rig).len(), first_at(&rig, 3), first_at(&rig, 4)), (300, 150, 150));
+    // A node that nobody removes has gone after a minute.
+    list(&mut rig, &[3, 4, 6], &[3], 65);
+    assert_eq!((moves(&rig).len(), first_at(&rig, 6)), (600, 300));
 }

@@ -197,6 +197,7 @@ fn slow_readers_of_other_snapshots_keep_no_joiner_waiting() {
         (&[3_000_000][..], VIEW, 900_000, true),
         (&[1_000_000; 2], VIEW, 1000, true),
         (&[1_000_000; 2], Grant::Seat(Seat(0)), 900_000, true),
+        (&[3_000_000], Grant::Seat(Seat(0)), 3_000_000, true),
         (&[1_000_000; 2], VIEW, 900_000, false),
         (&[3_000_000], VIEW, 3_000_000, false),
     ] {

@@ -51,9 +51,15 @@ pub struct Pacing {
     pub is_congested: bool,
 }
 
+/// How old a connection must be for its losses to count. One pass can make new connections without
+/// end, but each displaces the last.
+const BELIEVED_AFTER: Duration = Duration::from_secs(1);
+
 /// One connection's part in the evidence of congestion.
 #[derive(Default)]
 pub struct Witnesses {
+    /// When it first gave any.
+    since: Option<Time>,
     inbound: Witness,
     outbound: Witness,
     passed_in: LastPassed,
@@ -109,10 +115,15 @@ impl Pacer {
     }
 
     pub fn note_losses(&mut self, now: Time, witnesses: &mut Witnesses, losses: Losses) {
-        if let Some(loss) = self.outages_in.sift(&mut witnesses.passed_in, losses.inbound) {
+        // A new connection's packets still show that there is no outage.
+        let is_believed = now - *witnesses.since.get_or_insert(now) >= BELIEVED_AFTER;
+        if let Some(loss) = self.outages_in.sift(&mut witnesses.passed_in, losses.inbound)
+            && is_believed
+        {
             self.inbound.note(now, &mut witnesses.inbound, loss);
         }
         if let Some(loss) = self.outages_out.sift(&mut witnesses.passed_out, losses.outbound)
+            && is_believed
             && self.cut.is_none_or(|cut| loss.since >= cut.at + CUT_SHOWS_AFTER)
         {
             self.outbound.note(now, &mut witnesses.outbound, loss);
