@@ -159,6 +159,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | What went wrong | State | Id |
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
+| [A lagging replica gives up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | open | a review of T1's fix |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [A burst of lies about the past was not flagged within 40 turns](bug-a-burst-of-lies-was-flagged-late.md) | fixed | M13 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
