@@ -159,11 +159,13 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | What went wrong | State | Id |
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
+| [A lagging replica gives up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | open | a review of T1's fix |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [A burst of lies about the past was not flagged within 40 turns](bug-a-burst-of-lies-was-flagged-late.md) | fixed | M13 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
+| [A dead host was never replaced if the first spare turned out to be slow](bug-slow-spare-was-never-exchanged.md) | fixed | K3, T4 |
 | [A few colluding matches took all of a host's room for uploads](bug-colluders-took-all-room-for-uploads.md) | fixed | M8 |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |
@@ -171,6 +173,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
 | [A late copy of `give-up` or `accept-loss` could undo a later order](bug-late-order-undid-a-later-one.md) | fixed | A2 |
 | [A late copy of an operator's command could drain a node that had restarted](bug-a-late-drain-hit-the-next-process.md) | fixed | A2 |
+| [A leader that no edge could reach kept its matches](bug-unreachable-leader-kept-its-matches.md) | fixed | K4, A4 |
+| [A log that took over 8 s to copy was never copied](bug-slow-log-was-never-copied.md) | fixed | R7 |
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
 | [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |
 | [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |
@@ -219,6 +223,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [One spectator throttled every UDP player of an edge thread](bug-displaced-connections-throttled-an-edge.md) | fixed | X4 |
 | [One uploaded replay filled the disks, and stalled its cell](bug-a-replay-filled-the-disks.md) | fixed | X8 |
 | [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
+| [Retiring a cell by the runbook lost replays and results](bug-retiring-a-cell-lost-its-results.md) | fixed | L5, S17 |
 | [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
 | [Rotating the datagram key by the runbook locked games out of UDP](bug-rotation-locked-games-out-of-udp.md) | fixed | L13 |
 | [Six tests on real processes had races of their own](bug-six-tests-had-races.md) | fixed | T7 |
@@ -232,6 +237,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Two `admin init` at once wedged a new cell](bug-two-inits-wedged-a-new-cell.md) | fixed | L16 |
 | [Two accepted losses could begin the same era](bug-two-losses-began-one-era.md) | fixed | T2 |
 | [Two backups forked a match after a reboot, though the third host had heard both later](bug-backups-passed-after-a-reboot.md) | fixed | R5 |
+| [Two cells could use the same node ids, and their edges then could not serve each other](bug-cells-with-the-same-ids.md) | fixed | L15 |
 | [Two cheats of eight had a forgery served, and those who loaded it were not told](bug-a-minority-had-a-forgery-served.md) | fixed | K2 |
 | [Two processes shared one incarnation through the restart marker](bug-two-processes-shared-a-marker.md) | fixed | R3 |
 | [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |

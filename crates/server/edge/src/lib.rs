@@ -17,6 +17,7 @@ mod pass_shares;
 mod telemetry;
 mod transport;
 mod unsent;
+mod upstream_ids;
 mod websocket;
 mod worker;
 

@@ -58,7 +58,17 @@ impl Host {
         self.founding_vote().is_some_and(|vote| hosts.all(|host| vote_of(host) == Some(vote)))
     }
 
-    /// Whether damage may have erased a key group. That takes two disks, since every key is on two.
+    /// A blank disk counts only in a cell that has been founded. After an accepted loss a host that
+    /// nobody knows to have run is taken for a new one.
+    pub(super) fn may_have_erased_the_key_group(&self) -> bool {
+        let Register { founding, decisions, .. } = &self.cx.cell.register;
+        self.cx.wal.doubt().is_some_and(|doubt| {
+            let has_run = doubt.since.contains(&self.cx.wal.notes.owned_up());
+            doubt.is_damage || founding.is_some() && (has_run || !decisions.is_any_host_lost())
+        })
+    }
+
+    /// Whether a key group may have been erased. That takes two disks, since every key is on two.
     fn may_have_been_erased(&self) -> bool {
         self.cx.cell.hosts().filter(|(_, peer)| peer.status.may_lack_groups).count() >= 2
     }

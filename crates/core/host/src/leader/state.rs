@@ -4,8 +4,7 @@ use crate::cell::Cell;
 use crate::context::Context;
 use crate::group::command::Slot;
 use crate::group::state::State;
-use crate::leader::receipts::Receipt;
-use crate::leader::subscribers::Subscribers;
+use crate::leader::subscribers::{Receipt, Subscribers};
 use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
 use crate::schedule::pace::Pace;
@@ -91,6 +90,10 @@ pub struct Maintenance {
     pub(super) last_used: Time,
     /// When the group last lacked a voter, or else when this term began.
     pub(super) last_lacked_a_voter: Time,
+    /// Since when the learner has been running without keeping up, or else when this term began.
+    pub(super) learner_lags_since: Time,
+    /// The learners that were too slow for the replacement that is under way.
+    pub(super) slow_learners: Vec<NodeId>,
     /// Whether a `Disband` has been proposed. If so, no more ids are given out.
     pub(super) disbanding: bool,
 }
@@ -107,6 +110,8 @@ impl Maintenance {
             unarchived: 0,
             last_used: cx.now,
             last_lacked_a_voter: cx.now,
+            learner_lags_since: cx.now,
+            slow_learners: Vec::new(),
             disbanding: false,
         }
     }

@@ -189,3 +189,10 @@ fn two_replicas_on_one_machine_are_a_problem_once_the_cell_has_three() {
         }
     });
 }
+
+#[test]
+fn a_clock_that_is_over_a_minute_from_the_others_is_a_problem() {
+    let mut evidence = sound_cell();
+    evidence.reports[0].unix_s = Some(-61);
+    assert!(evidence.problems().concat().starts_with("The clock of node 1 is 61 s"));
+}

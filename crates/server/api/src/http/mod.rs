@@ -125,6 +125,8 @@ fn rpcs() -> Vec<Route> {
         route::<create::Deliver>(),
         route::<results::ListBatches>(),
         route::<results::ReadResults>(),
+        route::<crate::retirement::ConfirmEmpty>(),
+        route::<crate::retirement::CouldInherit>(),
         route::<health::GetReport>(),
         route::<health::CheckHealth>(),
         route::<leader::AtCore>(),

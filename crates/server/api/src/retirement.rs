@@ -1,0 +1,220 @@
+//! Retires a cell in two steps, so that none of its replays or results is lost.
+//!
+//! First the running cell is closed, and records in etcd when it has archived its last match. Then
+//! it is stopped, and another cell, which that record must name as sharing its archive, becomes its
+//! heir. Silence proves nothing here, because a cell that is cut off is silent too.
+
+use crate::admin::nothing_changed;
+use crate::envelope::Target;
+use crate::leader::unexpected;
+use crate::members::ListMembers;
+use crate::rpc::Rpc;
+use crate::{Error, Node, Result, archive};
+use futures_util::future::join_all;
+use ironfield_core_host::{Call, GroupView, Reply, Role};
+use ironfield_protocol::{CellId, NodeInfo};
+use ironfield_server_membership::{CellRecord, Draft, Stage};
+use serde::{Deserialize, Serialize};
+use std::fmt::Display;
+
+fn etcd_failed(error: anyhow::Error) -> Error {
+    Error::caused_by("recording that in etcd", error)
+}
+
+async fn move_to(draft: &mut Draft<'_>, stage: Stage) -> Result<()> {
+    if draft.record.stage == stage {
+        return Ok(());
+    }
+    draft.record.stage = stage;
+    draft.save().await.map_err(etcd_failed)
+}
+
+/// Closes this node's cell to new matches. It succeeds only once the cell may be stopped.
+pub async fn close(node: &Node) -> Result<()> {
+    let (view, cell) = (node.membership.view(), node.info.cell);
+    if !view.cells().into_iter().any(|other| other != cell && *view.stage(other) == Stage::Open) {
+        return Err(nothing_changed("no other cell is open to take the new matches"));
+    }
+    let mut draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
+    move_to(&mut draft, Stage::Closed).await?;
+    confirm_empty(node, &draft.record).await?;
+    // A create that was under way may have finished since its host was asked.
+    move_to(&mut draft, Stage::Sealed).await?;
+    let sharers = async { find_sharers(node, confirm_empty(node, &draft.record).await?).await };
+    match sharers.await {
+        Ok(sharers) => move_to(&mut draft, Stage::Empty { sharers }).await,
+        Err(why) => move_to(&mut draft, Stage::Closed).await.and(Err(why)),
+    }
+}
+
+pub async fn reopen(node: &Node) -> Result<()> {
+    let cell = node.info.cell;
+    if node.membership.view().is_only_cell() {
+        return Err(nothing_changed(format_args!("cell {cell} is not closed")));
+    }
+    let mut draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
+    if draft.record.stage == Stage::Open {
+        return Err(nothing_changed(format_args!("cell {cell} is not closed")));
+    }
+    move_to(&mut draft, Stage::Open).await
+}
+
+fn not_yet(node: &Node, why: impl Display) -> Error {
+    Error::conflict(format_args!(
+        "cell {} takes no new matches now, but may not be stopped yet: {why}. Give the command \
+         again later",
+        node.info.cell
+    ))
+}
+
+async fn confirm_empty(node: &Node, record: &CellRecord) -> Result<Vec<Bequest>> {
+    let hosts = node.own_hosts();
+    let answers = node.call_each(&hosts, &ConfirmEmpty(record.clone())).await;
+    let explain = |(host, answer): (NodeInfo, Result<Bequest>)| {
+        answer.map_err(|why| not_yet(node, format_args!("host {}: {why}", host.id)))
+    };
+    hosts.into_iter().zip(answers).map(explain).collect()
+}
+
+/// Finds the cells that could be this one's heir. The tokens are only a moment old, so a cell that
+/// sees them has the archive itself, and not a copy that may be partial or never be repaired.
+async fn find_sharers(node: &Node, bequests: Vec<Bequest>) -> Result<Vec<CellId>> {
+    let question = CouldInherit { cell: node.info.cell, bequests, is_forwarded: false };
+    let mut others = node.membership.view().cells();
+    others.retain(|&cell| cell != node.info.cell);
+    let answers = join_all(others.iter().map(|&cell| node.call_cell(cell, &question))).await;
+    let answers = Vec::from_iter(others.into_iter().zip(answers));
+    let sharers =
+        Vec::from_iter(answers.iter().filter(|it| matches!(it.1, Ok(true))).map(|it| it.0));
+    match answers.iter().find_map(|(cell, answer)| Some((cell, answer.as_ref().err()?))) {
+        Some((cell, why)) if sharers.is_empty() => Err(not_yet(
+            node,
+            format_args!("cell {cell} may share its archive, but cannot say: {why}"),
+        )),
+        _ => Ok(sharers),
+    }
+}
+
+/// What an heir must be able to take over from one host.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Bequest {
+    /// The host has left this in its archive, if its cell is sealed.
+    token: u64,
+    /// How long it keeps replays.
+    retention_s: u64,
+}
+
+fn retention_s(node: &Node) -> Result<u64> {
+    Ok(node.host()?.archive.own_retention().map_or(u64::MAX, |retention| retention.as_secs()))
+}
+
+/// Asks whether every host of a cell sees all the tokens of `cell`, and keeps replays as long.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CouldInherit {
+    cell: CellId,
+    bequests: Vec<Bequest>,
+    /// The host is to answer only for itself.
+    is_forwarded: bool,
+}
+
+impl Rpc for CouldInherit {
+    const NAME: &str = "could-inherit";
+    type Response = bool;
+
+    async fn handle(self, node: &Node) -> Result<bool> {
+        let seen = node.host()?.archive.store().tokens(self.cell).await.map_err(archive::failed)?;
+        let retention_s = retention_s(node)?;
+        let can_take = |it: &Bequest| seen.contains(&it.token) && it.retention_s <= retention_s;
+        let could = self.bequests.iter().all(can_take);
+        if !could || self.is_forwarded {
+            return Ok(could);
+        }
+        let question = CouldInherit { is_forwarded: true, ..self };
+        let others = node.own_hosts().into_iter().filter(|host| !node.is_me(host));
+        let ask = async |host: NodeInfo| node.call_at(&node.target(&host)?, &question).await;
+        join_all(others.map(ask)).await.into_iter().try_fold(true, |all, could| Ok(all & could?))
+    }
+}
+
+/// Tells a host how far its cell has closed, and fails unless it then holds no match.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ConfirmEmpty(CellRecord);
+
+impl Rpc for ConfirmEmpty {
+    const NAME: &str = "confirm-empty";
+    type Response = Bequest;
+
+    async fn handle(self, node: &Node) -> Result<Bequest> {
+        let is_sealed = self.0.stage == Stage::Sealed;
+        let host = node.host()?;
+        node.membership.update(|view| view.merge_record(self.0));
+        let Reply::Overview(overview) = host.core.call(Call::Overview).await? else {
+            return Err(unexpected());
+        };
+        if let rooms @ 1.. = overview.groups.iter().map(|group| group.rooms).sum::<u32>() {
+            let why = format!("it holds {rooms} match(es) that are live or wait for the archive");
+            return Err(Error::conflict(why));
+        }
+        let is_unsure = |group: &GroupView| group.role == Role::Recovering;
+        if overview.groups.iter().any(is_unsure) || !overview.ready && !node.is_draining() {
+            return Err(Error::conflict("it has not caught up"));
+        }
+        let token = fastrand::u64(..);
+        if is_sealed {
+            host.archive.store().leave_token(token).await.map_err(archive::failed)?;
+        }
+        Ok(Bequest { token, retention_s: retention_s(node)? })
+    }
+}
+
+/// Records that `cell` is gone for good, and that this node's cell is its heir.
+pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool) -> Result<()> {
+    let view = node.membership.view();
+    if view.is_retired(cell) {
+        return Err(nothing_changed(format_args!("cell {cell} is already retired")));
+    }
+    // All are asked at once, so that those that are dead use up nobody's time.
+    let meant = view.identity_of(cell, None);
+    let ask = async |url| node.call_at(&Target::new(url, meant), &ListMembers).await;
+    let answers = join_all(node.entry_points_of(cell).into_iter().map(ask)).await;
+    if cell == node.info.cell || answers.iter().any(Result::is_ok) {
+        return Err(nothing_changed(format_args!(
+            "cell {cell} is still running; close it with `close-cell`, stop its nodes, and ask a \
+             node of another cell"
+        )));
+    }
+    if view.record(cell).is_none() {
+        return Err(Error::not_found(format_args!("no cell {cell} is known here")));
+    }
+    let mut draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
+    if draft.record.retired {
+        return Err(nothing_changed(format_args!("cell {cell} is already retired")));
+    }
+    if !accepts_loss {
+        ensure_nothing_is_lost(node, cell, &draft.record.stage)?;
+    }
+    (draft.record.retired, draft.record.heir) = (true, Some(node.info.cell));
+    draft.record.contacts.clear();
+    draft.save().await.map_err(etcd_failed)?;
+    tracing::warn!(%cell, accepts_loss, "an operator has retired a cell");
+    Ok(())
+}
+
+fn ensure_nothing_is_lost(node: &Node, cell: CellId, stage: &Stage) -> Result<()> {
+    let Stage::Empty { sharers } = stage else {
+        return Err(nothing_changed(format_args!(
+            "cell {cell} may hold matches that are not archived; start it, and run `close-cell` \
+             until that succeeds. If its disks are gone, say `--accept-loss`"
+        )));
+    };
+    if !sharers.contains(&node.info.cell) {
+        let sharers = Vec::from_iter(sharers.iter().map(|cell| cell.0));
+        return Err(nothing_changed(format_args!(
+            "cell {} does not share the archive of cell {cell}, or keeps replays less long, so \
+             they would be lost; ask one of the cells that could take them over, which are \
+             {sharers:?}, or say `--accept-loss`",
+            node.info.cell
+        )));
+    }
+    Ok(())
+}
