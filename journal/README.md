@@ -158,10 +158,25 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 
 | What went wrong | State | Id |
 |---|---|---|
+| [A UDP client keeps an edge that no longer hears it](bug-one-way-udp-keeps-its-edge.md) | open | D5 |
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
-| [A lagging replica gives up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | open | a review of T1's fix |
+| [A busy edge holds a crowd's turns for 110 ms longer than it may](bug-busy-edge-holds-a-crowds-turns.md) | open | B3 |
+| [A cell admits more than it can fail over within 2 s](bug-cell-admits-more-than-it-can-fail-over.md) | open | L4 |
+| [A client that can never join does not say why](bug-last-error-stays-empty.md) | open | C7 |
+| [A crowd with no standbys multiplies its own handshakes](bug-cold-crowd-multiplies-its-handshakes.md) | open | B2 |
+| [A joiner who needs a lost segment is never told why it gets no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | open |  |
+| [A lagging replica gives up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | open |  |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
+| [A visible page never frees a match that it has closed](bug-page-keeps-closed-matches.md) | open | C8 |
+| [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
+| [An edge behind an unsteady link keeps its clients](bug-slow-edge-keeps-its-clients.md) | open | K11 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
+| [On a path with a small MTU, a client never joins and never tries TLS](bug-small-mtu-never-leads-to-tls.md) | open | D4 |
+| [On a shared core, overdue spectators and handshakes starve](bug-overdue-work-starves-on-a-shared-core.md) | open | B4 |
+| [Over WebSocket, the C library fails in an `atexit` handler](bug-websocket-fails-at-exit.md) | open | C6 |
+| [The TypeScript SDK shares its own objects with the game](bug-typescript-shares-its-objects.md) | open | C5 |
+| [`accept-damage` for a segment is forgotten at a restart](bug-accepted-loss-of-a-segment-is-forgotten.md) | open |  |
+| [`leave` never finishes for a seat that has already left](bug-leave-never-finishes.md) | open | C4 |
 | [A burst of lies about the past was not flagged within 40 turns](bug-a-burst-of-lies-was-flagged-late.md) | fixed | M13 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |

@@ -458,3 +458,77 @@ A breach is put down to a known bug by its symptoms; no fix was tried to confirm
 - **Reproduced** by `audit/promises/run read-errors`, in 2 of 2 runs, with four joiners and with one. Its control kills the host instead, and held.
 - **Cause,** inferred: old turns are served only from the leader's disk. A failed read starts a repair, but does not count the host as degraded, so
   it hands nothing over. S9 and S14 are the same gap for writes.
+
+## The check of the promises, at 4eaf29a
+
+An independent review repeated [the check](../audit/promises/README.md) after the first fixes. These are all 34 runs: 32 on 4eaf29a, and two on
+523b1cd for comparison. No turn forked or was lost, and no answer was wrong. They found one new bug, N3, which came with the fixes.
+`two-wiped`, `two-old`, `unreadable-log`, `orders`, `reports`, `snapshots`, `removals`, `rack`, `rotation` and `slow-links` broke at 523b1cd, and
+now hold, unchanged. The first three end while the groups stand still, so they do not try `accept-damage`.
+
+The machine had 32 cores, builds ran beside the check, and *Load* is as above. **These runs are no evidence that the time limits hold.** The whole run
+set aside 9,112 late turns or inputs, and the witness explained even real gaps of 7.6 s (d). The late turns that it did not explain were in
+`edge` and `hung-disk`, during the faults behind A4 and S9. A breach is put down to a known bug by its symptoms.
+
+### One whole run, five scenarios at a time
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `sick` | 201 | 120 to 158 | **Broke** P10 | The recorder (a) | 1726 |
+| `lasting` | 201 | 120 to 158 | Held |  | 25 |
+| `one` | 201 | 120 to 158 | **Broke** P10, P13 | The recorder (a) | 2239 |
+| `two-wiped` | 201 | 119 to 124 | Held |  |  |
+| `three` | 201 | 118 to 158 | **Broke** P7, Q1 | Probably N1 (Q1) (b). The recorder (P7) (c) | 402 |
+| `two-old` | 201 | 115 to 119 | Held |  |  |
+| `seven` | 201 | 111 to 158 | Held |  | 498 |
+| `stale` | 201 | 109 to 129 | Held |  | 3 |
+| `api-port` | 201 | 104 to 111 | **Broke** Q5, Q12 | A5 | 204 |
+| `edge` | 201 | 104 to 114 | **Broke** P10 | A4 (d) | 62 |
+| `reboot` | 201 | 104 to 117 | **Broke** P8 | A6 |  |
+| `orders` | 201 | 104 to 136 | Held |  |  |
+| `cells` | 201 | 104 to 138 | Held |  |  |
+| `snapshots` | 201 | 113 to 144 | Held |  | 11 |
+| `crowd` | 201 | 110 to 144 | **Broke** P10, Q12, Q22 | **New:** N3 (Q22). A right refusal (Q12) (e). The recorder (P10) (a) | 1023 |
+| `unreadable-log` | 201 | 106 to 110 | Held |  |  |
+| `reports` | 201 | 98 to 144 | Held |  |  |
+| `return` | 201 | 92 to 144 | **Broke** P10 | The recorder (a) | 2097 |
+| `hung-disk` | 201 | 88 to 144 | **Broke** P7, P8, P10, P11, Q12, Q25, Q32 | S9 (P7, P8, P10, P11); S3 and L1 (the rest) | 666 |
+| `rack` | 201 | 88 to 94 | Held |  |  |
+| `removals` | 201 | 81 to 95 | Held |  |  |
+| `read-errors` | 201 | 81 to 114 | **Broke** P13 | N2 | 84 |
+| `lone-copy` | 201 | 80 to 104 | **Broke** Q1 | N1 | 72 |
+| `rotation` | 201 | 79 to 94 | Held |  |  |
+| `slow-links` | 201 | 72 to 83 | Held |  |  |
+| `far` | 201 | 54 to 91 | Held |  |  |
+
+### Another seed, and `crowd` on both builds side by side
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `cells` | 202 | 54 to 228 | **Broke** Q12 | A right refusal (e) |  |
+| `one` | 202 | 54 to 228 | **Broke** P10, P13 | The recorder (a) | 3026 |
+| `seven` | 202 | 54 to 228 | Held |  | 53 |
+| `three` | 202 | 64 to 228 | Held |  | 146 |
+| `crowd`, at 523b1cd | 201 | 70 to 85 | Held |  |  |
+| `crowd` | 201 | 63 to 85 | Held |  |  |
+| `crowd`, at 523b1cd | 202 | 79 to 228 | **Broke** P10 | The recorder (a) | 2962 |
+| `crowd` | 202 | 79 to 228 | **Broke** Q22 | **New:** N3 | 2588 |
+
+- (a) A short match had too few turns (P10), or a joiner was late (P13), and the checker sets neither aside. Each such match took 3 to 22 s to get its first
+  turn. The recorder, which plays the clients, was itself stalled for over 85% of that time, and of each joiner's 10 s.
+- (b) One damaged file of a host's archive was not replaced in 60 s. The log does not say which. Three of the five that were damaged were batches of the feed.
+- (c) A sloppy player sent an input that it never sends again, 12 ms before it moved to another edge. It moved with no fault in force, after turns had come late.
+- (d) The witness set aside 37 breaches of P8 here, among them A4's gaps of 4 to 7.6 s.
+- (e) A slow retry of a pause or a resume was overtaken by the opposite order, and got a 409. That is A2's fix, and [the API](../docs/api.md) now says so,
+  but the check of Q12 allowed no such answer. The verdicts above are those of the unchanged check. Both records pass Q12 if it allows that 409
+  only where the opposite order may have taken effect during the call.
+
+### N3. A crowd at the API shuts another key out sooner than it did
+
+- **Broken:** Q22.
+- **It takes** `crowd` on a machine that is short of cores. The API's thread has a lowered priority, so the witness does not watch it.
+- **It shows** as 503s for a key that is not the crowd's, with no fault in force: 18 in one run and 44 in another. The nodes' calls to each other fail with
+  `keep-alive timed out`.
+- **Reproduced** in 2 of 3 runs, at loads over 100. Side by side, 523b1cd kept Q22 in both of its runs. That key's median wait was 0.4 and 2.0 s
+  there, and 1.0 and 5.3 s at 4eaf29a. Two pairs are a small sample.
+- **Cause:** not isolated. Both the API's HTTP server and the way in which nodes prove themselves to it have changed.

@@ -1,6 +1,6 @@
 # A lagging replica gives up the only entries that could make a lost segment
 
-**State:** open. **Found by:** an independent review (a review of T1's fix).
+**State:** open. **Found by:** an independent review of another fix.
 
 ## How it showed
 
