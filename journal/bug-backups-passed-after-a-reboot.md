@@ -27,5 +27,6 @@ pushed the evidence out of the register. A replica that has not recovered while 
 
 ## Cost
 
+A group stops for `accept-damage` if two of its hosts each reboot eight times while it waits and their other groups run.
 A few bytes in each frame between hosts, and about 70 in each batch. A host that is idle beside busy ones syncs once a
 second. The formats changed.

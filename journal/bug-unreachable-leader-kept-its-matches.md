@@ -23,5 +23,6 @@ no longer mends the link.
 
 ## Cost
 
+If the edges with players reach only one host, no new group can be founded until that is mended.
 Ten more small messages a second between each two hosts. Such a host gets no new replicas either. The format of the
 messages between hosts changed.

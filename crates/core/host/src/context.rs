@@ -174,7 +174,7 @@ impl Context {
             cov_mark::hit!(host_found_its_network_slow);
             self.mark_degraded();
         }
-        let edges = self.reach.edges(self.now, |node| self.cell.get(node).is_some());
+        let edges = self.reach.edges(self.now);
         if self.reach.is_unreached(self.now, &edges) {
             cov_mark::hit!(host_found_that_no_edge_reaches_it);
             self.mark_degraded();

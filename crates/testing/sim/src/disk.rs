@@ -210,7 +210,7 @@ impl Disk {
     pub fn apply_damage(&mut self, damage: Damage, rng: &mut Rng) {
         match damage {
             Damage::Wipe => self.files = Files::default(),
-            Damage::LostLog => self.files.log.clear(),
+            Damage::LostLog => (self.files.log, self.files.heard) = Default::default(),
             Damage::Rollback => {
                 let recent = &self.backups[self.backups.len().saturating_sub(5)..];
                 self.files = rng.choice(recent).cloned().unwrap_or_default();

@@ -68,6 +68,8 @@ pub struct Losses {
     pub hidden: Vec<Rollback>,
     /// Set once no disk knows the cell's founding. It is then founded anew, and knows no earlier key.
     pub is_cell_erased: bool,
+    /// Set once `init` has been given. It gives up keys, and no turn.
+    pub are_keys_given_up: bool,
     next_orders: Time,
 }
 
@@ -121,10 +123,13 @@ impl Sim<'_> {
         let live = self.machines.iter().filter(|machine| !machine.is_lost());
         let left: BTreeSet<_> = live.flat_map(|machine| entries(&machine.disk.files)).collect();
         let is_compacted = |entry: &Stored| {
-            left.iter()
-                .any(|it| it.is_checkpoint && it.group == entry.group && it.index >= entry.index)
+            left.iter().any(|it| {
+                it.is_checkpoint
+                    && it.group == entry.group
+                    && (entry.is_checkpoint || it.index >= entry.index)
+            })
         };
-        let lost = before.difference(&left).filter(|it| !it.is_checkpoint && !is_compacted(it));
+        let lost = before.difference(&left).filter(|it| !is_compacted(it));
         self.world.operator.losses.sole_copies.extend(lost.map(|entry| entry.group));
     }
 
@@ -149,7 +154,7 @@ impl Sim<'_> {
         if now > self.heal_at + ORDERS_AFTER {
             self.accept_damage(self.world.operator.groups_with_a_loss());
             if let Some(at) = self.world.operator.awaits_init(&self.machines[..hosts]) {
-                self.world.oracle.has_accepted_a_loss = true;
+                self.world.operator.losses.are_keys_given_up = true;
                 self.call_as_operator(at, Call::Init);
             }
             if self.world.operator.losses.is_cell_erased {

@@ -21,8 +21,8 @@ pub struct Reach {
     /// The connections of this cell's own edges.
     nodes: BTreeMap<EdgeId, NodeId>,
     pinged: BTreeMap<NodeId, Time>,
-    /// The nodes that are known to take clients. A host's edge may take none, so it counts only once
-    /// it has had players.
+    /// The nodes that are known to take clients. An edge may be given none, so it counts only once it
+    /// has had players.
     take_clients: BTreeSet<NodeId>,
     /// When a peer last said that each edge which takes clients reaches it.
     reach_a_peer: BTreeMap<NodeId, Time>,
@@ -52,9 +52,9 @@ impl Reach {
     }
 
     /// The nodes that take clients, and whose edges reach this host.
-    pub fn edges(&mut self, now: Time, is_host: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    pub fn edges(&mut self, now: Time) -> Vec<NodeId> {
         self.pinged.retain(|_, at| now - *at <= FRESH_FOR);
-        let takes_clients = |node: &NodeId| !is_host(*node) || self.take_clients.contains(node);
+        let takes_clients = |node: &NodeId| self.take_clients.contains(node);
         self.pinged.keys().copied().filter(takes_clients).collect()
     }
 
@@ -81,7 +81,7 @@ mod tests {
                 reach.on_ping(edge, now);
             }
             reach.on_peers_edges(vec![node], now);
-            let edges = reach.edges(now, |_| true);
+            let edges = reach.edges(now);
             reach.is_unreached(now, &edges)
         })
     }

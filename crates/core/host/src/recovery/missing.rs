@@ -95,7 +95,12 @@ fn may_be_short(best: Option<BestLog>, damaged: &BTreeMap<NodeId, Extent>) -> bo
     let in_doubt = damaged.iter().filter(|&(&host, extent)| {
         extent.open_ended && best.is_none_or(|best| best.members.contains(host))
     });
-    damaged.values().any(|extent| extent.last > last) || in_doubt.count() >= COPIES_TO_COMMIT
+    // The entry after it only opens the first leader's term, and so holds nothing.
+    let is_empty = |extent: &Extent| {
+        best.is_none() && extent.last.index <= last.index + 1 && extent.commit <= last.index
+    };
+    damaged.values().any(|extent| extent.last > last && !is_empty(extent))
+        || in_doubt.count() >= COPIES_TO_COMMIT
 }
 
 /// Whether the only copy of a log may lack a committed entry. A group that has committed anything
@@ -173,7 +178,8 @@ mod tests {
     fn with_no_checkpoint_left_only_a_group_that_saved_nothing_is_given_up() {
         let alone = |extent| may_be_short(None, &[(NodeId(1), extent)].into());
         assert!(!alone(reached(Position::FOUNDING, 1)));
-        assert!(alone(reached(at(2, 2), 1)));
+        assert!(!alone(reached(at(2, 2), 1)));
+        assert!(alone(reached(at(2, 3), 1)));
         assert!(alone(reached(at(2, 2), 2)));
     }
 }

@@ -97,6 +97,7 @@ fn a_key_group_is_founded_again_only_when_no_host_can_still_have_it() {
     let hosts: Vec<_> = (1..=5).map(NodeId).filter(|&host| host != a).collect();
     assert!(hosts.iter().all(|&host| cell.overview(host).groups.is_empty()));
 
+    assert!(hosts.iter().all(|&host| cell.call(host, Call::Init).is_err()));
     cell.call(b, Call::AcceptLoss(a)).unwrap();
     cell.run_ms(8000);
     // That order did not cover the two wiped disks.
