@@ -12,11 +12,13 @@ A host that holds nothing is drawn in by a request for its vote, and a learner a
 
 ## Fix
 
-A replica's question whether it is still a member draws the voters in too.
+A replica's question whether it is still a member draws the voters in too. A former member that has the last copy
+asks it as well.
 
 ## Test
 
-`a_group_goes_on_from_a_learners_log_if_the_loss_of_all_its_voters_logs_is_accepted`.
+`a_group_goes_on_from_a_learners_log_if_the_loss_of_all_its_voters_logs_is_accepted` and
+`a_group_whose_last_copy_is_on_a_former_host_goes_on_after_the_order`.
 
 ## Cost
 

@@ -373,7 +373,12 @@ impl Recovery {
             self.go_on_without_majority(survey, best.last, cx);
         } else if !is_member {
             // This replica was replaced while it was away. It keeps its copy until a member that is
-            // active says so.
+            // active says so. If it has the last copy, nobody else can draw the voters in.
+            if !survey.holdings().any(|(host, _)| best.members.contains(host)) {
+                for &voter in &best.members.voters {
+                    cx.out.group(voter, self.group, GroupMessage::Stray);
+                }
+            }
             self.ask_again(cx.now + REFRESH_EVERY, cx);
         } else if let Some(own) = self.log.take_if(|_| best.holder == cx.me()) {
             self.adopt(own, cx);

@@ -117,8 +117,8 @@ impl Sim<'_> {
         let before = is_corruption.then(|| entries(&self.machines[at].disk.files));
         self.machines[at].disk.apply_damage(damage, &mut self.world.events.rng);
         let is_blank = |machine: &Machine| machine.disk.files.founding.is_none();
-        self.world.operator.losses.is_cell_erased |=
-            self.world.scenario.harm == Harm::Anything && self.machines.iter().all(is_blank);
+        self.world.operator.losses.is_cell_erased |= self.world.scenario.harm == Harm::Anything
+            && self.machines.iter().all(|it| it.is_lost() || is_blank(it));
         let Some(before) = before else { return };
         let live = self.machines.iter().filter(|machine| !machine.is_lost());
         let left: BTreeSet<_> = live.flat_map(|machine| entries(&machine.disk.files)).collect();

@@ -40,3 +40,8 @@ fn the_modes_keep_every_promise_together() {
 fn a_mix_with_an_unknown_name_is_refused() {
     assert!(Scenario::mixed(0, "plain,nonsense").is_err());
 }
+
+#[test]
+fn a_group_whose_last_copy_is_on_a_former_host_goes_on_after_the_order() {
+    play("churn,forget", [32_089_327]);
+}
