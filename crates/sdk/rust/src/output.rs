@@ -123,6 +123,11 @@ impl Output {
     }
 
     #[cfg(feature = "test-hooks")]
+    pub fn holds_traces(&self) -> bool {
+        self.unloaded_at.is_some()
+    }
+
+    #[cfg(feature = "test-hooks")]
     pub fn next_trace(&mut self) -> Option<(Time, Trace)> {
         if let Some(before) = &mut self.unloaded_at {
             *before = before.checked_sub(1)?;

@@ -407,7 +407,10 @@ impl Bot {
         while let Some((at, trace)) = self.session.next_trace() {
             self.checker.saw(at, trace, &mut world.oracle);
         }
-        while let Some(notice) = self.session.next_notice() {
+        // A notice may speak of a turn, which the checker must be shown first.
+        while !self.session.holds_traces()
+            && let Some(notice) = self.session.next_notice()
+        {
             if !matches!(notice, Notice::InputSaved { .. }) {
                 tracing::debug!("{}: {notice:?}", self.checker);
             }

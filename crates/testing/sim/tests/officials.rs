@@ -32,3 +32,9 @@ fn no_quitter_or_thief_gets_round_an_order_or_an_ending() {
         }
     }
 }
+
+/// A player starts again from a snapshot, and the turn that holds its input comes before that has loaded.
+#[test]
+fn an_input_that_is_saved_while_a_snapshot_loads_is_found_in_its_turn() {
+    run(&Scenario::with_officials(32_057_787)).unwrap();
+}

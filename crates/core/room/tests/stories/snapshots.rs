@@ -575,3 +575,15 @@ fn an_upload_takes_room_only_as_it_arrives_and_a_full_host_gives_up_the_slowest(
     slow.run(1);
     assert_eq!(slow.asked.len(), 2, "the other backer is asked");
 }
+
+/// A flag is all that makes such a client start again.
+#[test]
+#[should_panic(expected = "no flag tells of the withdrawal")]
+fn a_client_that_sends_no_loaded_is_told_when_its_snapshots_backers_are_removed() {
+    let mut table = long_forged();
+    let told_before = table.flags().len();
+    table.order(Order::Remove(Seat(0), PassGeneration(0))).unwrap();
+    table.run(40);
+    assert!(table.withdrawn.contains(&1200));
+    assert!(table.flagged()[told_before..].contains(&1200), "no flag tells of the withdrawal");
+}

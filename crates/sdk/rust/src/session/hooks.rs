@@ -14,6 +14,11 @@ impl Session {
         self.out.next_trace()
     }
 
+    /// Whether the record is being held back until the game has loaded a snapshot.
+    pub fn holds_traces(&self) -> bool {
+        self.out.holds_traces()
+    }
+
     /// Starts to load the queues that the next turn will use, and those of inputs if one is on its
     /// way or `may_send`.
     pub fn prefetch(&self, may_send: bool) {
