@@ -158,8 +158,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 
 | What went wrong | State | Id |
 |---|---|---|
+| [A broken archive folder kept its host from starting](bug-a-broken-folder-kept-a-host-from-starting.md) | fixed | S13 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
+| [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
+| [A leader whose segments hung, or could not be read, kept its matches](bug-a-hung-segment-write-stopped-matches.md) | fixed | S9 |
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
 | [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |
 | [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |
@@ -167,17 +170,23 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
 | [A replacement went ahead without the pieces of a segment that it was sent](bug-a-learner-threw-pieces-away.md) | fixed | K8 |
+| [A replay that needed over 30 s to come from the bucket could never be downloaded](bug-a-slow-bucket-gave-no-replay.md) | fixed | S15 |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
 | [A segment that vanished under a running host was never noticed](bug-a-vanished-segment-was-never-noticed.md) | fixed | S7, R9 |
+| [After one host died, the archive's repair filled the other disks and stopped live matches](bug-repair-filled-the-disks.md) | fixed | S4 |
 | [An archived file that could not be opened counted as a good copy for ever](bug-an-unopenable-file-counted-as-a-copy.md) | fixed | S6 |
 | [An archived file with another match's contents was served as this match's](bug-another-matchs-file-was-served.md) | fixed | S12 |
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
 | [Damage to hash reports alone cost a replay, and ended late flags](bug-lost-reports-cost-a-replay.md) | fixed | K7 |
+| [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | fixed | S5 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
 | [Four connections with no key held `/readyz` up for 20 s](bug-flood-of-probes-held-readyz-up.md) | fixed | X10 |
+| [Lookups of dead nodes' names stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
 | [One 404 from the bucket made the feed's cursor skip results for good](bug-the-feed-skipped-a-missing-batch.md) | fixed | S8 |
 | [One flipped bit on one disk ruined every archived copy of a replay](bug-a-flipped-bit-ruined-every-archived-copy.md) | fixed | S1 |
+| [One host's hung disk stopped the results feed and all archiving in its cell](bug-a-hung-disk-stopped-the-archive.md) | fixed | S3, L1 |
+| [One machine's fault left a damaged batch of the feed that nothing could repair](bug-a-lone-torn-batch-held-up-the-feed.md) | fixed | N1 |
 | [One player's `Finish` broke an official's pause](bug-a-finish-broke-an-officials-pause.md) | fixed | M3 |
 | [Six tests on real processes had races of their own](bug-six-tests-had-races.md) | fixed | T7 |
 | [The feed said that it had caught up while the holders of its newest results were down](bug-the-feed-said-caught-up-too-soon.md) | fixed | S18 |
@@ -185,6 +194,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
 | [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |
+| [With a bucket, the feed stopped answering after some hundreds of restarts](bug-many-streams-stopped-the-feed.md) | fixed | S16 |
 | [`Finish` overtook its own seat's inputs](bug-finish-overtook-inputs.md) | fixed | K13 |
 | [`admin remove` took a host that groups counted on](bug-remove-took-a-host-that-groups-counted-on.md) | fixed | R6 |
 | [`admin remove` took away the hosts that had the archive's last copies](bug-remove-took-the-last-copies.md) | fixed | S11, L7 |

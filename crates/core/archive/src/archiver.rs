@@ -42,7 +42,8 @@ pub enum Effect<R> {
     /// Store the object durably on `write.host`, and call [`Archiver::on_written`] exactly once.
     Write { write: WriteId, name: Name, content: Content<R> },
     /// An object is on enough machines. If that is fewer than are wanted, repair should add more.
-    Stored { name: Name, copies: usize },
+    /// `is_here` says whether this host has one of the copies.
+    Stored { name: Name, copies: usize, is_here: bool },
     /// A request is complete. Its match may be released only if `is_safe`, and otherwise the driver
     /// submits it again later.
     Finished { request: RequestId, is_safe: bool },
@@ -136,11 +137,17 @@ impl<R: Clone> Archiver<R> {
 
     pub fn on_written(&mut self, write: WriteId, is_durable: bool) {
         let mut object = self.objects.remove(&write.object).expect("each write is reported once");
-        match object.copies.on_written(write.host, is_durable) {
-            Step::WriteTo(hosts) => self.write(write.object, object, &hosts),
-            Step::Wait => self.write(write.object, object, &[]),
+        let step = object.copies.on_written(write.host, is_durable);
+        self.take_step(write.object, object, step);
+    }
+
+    fn take_step(&mut self, id: u64, object: Object<R>, step: Step) {
+        match step {
+            Step::WriteTo(hosts) => self.write(id, object, &hosts),
+            Step::Wait => self.write(id, object, &[]),
             Step::Stored { copies } => {
-                self.effects.push_back(Effect::Stored { name: object.name, copies });
+                let (name, is_here) = (object.name, object.copies.is_here());
+                self.effects.push_back(Effect::Stored { name, copies, is_here });
                 self.on_stored(object.purpose);
             }
             Step::Failed => match object.purpose {
@@ -205,9 +212,15 @@ impl<R: Clone> Archiver<R> {
             Purpose::Replay(ended) | Purpose::Status(ended) => &ended.replicas[..],
             Purpose::Batch => &[],
         };
-        let copies = Copies::new(self.me, self.storage, &self.keepers, preferred);
+        let mut copies = Copies::new(self.me, self.storage, &self.keepers, preferred);
+        // A batch that fails is never written again. A lone copy of it could not be repaired if it were
+        // damaged, and would hold up the feed's readers.
+        let step = match (&purpose, self.storage) {
+            (Purpose::Batch, Storage::Folders) => copies.others_first(),
+            _ => Step::WriteTo(vec![self.me]),
+        };
         let id = self.new_id();
-        self.write(id, Object { name, content, copies, purpose }, &[self.me]);
+        self.take_step(id, Object { name, content, copies, purpose }, step);
     }
 
     /// Asks for the object to be written to `hosts`, and keeps it until they have answered.

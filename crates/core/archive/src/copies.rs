@@ -52,18 +52,25 @@ pub enum Step {
     Failed,
 }
 
-/// The writes of one object: first to this host, and then to others until enough have it.
+/// The writes of one object: to this host, and to others until enough have it. This host's own
+/// folder may fail like any other.
 pub struct Copies {
     me: NodeId,
     storage: Storage,
     /// Hosts on other machines that have not been tried, the best first.
     untried: Vec<Keeper>,
+    /// The other hosts that have been written to.
+    tried: Vec<Keeper>,
+    /// Whether the write to this host has been put off until another has the object.
+    is_own_put_off: bool,
+    is_here: bool,
     pending: usize,
     stored: usize,
 }
 
 impl Copies {
-    /// The caller begins with a write to `me`. Of the other hosts, the `preferred` come first.
+    /// The caller begins with a write to `me`, or with [`others_first`](Self::others_first). Of the
+    /// other hosts, the `preferred` come first.
     pub fn new(me: NodeId, storage: Storage, keepers: &[Keeper], preferred: &[NodeId]) -> Copies {
         let my_machine = keepers.iter().find(|keeper| keeper.id == me).map(|me| &me.machine);
         let elsewhere = keepers.iter().filter(|keeper| Some(&keeper.machine) != my_machine);
@@ -71,17 +78,35 @@ impl Copies {
         untried.sort_by_key(|keeper| {
             (keeper.is_suspect, keeper.is_leaving, !preferred.contains(&keeper.id))
         });
-        Copies { me, storage, untried, pending: 1, stored: 0 }
+        let (tried, is_own_put_off, is_here) = Default::default();
+        Copies { me, storage, untried, tried, is_own_put_off, is_here, pending: 1, stored: 0 }
+    }
+
+    /// Begins with the other hosts, so that one machine's fault cannot leave a lone copy behind.
+    pub fn others_first(&mut self) -> Step {
+        self.is_own_put_off = true;
+        self.try_more_hosts()
+    }
+
+    pub fn is_here(&self) -> bool {
+        self.is_here
     }
 
     pub fn on_written(&mut self, host: NodeId, is_durable: bool) -> Step {
         self.pending -= 1;
         self.stored += usize::from(is_durable);
-        if host == self.me && !is_durable {
-            Step::Failed
+        self.is_here |= host == self.me && is_durable;
+        if let Some(holder) = self.tried.iter().find(|keeper| keeper.id == host && is_durable) {
+            self.untried.retain(|keeper| keeper.machine != holder.machine);
+        }
+        if self.storage == Storage::Bucket {
+            if is_durable { Step::Stored { copies: 1 } } else { Step::Failed }
         } else if self.pending > 0 {
             Step::Wait
-        } else if self.storage == Storage::Bucket || self.stored >= COPIES_NEEDED {
+        } else if self.is_own_put_off && self.stored > 0 {
+            (self.is_own_put_off, self.pending) = (false, 1);
+            Step::WriteTo(vec![self.me])
+        } else if self.stored >= COPIES_NEEDED {
             if self.stored == COPIES_NEEDED {
                 cov_mark::hit!(an_object_was_stored_short_of_a_copy);
             }
@@ -91,13 +116,13 @@ impl Copies {
         }
     }
 
-    /// Chooses the next hosts to write to, each on a different machine, while only this host has
-    /// the object.
+    /// Chooses the next hosts to write to, each on a different machine, while too few have the object.
     fn try_more_hosts(&mut self) -> Step {
+        let wanted = COPIES_WANTED - self.stored - usize::from(self.is_own_put_off);
         let mut chosen: Vec<Keeper> = Vec::new();
         self.untried.retain(|keeper| {
-            let is_chosen = self.stored + chosen.len() < COPIES_WANTED
-                && chosen.iter().all(|other| other.machine != keeper.machine);
+            let is_chosen =
+                chosen.len() < wanted && chosen.iter().all(|other| other.machine != keeper.machine);
             chosen.extend(is_chosen.then(|| keeper.clone()));
             !is_chosen
         });
@@ -106,6 +131,7 @@ impl Copies {
             return Step::Failed;
         }
         self.pending = chosen.len();
+        self.tried.extend_from_slice(&chosen);
         Step::WriteTo(chosen.iter().map(|keeper| keeper.id).collect())
     }
 }
@@ -150,6 +176,15 @@ mod tests {
         assert_eq!(copies.on_written(NodeId(5), false), write_to(&[4, 6]));
         assert_eq!(copies.on_written(NodeId(4), true), Step::Wait);
         assert_eq!(copies.on_written(NodeId(6), false), Step::Stored { copies: 2 });
+    }
+
+    #[test]
+    fn two_other_machines_are_needed_if_this_hosts_write_fails() {
+        let mut copies = from_host_1("abbcc");
+        assert_eq!(copies.on_written(NodeId(1), false), write_to(&[2, 4]));
+        copies.on_written(NodeId(2), true);
+        assert_eq!(copies.on_written(NodeId(4), false), write_to(&[5]));
+        assert_eq!(copies.on_written(NodeId(5), false), Step::Failed);
     }
 
     #[test]

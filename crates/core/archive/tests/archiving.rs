@@ -72,7 +72,7 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
         match effect {
             Effect::Write { write, name, content } => {
                 outcome.writes.push((name, write.host.0));
-                if let (Name::Batch { .. }, Content::Json(json), 1) = (name, content, write.host.0)
+                if let (Name::Batch { .. }, Content::Json(json), 2) = (name, content, write.host.0)
                 {
                     let Batch { previous, events, .. } = serde_json::from_slice(&json).unwrap();
                     let letter = |event: &FeedEvent| match event {
@@ -97,7 +97,7 @@ fn the_replay_and_the_status_go_to_the_replicas_hosts_before_the_result_is_annou
     let outcome = run(&mut archiver, |_, _| false);
     let to = |name, hosts: [u32; 3]| hosts.map(|host| (name, host));
     let expected =
-        [to(Name::Replay(id), [1, 4, 5]), to(Name::Status(id), [1, 4, 5]), to(batch(0), [1, 2, 3])];
+        [to(Name::Replay(id), [1, 4, 5]), to(Name::Status(id), [1, 4, 5]), to(batch(0), [2, 3, 1])];
     assert_eq!(outcome.writes, expected.concat());
     assert_eq!(outcome.verdicts, [(request, true)]);
 }
@@ -149,4 +149,19 @@ fn one_matchs_failure_does_not_touch_another_that_is_in_hand() {
     assert_ne!(unlucky, lucky);
     let outcome = run(&mut archiver, |name, _| name == Name::Replay(status(1).id));
     assert_eq!(outcome.verdicts, [(unlucky, false), (lucky, true)]);
+}
+
+#[test]
+fn a_match_is_archived_on_other_hosts_if_this_hosts_folder_takes_nothing() {
+    let mut archiver = archiver();
+    let request = archiver.archive(ended(1, Some(())));
+    assert_eq!(run(&mut archiver, |_, host| host == 1).verdicts, [(request, true)]);
+}
+
+/// Its name is never written again, so damage to a lone copy could not be repaired.
+#[test]
+fn a_batch_is_not_written_here_unless_another_host_has_it() {
+    let mut archiver = archiver();
+    archiver.announce_divergences(&[status(1)]);
+    assert!(!run(&mut archiver, |_, host| host != 1).writes.contains(&(batch(0), 1)));
 }

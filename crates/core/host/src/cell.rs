@@ -199,6 +199,15 @@ impl Cell {
         self.get(host).is_some_and(|peer| peer.status.full && peer.status.degraded)
     }
 
+    /// Whether more turns would fill disks that this group cannot do without. Those could then never
+    /// free themselves, since that takes a log which can still be written.
+    pub fn is_out_of_room(&self, now: Time, members: &Members) -> bool {
+        let is_out = |host: &NodeId| self.get(*host).is_some_and(|peer| peer.status.out_of_room);
+        let has_room = |host: &&NodeId| !is_out(host) && !self.is_silent(now, **host);
+        members.voters.iter().any(is_out)
+            && members.voters.iter().filter(has_room).count() < members.majority()
+    }
+
     pub fn avoids_leading(&self, host: NodeId) -> bool {
         self.get(host).is_some_and(|peer| peer.status.avoid_leading)
     }

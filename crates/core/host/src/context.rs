@@ -68,6 +68,8 @@ pub struct Context {
     /// stalled and may not have read their messages yet.
     pub unsure_until: Time,
     pub draining: bool,
+    pub segments_failing_since: Option<Time>,
+    pub out_of_room: bool,
     /// The times since when and until when this host's disk or network counts as degraded.
     degraded: Option<(Time, Time)>,
 }
@@ -96,6 +98,8 @@ impl Context {
             next_handover: now,
             unsure_until: now,
             draining: false,
+            segments_failing_since: None,
+            out_of_room: false,
             degraded: None,
             config,
         }
@@ -170,6 +174,12 @@ impl Context {
     fn mark_degraded(&mut self) {
         let since = self.degraded.map_or(self.now, |(since, _)| since);
         self.degraded = Some((since, self.now + DEGRADED_FOR));
+    }
+
+    /// Whether the log or the segments have taken no write for so long that this host should be replaced.
+    pub fn is_disk_dead(&self) -> bool {
+        let segments = self.segments_failing_since.map_or(Duration::ZERO, |since| self.now - since);
+        self.wal.stalled_for(self.now).max(segments) > self.config.replace_after
     }
 
     pub fn is_degraded(&self) -> bool {

@@ -139,6 +139,7 @@ impl Group {
         if !lost_majority::is_unconfirmed(self.consensus.log()) || self.compaction.is_backed_up() {
             self.compaction.tick(&mut self.consensus, &mut self.state, cx);
         }
+        self.consensus.set_blocked(self.compaction.is_backed_up());
         self.consensus.tick(cx);
         self.check_role(cx);
         let uncompacted_bytes = self.uncompacted_bytes;

@@ -119,6 +119,11 @@ impl Host {
             Input::EdgeClosed(edge) => self.on_edge_closed(edge),
             Input::Logged(batch) => self.cx.wal.on_logged(now, batch, &mut self.replicas.woken),
             Input::DiskFailing(failing) => self.cx.wal.failing = failing,
+            Input::SegmentsFailing(failing) => {
+                let since = self.cx.segments_failing_since.unwrap_or(self.cx.now);
+                self.cx.segments_failing_since = failing.then_some(since);
+            }
+            Input::OutOfRoom(is_out) => self.cx.out_of_room = is_out,
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),
             Input::Call(id, call) => self.on_call(id, call),

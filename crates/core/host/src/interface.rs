@@ -138,6 +138,11 @@ pub enum Input<'a> {
     Logged(BatchNumber),
     /// The disk has begun (`true`) or stopped refusing writes, or is nearly full.
     DiskFailing(bool),
+    /// Segments have begun or stopped failing to be written, or their reads or writes hang. If that lasts,
+    /// the host is replaced.
+    SegmentsFailing(bool),
+    /// The disk has begun or stopped having only the room that is needed in order to free more.
+    OutOfRoom(bool),
     /// A scrub or a read found this segment damaged or missing. It is fetched again from a peer.
     SegmentDamaged(SegmentId),
     /// A [`Job`] has finished.

@@ -157,14 +157,16 @@ impl Leader {
         self.unsaved.front().is_some_and(|&(_, closed)| now - closed > UNSAVED_MAX)
     }
 
-    fn can_close(&self, consensus: &Consensus, now: Time) -> bool {
-        consensus.can_propose() && !self.is_stuck(now)
+    fn can_close(&self, consensus: &Consensus, cx: &Context) -> bool {
+        consensus.can_propose()
+            && !self.is_stuck(cx.now)
+            && !cx.cell.is_out_of_room(cx.now, &consensus.members)
     }
 
     /// The time at which the leader should next try to close turns.
     pub fn deadline(&self, consensus: &Consensus, cx: &Context) -> Time {
         let Some(due) = self.paces.values().map(Pace::due).min() else { return Time::NEVER };
-        if self.can_close(consensus, cx.now) { due } else { due.max(cx.now + RETRY_EVERY) }
+        if self.can_close(consensus, cx) { due } else { due.max(cx.now + RETRY_EVERY) }
     }
 }
 

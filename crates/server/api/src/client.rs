@@ -45,7 +45,10 @@ impl Client {
     /// The settings that every HTTP client of ours starts from.
     pub fn builder(trust: Option<&Trust>) -> reqwest::ClientBuilder {
         crate::install_crypto();
-        let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        let builder = reqwest::Client::builder()
+            .no_proxy()
+            .dns_resolver(crate::resolver::Resolver)
+            .connect_timeout(CONNECT_TIMEOUT);
         match trust {
             Some(trust) => builder.tls_backend_preconfigured((*trust.tls()).clone()),
             None => builder,

@@ -24,6 +24,7 @@ mod passes;
 mod recorded;
 mod removal;
 mod replays;
+mod resolver;
 mod results;
 mod rpc;
 mod seed;

@@ -93,6 +93,7 @@ impl PeerClient {
         let client = reqwest::Client::builder()
             .tls_backend_preconfigured(tls)
             .no_proxy()
+            .dns_resolver(crate::resolver::Resolver)
             .http2_prior_knowledge()
             .connect_timeout(connect_timeout)
             .http2_keep_alive_interval(PING_AFTER)
@@ -257,6 +258,24 @@ mod tests {
         let urls = ["busy", "slow 1", "slow 2", "slow 3"].map(String::from).into();
         assert!(call_in_turn(urls, Identity::default(), liveness, call).await.is_ok());
         assert_eq!(*allowed_ms.lock().unwrap(), [1100, 1100, 2200, 4400]);
+    }
+
+    /// The lookups of dead nodes' names can fill any pool of threads that they share with other work.
+    #[test]
+    fn looking_up_a_name_needs_none_of_the_runtimes_threads() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+            let (_release, released) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || released.recv());
+            let dir = tempfile::tempdir().unwrap();
+            let (keys, pools) = (Keys::generate(dir.path(), &[]).unwrap(), PeerClient::default());
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("https://localhost:{}", listener.local_addr().unwrap().port());
+            tokio::select! {
+                _ = listener.accept() => {}
+                answer = pools.get(&keys, Duration::from_secs(20)).unwrap().get(url).send() => panic!("{answer:?}"),
+            }
+        });
     }
 
     #[tokio::test]

@@ -4,7 +4,7 @@
 
 use crate::inventory::fingerprints;
 use crate::layout::Partition;
-use crate::{Archive, Cell, Difference, Name, Pacer, Result, Summary, blocking};
+use crate::{Archive, Blob, Cell, Difference, Name, Pacer, Result, Summary, blocking};
 use anyhow::Context;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -80,7 +80,9 @@ impl Archive {
             Ok((keeper, Some(difference)))
         };
         let mut holdings = try_join_all(keepers.iter().cloned().map(compare)).await?;
-        holdings.sort_by_cached_key(|(keeper, _)| rank(partition, keeper.id));
+        holdings.sort_by_cached_key(|(keeper, _)| {
+            (self.monitor.is_full(keeper.id), rank(partition, keeper.id))
+        });
         Ok(blocking(move || Ok(plan(&names, &prints, &holdings))).await?)
     }
 
@@ -92,10 +94,25 @@ impl Archive {
         }
         let blob = self.store.get(name).await?.found().context("a file was damaged or deleted")?;
         pacer.book(Duration::from_secs_f64(blob.size() as f64 / COPY_BYTES_PER_S)).await;
-        cell.put(host, name, blob, archived_unix_s)
+        cell.repair(host, name, blob, archived_unix_s)
             .await
             .with_context(|| format!("host {host}"))?;
         metrics::counter!("ironfield_archive_copies_restored_total").increment(1);
+        Ok(())
+    }
+
+    /// Stores a copy that repair has sent. New objects need no such room, since storing them frees their
+    /// segments.
+    pub async fn take_repair(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
+        self.ensure_room(blob.size()).await?;
+        self.store.put(name, blob, archived_unix_s).await
+    }
+
+    /// The folder may share its disk with the data directory, so repair stays well clear of the reserve.
+    pub(crate) async fn ensure_room(&self, bytes: u64) -> Result<()> {
+        let free = self.store.in_folder(|folder| folder.free_bytes()).await?;
+        let kept = self.identity.home.reserve_bytes / 2 * 3;
+        anyhow::ensure!(free >= kept + bytes, "its disk has no room for more copies");
         Ok(())
     }
 

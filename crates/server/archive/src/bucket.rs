@@ -17,6 +17,9 @@ const PART_BYTES: usize = 5 << 20;
 /// The most large objects that are uploaded at once. Each upload holds one part in memory.
 const LARGE_UPLOADS_MAX: usize = 4;
 
+/// A request fails after this much silence. A large object may take far longer as a whole.
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+
 pub struct Bucket {
     pub objects: PrefixStore<AmazonS3>,
     /// A client that puts the condition on every request. `object_store` has no other way to put it
@@ -63,6 +66,7 @@ impl Bucket {
 
 fn client(place: &str, options: ClientOptions) -> Result<PrefixStore<AmazonS3>> {
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+    let options = options.with_timeout_disabled().with_read_timeout(SILENCE_MAX);
     // The options go in first, because they would replace those that the variables set.
     let mut s3 = AmazonS3Builder::new().with_client_options(options);
     for (name, value) in std::env::vars_os() {

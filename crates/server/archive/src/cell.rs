@@ -49,4 +49,13 @@ pub trait Cell: Sync {
         blob: Blob,
         archived_unix_s: u64,
     ) -> impl Future<Output = Result<()>> + Send;
+
+    /// [`Archive::take_repair`](crate::Archive::take_repair).
+    fn repair(
+        &self,
+        host: NodeId,
+        name: Name,
+        blob: Blob,
+        archived_unix_s: u64,
+    ) -> impl Future<Output = Result<()>> + Send;
 }

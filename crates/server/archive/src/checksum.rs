@@ -54,16 +54,20 @@ pub fn decode_checked<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
 /// Reads the whole object, and returns its checksum unless it is damaged.
 pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
     let blob = blob.clone();
-    let check = move || match name {
-        Name::Replay(id) => Ok(verify_replay(&blob)?.filter(|_| may_be_replay_of(id, &blob))),
+    crate::blocking(move || Ok(check(name, &blob))).await.ok()?
+}
+
+/// The same, on the caller's thread. A file that is open and cannot be read has a bad sector, which is
+/// damage too.
+pub fn check(name: Name, blob: &Blob) -> Option<Checksum> {
+    let hash = match name {
+        Name::Replay(id) => verify_replay(blob).ok()?.filter(|_| may_be_replay_of(id, blob)),
         Name::Status(_) | Name::Batch { .. } => {
-            let file = read_all(&blob)?;
-            Ok(verify_json(&file).filter(|_| may_be_named(name, &file)))
+            let file = read_all(blob).ok()?;
+            verify_json(&file).filter(|_| may_be_named(name, &file))
         }
     };
-    // A file that is open and cannot be read has a bad sector, which is damage too.
-    let hash = crate::blocking(check).await.ok()??;
-    Some(Checksum(hash.into()))
+    Some(Checksum(hash?.into()))
 }
 
 fn verify_replay(blob: &Blob) -> io::Result<Option<blake3::Hash>> {

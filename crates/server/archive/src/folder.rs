@@ -3,8 +3,9 @@
 use crate::layout::{self, FEED, Partition, REPLAYS};
 use crate::{Blob, Lookup, Name};
 use ironfield_protocol::{CellId, NodeId};
+use object_store::local::LocalFileSystem;
 use std::fs::{self, DirEntry, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 use tempfile::NamedTempFile;
@@ -18,12 +19,36 @@ pub struct Folder {
 }
 
 impl Folder {
+    /// It does not touch the disk, since a host must start even if its folder is broken.
     pub fn open(root: &Path, cell: CellId, host: NodeId) -> io::Result<Folder> {
         let root = std::path::absolute(root)?;
         let private = root.join(format!("hosts/{cell}/{host}"));
-        unless_missing(fs::remove_dir_all(&private))?;
-        create_durably(&private)?;
         Ok(Folder { root, cell, private })
+    }
+
+    /// Deletes the working files of this host's last run.
+    pub fn clear_private(&self) -> io::Result<()> {
+        unless_missing(fs::remove_dir_all(&self.private)).map(drop)
+    }
+
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.root)?;
+        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
+    /// The folder as an object store.
+    pub fn objects(&self) -> io::Result<LocalFileSystem> {
+        Ok(LocalFileSystem::new_with_prefix(&self.root)?.with_automatic_cleanup(true))
+    }
+
+    /// The names in one of its directories.
+    pub fn entries(&self, directory: &str) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for_each_entry(&self.root.join(directory), |name, _| {
+            names.push(name.into());
+            Ok(())
+        })?;
+        Ok(names)
     }
 
     fn path(&self, name: Name) -> PathBuf {
@@ -68,7 +93,7 @@ impl Folder {
     /// Opens an object. It is unreadable if its directory lists it and it cannot be opened.
     pub fn read(&self, name: Name) -> io::Result<Lookup<Blob>> {
         let path = self.path(name);
-        let error = match File::open(&path).and_then(Blob::of_file) {
+        let error = match File::open(&path).and_then(load) {
             Ok(blob) => return Ok(Lookup::Found(blob)),
             Err(error) if is_shortage(&error) => return Err(error),
             Err(error) if is_missing(&error) && !path.is_symlink() => return Ok(Lookup::Absent),
@@ -146,6 +171,16 @@ impl Folder {
         file.set_len(size_of::<u64>() as u64)?;
         Ok(old.map(u64::from_le_bytes))
     }
+}
+
+/// A small file is read at once, so that its later uses need no disk.
+fn load(file: File) -> io::Result<Blob> {
+    let (blob, mut bytes) = (Blob::of_file(file)?, Vec::new());
+    if blob.size() > Blob::MEMORY_BYTES_MAX as u64 {
+        return Ok(blob);
+    }
+    blob.reader().read_to_end(&mut bytes)?;
+    Ok(Blob::Memory(bytes.into()))
 }
 
 /// A directory that is missing, or is a stray file, has no entries.

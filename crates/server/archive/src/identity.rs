@@ -38,10 +38,12 @@ pub struct Home {
     pub cluster: String,
     /// The host's data directory.
     pub data: PathBuf,
+    /// The free space that the host keeps for its matches, and that repair must not take.
+    pub reserve_bytes: u64,
 }
 
 pub struct Identity {
-    home: Home,
+    pub home: Home,
     state: Mutex<State>,
 }
 

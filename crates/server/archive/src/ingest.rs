@@ -1,6 +1,5 @@
 //! Drives the [`Archiver`] core: carries out its writes, and passes its verdicts on.
 
-use crate::store::Conflict;
 use crate::{Archive, Blob, Cell, Name, Result, checksum};
 use anyhow::{Context, anyhow};
 use futures_util::StreamExt;
@@ -81,11 +80,13 @@ impl Archive {
                             && cell.keepers().iter().any(|it| it.id == write.host && it.is_leaving)
                         {
                             // That copy does not count, so repair must add another.
-                            self.note_stored(name, 0);
+                            self.note_stored(name, 0, true);
                         }
                         (write, result)
                     }),
-                    Effect::Stored { name, copies } => self.note_stored(name, copies),
+                    Effect::Stored { name, copies, is_here } => {
+                        self.note_stored(name, copies, is_here)
+                    }
                     Effect::Finished { request, is_safe } => {
                         let verdict = if is_safe { Ok(()) } else { Err(anyhow!("{last_failure}")) };
                         let reply = replies.remove(&request).expect("a request finishes once");
@@ -107,15 +108,6 @@ impl Archive {
             Content::File(blob) => blob,
             Content::Json(json) => checksum::with_checksum(&json),
         };
-        let date = self.date_of_new_object()?;
-        if host != cell.me() {
-            return cell.put(host, name, blob, date).await;
-        }
-        match self.store.put(name, blob, date).await {
-            // This folder's version stays, though another has prevailed. The other hosts' answers
-            // decide whether that one is safe.
-            Err(error) if error.is::<Conflict>() && self.store.is_folder() => Ok(()),
-            result => result,
-        }
+        cell.put(host, name, blob, self.date_of_new_object()?).await
     }
 }

@@ -39,6 +39,7 @@ mod scrub;
 mod search;
 mod store;
 pub mod streaming;
+mod watchdog;
 
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};

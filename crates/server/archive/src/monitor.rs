@@ -52,6 +52,8 @@ pub struct ProbeAnswer {
     /// The asker's epoch, as it was when this host last found all of its own objects safe.
     checked_against: Option<Epoch>,
     unix_s: u64,
+    /// Whether its folder has no room for repairs.
+    is_full: bool,
     reliance: Reliance,
 }
 
@@ -85,6 +87,7 @@ struct State {
     /// How many machines could have a copy, as of the last round.
     copies_possible: usize,
     is_sampled: bool,
+    is_full: bool,
     folder_failure: Option<String>,
     scrub_failure: Option<String>,
     check_failure: Option<String>,
@@ -154,6 +157,7 @@ impl Default for Monitor {
             short: BTreeMap::new(),
             copies_possible: COPIES_WANTED,
             is_sampled: false,
+            is_full: false,
             folder_failure: None,
             scrub_failure: None,
             check_failure: None,
@@ -191,6 +195,14 @@ impl Monitor {
         self.state().view().as_ref().map(keepers_in)
     }
 
+    pub fn is_full(&self, host: NodeId) -> bool {
+        self.state()
+            .peers
+            .get(&host)
+            .and_then(|peer| peer.answer.as_ref())
+            .is_some_and(|it| it.is_full)
+    }
+
     pub fn note_short(&self, partition: Partition) {
         *self.state().short.entry(partition).or_default() += 1;
     }
@@ -222,13 +234,20 @@ impl Archive {
             epoch: state.epoch,
             checked_against,
             unix_s: ironfield_server_net::clock::unix_s(),
+            is_full: state.is_full,
             reliance: state.reliance(),
         }
     }
 
-    pub(crate) fn note_stored(&self, name: Name, copies: usize) {
-        if self.store.is_folder() && copies < self.monitor.state().copies_possible {
+    pub(crate) fn note_stored(&self, name: Name, copies: usize, is_here: bool) {
+        if !self.store.is_folder() || copies >= self.monitor.state().copies_possible {
+            return;
+        }
+        if is_here {
             self.monitor.note_short(Partition::of(name));
+        } else {
+            // Only the hosts that have it can send it, and a new epoch makes them look.
+            self.monitor.state().epoch = crate::random();
         }
     }
 
@@ -330,12 +349,15 @@ impl Archive {
     /// Draws a new epoch if the folder is emptied or restored while this host runs.
     pub(crate) async fn keep_watching_folder(&self) {
         let mut expected = None;
+        // If this fails, the files only take room. The canary shows whether the folder works.
+        self.store.in_folder(|folder| folder.clear_private()).await.ok();
         while self.store.is_folder() {
             let canary = crate::random();
             match self.store.in_folder(move |folder| folder.swap_canary(canary)).await {
                 Ok(found) => {
+                    let is_full = self.ensure_room(0).await.is_err();
                     let mut state = self.monitor.state();
-                    state.folder_failure = None;
+                    (state.folder_failure, state.is_full) = (None, is_full);
                     if expected.replace(canary) != found {
                         tracing::warn!(
                             "the archive folder was replaced; its copies will be checked"

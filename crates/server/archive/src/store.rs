@@ -3,29 +3,30 @@
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
+use crate::watchdog::Watchdog;
 use crate::{
     Blob, Checksum, Difference, Lookup, Name, Result, Summary, blocking, checksum, streaming,
 };
 use anyhow::{Context, bail, ensure};
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ironfield_core_archive::Storage;
 use ironfield_protocol::{CellId, NodeId};
 use ironfield_server_net::{Faults, Traffic};
-use object_store::local::LocalFileSystem;
-use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
-/// The error of a write whose name is taken by an undamaged object with other contents.
-#[derive(Debug, thiserror::Error)]
-#[error("the archive already has another version of {0:?}")]
-pub struct Conflict(Name);
+const FOLDER_THREADS: usize = 16;
+
+/// Each run of each host leaves a stream of the feed, so there can be thousands. They are listed this
+/// many at a time, and for no longer than leaves a request the time to be answered.
+const LISTINGS_AT_ONCE: usize = 32;
+const LISTING_TIME: Duration = Duration::from_secs(10);
 
 enum Place {
-    /// The folder is written through `Folder`, and listed and expired as an object store.
-    Folder(Folder, LocalFileSystem),
+    Folder(Folder, Watchdog),
     Bucket(Bucket),
 }
 
@@ -76,10 +77,10 @@ impl Store {
             Some(place) => Place::Bucket(Bucket::open(place)?),
             None => {
                 ensure!(!archive.contains("://"), "only folders and s3:// are supported");
-                let folder = Folder::open(archive.as_ref(), cell, host);
-                let folder = folder.context("cannot make the folder")?;
-                let objects = LocalFileSystem::new_with_prefix(archive)?;
-                Place::Folder(folder, objects.with_automatic_cleanup(true))
+                Place::Folder(
+                    Folder::open(archive.as_ref(), cell, host)?,
+                    Watchdog::new(FOLDER_THREADS),
+                )
             }
         };
         let (repairing, damaged) = Default::default();
@@ -98,22 +99,19 @@ impl Store {
         if self.is_folder() { Storage::Folders } else { Storage::Bucket }
     }
 
-    /// Returns the object store, or an error while a fault test has made it unreachable.
-    fn reach(&self) -> Result<&dyn ObjectStore> {
+    /// Fails while a fault test has made the archive unreachable.
+    fn reach(&self) -> Result<&Place> {
         let traffic = if self.is_folder() { Traffic::Local } else { Traffic::Peer };
         let is_up = !self.faults.archive_down() && self.faults.can_send(traffic);
         ensure!(is_up, "the archive does not answer");
-        Ok(match &self.place {
-            Place::Folder(_, objects) => objects,
-            Place::Bucket(bucket) => &bucket.objects,
-        })
+        Ok(&self.place)
     }
 
-    /// The same, but it also fails unless this is known to be the cell's archive.
-    pub(crate) fn reach_own(&self) -> Result<&dyn ObjectStore> {
-        let objects = self.reach()?;
+    /// Fails unless the store can be reached, and is known to be the cell's archive.
+    pub(crate) fn reach_own(&self) -> Result<()> {
+        self.reach()?;
         ensure!(*self.standing() != Standing::Doubted, "it is not known to be the cell's archive");
-        Ok(objects)
+        Ok(())
     }
 
     pub(crate) fn standing(&self) -> MutexGuard<'_, Standing> {
@@ -121,10 +119,9 @@ impl Store {
     }
 
     pub(crate) async fn read_mark(&self) -> Result<Option<String>> {
-        let objects = self.reach()?;
-        if self.is_folder() {
+        let Place::Bucket(Bucket { objects, .. }) = self.reach()? else {
             return Ok(self.in_folder(Folder::has_mark).await?.then(|| FOLDERS.into()));
-        }
+        };
         match objects.get(&layout::mark_path(self.cell).into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(String::from_utf8_lossy(&found?.bytes().await?).into())),
@@ -157,16 +154,27 @@ impl Store {
         &self,
         work: impl FnOnce(&Folder) -> std::io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let Place::Folder(folder, _) = &self.place else { bail!("this archive is not a folder") };
+        self.with_bytes(0, work).await
+    }
+
+    /// The same, for work that reads or writes this many bytes.
+    async fn with_bytes<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce(&Folder) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Place::Folder(folder, watchdog) = &self.place else {
+            bail!("this archive is not a folder")
+        };
         let folder = folder.clone();
-        blocking(move || work(&folder)).await.context("the archive folder failed")
+        watchdog.run(bytes, move || work(&folder)).await.context("the archive folder failed")
     }
 
     pub(crate) fn damaged(&self) -> MutexGuard<'_, BTreeSet<Name>> {
         self.damaged.lock().expect("no holder panics")
     }
 
-    /// Stores the object durably, unless it is damaged. It fails with [`Conflict`] rather than
+    /// Stores the object durably, unless it is damaged. It fails rather than
     /// replace a good copy. A bucket dates objects by its own clock.
     pub async fn put(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
         self.reach_own()?;
@@ -178,18 +186,26 @@ impl Store {
             }
             Place::Folder(..) => {
                 let blob = blob.clone();
-                self.in_folder(move |folder| folder.create(name, &blob, archived_unix_s)).await
+                self.with_bytes(blob.size(), move |folder| {
+                    folder.create(name, &blob, archived_unix_s)
+                })
+                .await
             }
         };
         if let Err(error) = created {
             let _alone = if self.is_folder() { Some(self.repairing.lock().await) } else { None };
             match (self.verified(name).await?.map(|(_, old)| old), self.is_folder()) {
-                (Lookup::Found(old), _) if old != new => bail!(Conflict(name)),
+                (Lookup::Found(old), _) if old != new => {
+                    bail!("the archive already has another version of {name:?}")
+                }
                 // The write that put the file there may have failed before its last sync.
                 (Lookup::Found(_), true) => self.in_folder(move |folder| folder.sync(name)).await?,
                 (Lookup::Found(_), false) => {}
                 (Lookup::Unreadable, true) => {
-                    self.in_folder(move |it| it.replace(name, &blob, archived_unix_s)).await?;
+                    self.with_bytes(blob.size(), move |it| {
+                        it.replace(name, &blob, archived_unix_s)
+                    })
+                    .await?;
                 }
                 // A bucket's object may be intact although one read of it was garbled.
                 (Lookup::Unreadable, false) | (Lookup::Absent, _) => return Err(error),
@@ -221,7 +237,7 @@ impl Store {
             return Ok(Lookup::Absent);
         }
         if let Lookup::Found(blob) = read
-            && let Some(checksum) = checksum::verify(name, &blob).await
+            && let Some(checksum) = self.check(name, blob.clone()).await?
         {
             // An operator, or a host that shares the folder, may have put a good copy back.
             self.damaged().remove(&name);
@@ -235,11 +251,17 @@ impl Store {
         Ok(Lookup::Unreadable)
     }
 
-    async fn read(&self, name: Name) -> Result<Lookup<Blob>> {
-        let objects = self.reach()?;
-        if self.is_folder() {
-            return self.in_folder(move |folder| folder.read(name)).await;
+    async fn check(&self, name: Name, blob: Blob) -> Result<Option<Checksum>> {
+        if !self.is_folder() {
+            return Ok(checksum::verify(name, &blob).await);
         }
+        self.with_bytes(blob.size(), move |_| Ok(checksum::check(name, &blob))).await
+    }
+
+    async fn read(&self, name: Name) -> Result<Lookup<Blob>> {
+        let Place::Bucket(Bucket { objects, .. }) = self.reach()? else {
+            return self.in_folder(move |folder| folder.read(name)).await;
+        };
         match objects.get(&layout::path(self.cell, name).into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(Lookup::Absent),
             found => {
@@ -288,18 +310,51 @@ impl Store {
         Ok(numbers)
     }
 
+    /// Every stream, with the next few of its batches from its place in `cursor` on. Those are `None`
+    /// if time ran out. The order is random, so that the next call reaches others.
+    pub async fn next_batches(
+        &self,
+        cursor: &BTreeMap<u64, u64>,
+        enough: usize,
+    ) -> Result<Vec<(u64, Option<Vec<u64>>)>> {
+        let mut streams = self.streams().await?;
+        fastrand::shuffle(&mut streams);
+        let deadline = tokio::time::Instant::now() + LISTING_TIME;
+        let list = |stream: u64| async move {
+            if tokio::time::Instant::now() >= deadline {
+                return Ok((stream, None));
+            }
+            let from = cursor.get(&stream).copied().unwrap_or(0);
+            Ok((stream, Some(self.batches(stream, from, enough).await?)))
+        };
+        stream::iter(streams).map(list).buffer_unordered(LISTINGS_AT_ONCE).try_collect().await
+    }
+
     async fn numbers_in(&self, path: String) -> Result<Vec<u64>> {
-        let listed = self.reach_own()?.list_with_delimiter(Some(&path.into())).await?;
-        let paths = listed.common_prefixes.iter().chain(listed.objects.iter().map(|o| &o.location));
-        let number = |path: &Path| path.filename()?.trim_end_matches(".json").parse().ok();
-        let mut numbers: Vec<u64> = paths.filter_map(number).collect();
+        self.reach_own()?;
+        let names = match &self.place {
+            Place::Folder(..) => self.in_folder(move |folder| folder.entries(&path)).await?,
+            Place::Bucket(bucket) => {
+                let listed = bucket.objects.list_with_delimiter(Some(&path.into())).await?;
+                let files = listed.objects.iter().map(|object| &object.location);
+                let paths = listed.common_prefixes.iter().chain(files);
+                paths.filter_map(|path| Some(path.filename()?.to_owned())).collect()
+            }
+        };
+        let number = |name: &String| name.trim_end_matches(".json").parse().ok();
+        let mut numbers: Vec<u64> = names.iter().filter_map(number).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }
 
     /// Deletes what this cell put under `section` before that time, and counts the objects.
     pub(crate) async fn expire(&self, section: &str, before_unix_s: u64) -> Result<usize> {
-        let (objects, mut deleted) = (self.reach_own()?, 0);
+        self.reach_own()?;
+        let objects: &dyn ObjectStore = match &self.place {
+            Place::Folder(..) => &self.in_folder(Folder::objects).await?,
+            Place::Bucket(bucket) => &bucket.objects,
+        };
+        let mut deleted = 0;
         let mut listing = objects.list(Some(&format!("{section}/{}", self.cell).into()));
         while let Some(object) = listing.try_next().await? {
             if object.last_modified.timestamp() < before_unix_s as i64 {

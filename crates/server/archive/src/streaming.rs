@@ -1,5 +1,6 @@
 //! Moves large objects between files and asynchronous streams, a chunk at a time.
 
+use crate::watchdog::Watchdog;
 use crate::{Blob, blocking};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -7,8 +8,12 @@ use ironfield_server_storage::BlobWriter;
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::pin::pin;
+use std::sync::LazyLock;
 
 pub const CHUNK_BYTES: usize = 256 << 10;
+
+/// Watches the disk that has this process's temporary files.
+static SCRATCH: LazyLock<Watchdog> = LazyLock::new(|| Watchdog::new(4));
 
 /// Reads a chunk only when one is wanted, so a slow consumer ties up neither memory nor a thread.
 pub fn chunks_of(
@@ -40,11 +45,13 @@ pub async fn spool<E: From<io::Error>>(
     let mut has_spilled = false;
     while let Some(chunk) = chunks.try_next().await? {
         if writer.would_spill(chunk.len()) {
-            writer = blocking(move || writer.write_all(&chunk).map(|()| writer)).await?;
+            writer = SCRATCH
+                .run(chunk.len() as u64, move || writer.write_all(&chunk).map(|()| writer))
+                .await?;
             has_spilled = true;
         } else {
             writer.write_all(&chunk)?;
         }
     }
-    Ok(if has_spilled { blocking(|| writer.finish()).await? } else { writer.finish()? })
+    Ok(if has_spilled { SCRATCH.run(0, || writer.finish()).await? } else { writer.finish()? })
 }

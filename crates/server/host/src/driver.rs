@@ -140,6 +140,15 @@ impl Driver {
                 self.membership.versions().advance_to(self.core.format());
                 self.helpers.board.publish(self.core.stats());
                 self.helpers.board.publish_given_up(self.core.given_up());
+                if let Some(is_hung) = self.helpers.jobs.watch.is_overdue()
+                    && is_hung != self.disk_errors.contains(&DiskError::Hung)
+                {
+                    match is_hung {
+                        true => tracing::error!("a read or write of a segment has not returned"),
+                        false => tracing::info!("the segments' disk answers again"),
+                    }
+                    self.on_disk_error(now, DiskError::Hung, is_hung);
+                }
             }
             if now >= self.count_groups_due {
                 self.count_groups_due = now + COUNT_GROUPS_EVERY;
@@ -147,6 +156,15 @@ impl Driver {
             }
             self.wait(&mut events);
         }
+    }
+
+    fn on_disk_error(&mut self, now: Time, error: DiskError, begun: bool) {
+        let errors = &mut self.disk_errors;
+        let _ = if begun { errors.insert(error) } else { errors.remove(&error) };
+        let segments = errors.contains(&DiskError::Segments) || errors.contains(&DiskError::Hung);
+        self.core.handle(now, Input::DiskFailing(!errors.is_empty()));
+        self.core.handle(now, Input::SegmentsFailing(segments));
+        self.core.handle(now, Input::OutOfRoom(errors.contains(&DiskError::OutOfRoom)));
     }
 
     fn wait(&mut self, events: &mut Events) {
@@ -234,12 +252,8 @@ impl Driver {
             let input = match message {
                 Message::Logged(batch) => Input::Logged(batch),
                 Message::Disk(error, begun) => {
-                    let _ = if begun {
-                        self.disk_errors.insert(error)
-                    } else {
-                        self.disk_errors.remove(&error)
-                    };
-                    Input::DiskFailing(!self.disk_errors.is_empty())
+                    self.on_disk_error(now, error, begun);
+                    continue;
                 }
                 Message::Damaged(id) => Input::SegmentDamaged(id),
                 Message::Done(done) => Input::Done(done),

@@ -30,7 +30,11 @@ pub enum Message {
 pub enum DiskError {
     Log,
     Segments,
+    /// A read or write of a segment has not returned.
+    Hung,
     NearlyFull,
+    /// What room is left is needed in order to free more.
+    OutOfRoom,
 }
 
 /// A request to build a replay file.

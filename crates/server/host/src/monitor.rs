@@ -10,6 +10,10 @@ use std::time::Duration;
 
 const EVERY: Duration = Duration::from_millis(500);
 
+/// Turns stop at half the reserve, or at this if it is less. Archiving a match and releasing it take
+/// room before they free any, so a disk that filled completely would stay full.
+const FLOOR_BYTES_MAX: u64 = 128 << 20;
+
 /// A handle to the monitor's thread.
 pub struct Monitor {
     running: Sender<()>,
@@ -25,18 +29,24 @@ impl Monitor {
 }
 
 pub fn spawn(root: PathBuf, tuning: &Tuning, mailbox: &Mailbox) -> io::Result<Monitor> {
-    let mut alarm = Alarm::new(DiskError::NearlyFull, mailbox.clone());
     let (reserve, free_gauge) =
         (tuning.disk_reserve_bytes, metrics::gauge!("ironfield_disk_free_bytes"));
+    let mut limits = [
+        (DiskError::NearlyFull, reserve),
+        (DiskError::OutOfRoom, FLOOR_BYTES_MAX.min(reserve / 2)),
+    ]
+    .map(|(error, limit)| (Alarm::new(error, mailbox.clone()), limit));
     let (running, stopped) = crossbeam_channel::bounded(0);
     let thread = thread::Builder::new().name("monitor".into()).spawn(move || {
         loop {
             if let Some(free) = free_bytes(&root) {
                 free_gauge.set(free as f64);
-                if free < reserve {
-                    alarm.raise(format_args!("{free} bytes are free, of a reserve of {reserve}"));
-                } else if free - reserve >= reserve / 8 {
-                    alarm.clear();
+                for (alarm, limit) in &mut limits {
+                    if free < *limit {
+                        alarm.raise(format_args!("{free} bytes are free, and {limit} should be"));
+                    } else if free - *limit >= *limit / 8 {
+                        alarm.clear();
+                    }
                 }
             }
             if stopped.recv_timeout(EVERY) == Err(RecvTimeoutError::Disconnected) {

@@ -13,8 +13,10 @@ pub struct Status {
     pub degraded: bool,
     /// It takes no new replicas.
     pub full: bool,
-    /// Its log has taken no write for so long that the host should be replaced.
+    /// Its log or its segments have taken no write for so long that the host should be replaced.
     pub disk_dead: bool,
+    /// Its disk has only the room that is needed in order to free more.
+    pub out_of_room: bool,
     /// How long a sync of its log takes at present.
     pub sync_time: Duration,
     /// Its round trip to the nearest host that it hears.

@@ -25,6 +25,9 @@ use raft::{RawNode, StateRole};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+/// A replica that can apply nothing takes this many more bytes of entries, all of which stay in memory.
+const BACKLOG_BYTES_MAX: usize = 16 << 20;
+
 /// A leader steps down when no majority has answered it for this long and a few response times.
 const QUORUM_TIMEOUT: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(5);
 const QUORUM_RESPONSES: u32 = 3;
@@ -62,6 +65,9 @@ pub struct Consensus {
     pub members: Members,
     /// The index of that entry. It may be far behind the commit index, when segments wait for the disk.
     applied: u64,
+    /// While the group can apply nothing because its segments wait for the disk, the bytes of entries
+    /// that have come meanwhile.
+    backlog: Option<usize>,
     held: VecDeque<Held>,
     newest_batch: BatchNumber,
     timer: ElectionTimer,
@@ -104,6 +110,7 @@ impl Consensus {
         Consensus {
             group,
             applied: config.applied,
+            backlog: None,
             node: RawNode::new(&config, log, &silent).expect("a checked log and a fixed config"),
             members,
             held: VecDeque::new(),
@@ -169,6 +176,13 @@ impl Consensus {
     pub fn step(&mut self, from: NodeId, mut message: RaftMessage, cx: &mut Context) {
         if !self.admits(from, &mut message, cx) {
             return;
+        }
+        if let Some(backlog) = &mut self.backlog {
+            let size = |entry: &Entry| match &entry.body {
+                Body::Command(command) => size_of::<Entry>() + command.len(),
+                Body::Members(_) => size_of::<Entry>(),
+            };
+            *backlog += message.entries.iter().map(size).sum::<usize>();
         }
         if message.kind == Kind::TakeOver {
             self.commit_if_held(message.commit);
@@ -248,7 +262,10 @@ impl Consensus {
             Kind::Append => {
                 let next = message.at.index + 1..;
                 let mut entries = message.entries.iter().zip(next);
-                !cx.wal.is_backed_up() && entries.all(|(entry, index)| entry.at.index == index)
+                let has_room = self.backlog.is_none_or(|bytes| bytes < BACKLOG_BYTES_MAX);
+                has_room
+                    && !cx.wal.is_backed_up()
+                    && entries.all(|(entry, index)| entry.at.index == index)
             }
             Kind::Appended => message.reject.is_some() || message.at.index <= log.last_index(),
             Kind::Heartbeat => {
@@ -446,6 +463,11 @@ impl Consensus {
     /// unapplied. So it must never be told of an entry earlier than this.
     pub fn on_applied(&mut self, index: u64) {
         self.applied = index;
+    }
+
+    /// Records whether the group has stopped applying until its segments are written.
+    pub fn set_blocked(&mut self, is_blocked: bool) {
+        self.backlog = is_blocked.then_some(self.backlog.unwrap_or(0));
     }
 
     fn unapplied_changes(&self) -> usize {

@@ -206,3 +206,27 @@ fn a_founding_that_nobody_joined_is_abandoned_though_its_founder_has_restarted()
     cell.run_ms(30_000);
     assert_eq!(cell.overview(founder).groups.len(), 1);
 }
+
+#[test]
+fn turns_stop_before_a_majority_of_disks_is_full_and_ended_matches_still_leave() {
+    let mut cell = Cell::new(3);
+    let (ended, _) = cell.play();
+    cell.archive_is_down = true;
+    cell.call(NodeId(1), Call::End(ended)).unwrap();
+    cell.turns.clear();
+    cell.play();
+    let advances = |cell: &mut Cell, host, is_out| {
+        cell.give(NodeId(host), Input::OutOfRoom(is_out));
+        cell.run_ms(500);
+        let turns = cell.turns.len();
+        cell.run_ms(2000);
+        cell.turns.len() > turns
+    };
+    assert!(advances(&mut cell, 2, true) && !advances(&mut cell, 3, true));
+
+    cell.archive_is_down = false;
+    cell.run_ms(80_000);
+    let mut blocks = cell.disks.values().flat_map(|disk| disk.segments.values().flatten());
+    assert!(cell.archived.contains(&ended) && blocks.all(|block| block.room != ended));
+    assert!(advances(&mut cell, 3, false));
+}

@@ -57,7 +57,24 @@ impl Cell for Node {
         blob: Blob,
         archived_unix_s: u64,
     ) -> anyhow::Result<()> {
-        self.transfer(&self.keeper(host)?, Put { name, archived_unix_s }, Some(blob)).await?;
+        self.transfer(
+            &self.keeper(host)?,
+            Put { name, archived_unix_s, is_repair: false },
+            Some(blob),
+        )
+        .await?;
+        Ok(())
+    }
+
+    async fn repair(
+        &self,
+        host: NodeId,
+        name: Name,
+        blob: Blob,
+        archived_unix_s: u64,
+    ) -> anyhow::Result<()> {
+        let put = Put { name, archived_unix_s, is_repair: true };
+        self.transfer(&self.keeper(host)?, put, Some(blob)).await?;
         Ok(())
     }
 }
@@ -133,6 +150,7 @@ impl Transfer for Get {
 pub struct Put {
     name: Name,
     archived_unix_s: u64,
+    is_repair: bool,
 }
 
 impl Transfer for Put {
@@ -140,8 +158,12 @@ impl Transfer for Put {
 
     async fn handle(self, node: &Node, blob: Option<Blob>) -> Result<Option<Blob>> {
         let blob = blob.ok_or_else(|| Error::bad_request("there is nothing to store"))?;
-        let store = node.host()?.archive.store();
-        store.put(self.name, blob, self.archived_unix_s).await.map_err(failed)?;
+        let (archive, Put { name, archived_unix_s, is_repair }) = (&node.host()?.archive, self);
+        let stored = match is_repair {
+            true => archive.take_repair(name, blob, archived_unix_s).await,
+            false => archive.store().put(name, blob, archived_unix_s).await,
+        };
+        stored.map_err(failed)?;
         Ok(None)
     }
 }

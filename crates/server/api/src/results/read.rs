@@ -11,9 +11,12 @@ use ironfield_protocol::{NodeId, frame};
 use ironfield_server_archive::{Batch, COPIES_NEEDED, Cell, Name, with_failure_domains};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 /// A page ends with the batch that takes it past this many events.
 const PAGE_EVENTS: usize = 500;
+/// A page that has events also ends with the stream that takes it past this time.
+const PAGE_TIME: Duration = Duration::from_secs(15);
 const BATCHES_PER_STREAM: usize = 64;
 
 /// The next batch to read in each stream.
@@ -41,21 +44,28 @@ impl Rpc for ReadResults {
     type Response = Bytes;
 
     async fn handle(self, node: &Node) -> Result<Bytes> {
-        let ReadResults(mut cursor) = self;
+        let (ReadResults(mut cursor), began) = (self, Instant::now());
         let (archive, keepers) = (&node.host()?.archive, node.archive_keepers());
         let lists = node.call_each(&keepers, &ListBatches(cursor.clone())).await;
         if let Some(Err(error)) = lists.first().filter(|_| lists.iter().all(Result::is_err)) {
             return Err(error.clone());
         }
         let mut listed: BTreeMap<u64, BTreeSet<u64>> = BTreeMap::new();
+        let mut held_up = Ok(());
         for (stream, numbers) in lists.iter().flatten().flatten() {
-            listed.entry(*stream).or_default().extend(numbers);
+            listed.entry(*stream).or_default().extend(numbers.iter().flatten());
+            if numbers.is_none() {
+                held_up = Err(Error::unavailable("there was no time to list all of the feed"));
+            }
         }
         if lists.iter().all(Result::is_ok) {
             cursor.retain(|stream, _| listed.contains_key(stream));
         }
-        let (mut events, mut held_up) = (Vec::new(), Ok(()));
+        let mut events = Vec::new();
         for (stream, numbers) in listed {
+            if !events.is_empty() && began.elapsed() >= PAGE_TIME {
+                break;
+            }
             let fetch = |number, date| async move {
                 archive.find_batch(node, Name::Batch { stream, number }, date).await.map_err(failed)
             };
@@ -128,22 +138,16 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
 }
 
 /// Asks a host for every stream in its archive, each with the numbers of its next few batches after
-/// the cursor.
+/// the cursor, unless time ran out.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListBatches(Cursor);
 
 impl Rpc for ListBatches {
     const NAME: &str = "batches";
-    type Response = Vec<(u64, Vec<u64>)>;
+    type Response = Vec<(u64, Option<Vec<u64>>)>;
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
-        let (archive, mut streams) = (node.host()?.archive.store(), Vec::new());
-        for stream in archive.streams().await.map_err(failed)? {
-            let from = self.0.get(&stream).copied().unwrap_or(0);
-            let numbers = archive.batches(stream, from, BATCHES_PER_STREAM).await;
-            streams.push((stream, numbers.map_err(failed)?));
-        }
-        Ok(streams)
+        node.host()?.archive.store().next_batches(&self.0, BATCHES_PER_STREAM).await.map_err(failed)
     }
 }
 

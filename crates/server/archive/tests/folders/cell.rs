@@ -95,7 +95,11 @@ impl Cell {
         let archive = |index| {
             let data = root.join(format!("data-{index}"));
             std::fs::create_dir_all(&data).unwrap();
-            Archive::new(open_store(root, index), Home { cluster: String::new(), data }, None)
+            Archive::new(
+                open_store(root, index),
+                Home { cluster: String::new(), data, reserve_bytes: 0 },
+                None,
+            )
         };
         let archives = (0..3).map(archive).collect();
         let cell = &Cell { root: root.into(), archives, silent: Mutex::default() };
@@ -179,6 +183,10 @@ impl ironfield_server_archive::Cell for Host<'_> {
 
     async fn get(&self, host: NodeId, name: Name) -> Result<Option<Blob>> {
         Ok(self.cell.reach(host)?.store().get(name).await?.found())
+    }
+
+    async fn repair(&self, host: NodeId, name: Name, blob: Blob, date: u64) -> Result<()> {
+        self.cell.reach(host)?.take_repair(name, blob, date).await
     }
 
     async fn put(&self, host: NodeId, name: Name, blob: Blob, date: u64) -> Result<()> {

@@ -25,8 +25,8 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::MakeWriterExt;
 
 /// The most blocking threads that the API may have. They read and write the archive, and decompress
-/// replays.
-const BLOCKING_THREADS_MAX: usize = 16;
+/// replays. Disks that hang can hold 20 of them.
+const BLOCKING_THREADS_MAX: usize = 32;
 
 /// How much each step lowers a thread's priority. Where cores are short, turns come before the API,
 /// and the API comes before its blocking threads.
@@ -195,7 +195,9 @@ fn start_host(
         Location { archive: &place, cell: node.cell, host: node.id, scratch: data.clone() };
     let store = Store::open(location, faults.clone());
     let store = store.with_context(|| format!("cannot use the archive {place}"))?;
-    let home = Home { cluster: keys.cluster()?.to_string(), data: data.clone() };
+    let (cluster, reserve_bytes) =
+        (keys.cluster()?.to_string(), host.tuning(node).disk_reserve_bytes);
+    let home = Home { cluster, data: data.clone(), reserve_bytes };
     let archive = Archive::new(store, home, host.retention_days);
     let config = ironfield_server_host::Config {
         replica: host.replica(node),

@@ -25,5 +25,6 @@ mod scopes;
 mod season;
 mod settings;
 mod shares;
+mod sick_disks;
 mod upgrades;
 mod write_once;

@@ -7,6 +7,7 @@ mod budget;
 mod reader;
 mod replay;
 mod scrub;
+mod watch;
 mod writer;
 
 pub use scrub::Scrubbed;
@@ -23,6 +24,7 @@ use reader::Reader;
 use std::io;
 use std::path::Path;
 use std::thread::JoinHandle;
+use watch::Watch;
 use writer::Change;
 
 const fn class(name: &'static str, nice: i32, mib_per_second: Option<u64>) -> Class {
@@ -65,6 +67,7 @@ pub struct Jobs {
     writer: Sender<Change>,
     _scrub: Sender<()>,
     pub scrubbed: Scrubbed,
+    pub watch: Watch,
     archiver: Archiver,
 }
 
@@ -79,9 +82,18 @@ impl Jobs {
         archiver: Archiver,
     ) -> io::Result<(Jobs, JoinHandle<()>)> {
         let class = |class: Class| class.unless_off(tuning.budgets);
-        let reader =
-            |of| reader::spawn(class(of), segments.clone(), scratch.into(), mailbox.clone());
-        let (writer, thread) = writer::spawn(class(WRITER), segments.clone(), mailbox.clone())?;
+        let watch = Watch::default();
+        let reader = |of| {
+            reader::spawn(
+                class(of),
+                segments.clone(),
+                scratch.into(),
+                mailbox.clone(),
+                watch.clone(),
+            )
+        };
+        let (writer, thread) =
+            writer::spawn(class(WRITER), segments.clone(), mailbox.clone(), watch.clone())?;
         let scrubbed = Scrubbed::default();
         let jobs = Jobs {
             players: reader(PLAYERS)?,
@@ -93,6 +105,7 @@ impl Jobs {
             writer,
             _scrub: scrub::spawn(SCRUB, segments.clone(), mailbox.clone(), scrubbed.clone())?,
             scrubbed,
+            watch,
             archiver,
         };
         Ok((jobs, thread))

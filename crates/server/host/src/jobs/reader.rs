@@ -1,6 +1,7 @@
 //! A thread that reads segments within its budget.
 
 use super::budget::{Budget, Class};
+use super::watch::Watch;
 use super::{Task, on_disk};
 use crate::mailbox::{Mailbox, Message};
 use crossbeam_channel::Sender;
@@ -26,6 +27,7 @@ pub struct Reader {
     /// A folder for replays that are too large to put together in memory.
     pub scratch: PathBuf,
     pub mailbox: Mailbox,
+    watch: Watch,
 }
 
 /// Starts a reading thread, and returns its queue.
@@ -34,10 +36,11 @@ pub fn spawn(
     segments: Segments,
     scratch: PathBuf,
     mailbox: Mailbox,
+    watch: Watch,
 ) -> io::Result<Sender<Task>> {
     let (sender, tasks) = crossbeam_channel::unbounded::<Task>();
     class.spawn(move |budget| {
-        let mut reader = Reader { segments, budget, scratch, mailbox };
+        let mut reader = Reader { segments, budget, scratch, mailbox, watch };
         tasks.iter().for_each(|task| task(&mut reader));
     })?;
     Ok(sender)
@@ -50,11 +53,11 @@ impl Reader {
         &self,
         read: impl Fn() -> Result<T, SegmentError>,
     ) -> Result<T, SegmentError> {
-        let mut outcome = read();
+        let mut outcome = self.watch.during(&read);
         for _ in 1..OPEN_TRIES {
             if let Err(SegmentError::Io(_)) = outcome {
                 thread::sleep(RETRY_AFTER);
-                outcome = read();
+                outcome = self.watch.during(&read);
             }
         }
         if let Err(SegmentError::Unreadable(unreadable)) = &outcome {

@@ -5,6 +5,7 @@
 
 use super::budget::Class;
 use super::on_disk;
+use super::watch::Watch;
 use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use ironfield_core_host::{Block, Done, SegmentId};
@@ -27,6 +28,7 @@ struct Writer {
     segments: Segments,
     mailbox: Mailbox,
     alarm: Alarm,
+    watch: Watch,
 }
 
 /// Starts the thread, and returns its queue.
@@ -34,10 +36,11 @@ pub fn spawn(
     class: Class,
     segments: Segments,
     mailbox: Mailbox,
+    watch: Watch,
 ) -> io::Result<(Sender<Change>, JoinHandle<()>)> {
     let (sender, changes) = crossbeam_channel::unbounded();
     let alarm = Alarm::new(DiskError::Segments, mailbox.clone());
-    let writer = Writer { segments, mailbox, alarm };
+    let writer = Writer { segments, mailbox, alarm, watch };
     Ok((sender, class.spawn(move |_| writer.run(&changes))?))
 }
 
@@ -70,7 +73,11 @@ impl Writer {
             let hopeless = !stuck.is_empty() && matches!(change, Change::Write(..));
             let waits = hopeless
                 || stuck.contains(&id)
-                || self.make(change).map_err(|error| self.alarm.raise(error)).is_err();
+                || self
+                    .watch
+                    .during(|| self.make(change))
+                    .map_err(|error| self.alarm.raise(error))
+                    .is_err();
             if waits {
                 stuck.insert(id);
             }
@@ -91,6 +98,10 @@ impl Writer {
                     tracing::warn!(?id, %error, "a peer's copy has not made a segment whole");
                 }
                 let ok = installed.is_ok();
+                if ok {
+                    // A disk from which even a repaired copy cannot be read is failing.
+                    self.segments.verify(on_disk(id)).map_err(io::Error::other)?;
+                }
                 self.mailbox.post(Message::Done(Done::SegmentInstalled { id, ok }));
             }
             Change::Delete(id) => {

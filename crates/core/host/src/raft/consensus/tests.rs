@@ -426,3 +426,19 @@ fn old_entries_wait_for_another_groups_unless_the_follower_is_needed_for_a_major
         assert!(if is_other_alive { ms > 2000 } else { ms < 600 }, "{ms}");
     }
 }
+
+#[test]
+fn a_replica_that_can_apply_nothing_takes_only_so_many_more_entries() {
+    let mut rig = Rig::follower(2, &[2]);
+    let append_a_mib = |rig: &mut Rig| {
+        let last = rig.consensus.log().last();
+        let mut entries = entries(last.index + 1, &[2]);
+        entries[0].body = crate::raft::log::Body::Command(vec![1; 1 << 20].into());
+        rig.hear(1, RaftMessage { entries, ..message(Kind::Append, 2, last) });
+        rig.consensus.log().last() != last
+    };
+    rig.consensus.set_blocked(true);
+    assert_eq!((0..20).filter(|_| append_a_mib(&mut rig)).count(), 16);
+    rig.consensus.set_blocked(false);
+    assert!(append_a_mib(&mut rig));
+}

@@ -1,0 +1,78 @@
+//! The archive on a bucket that is slow, in simulated time.
+
+use ironfield_protocol::{CellId, MatchId, NodeId};
+use ironfield_server_archive::{Location, Name, Store};
+use ironfield_server_net::Faults;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep};
+
+const STREAMS: u64 = 100;
+const LISTING_TIME: Duration = Duration::from_millis(500);
+
+/// Answers one request. An object takes 100 s, and each stream has nothing new.
+async fn answer(mut socket: TcpStream) -> std::io::Result<()> {
+    let mut request = Vec::new();
+    while !request.ends_with(b"\r\n\r\n") {
+        request.push(socket.read_u8().await?);
+    }
+    let request = String::from_utf8(request).unwrap().replace("%2F", "/");
+    let (body, pause) = if request.contains(".replay") {
+        let covered = [7; 68];
+        ([&covered[..], blake3::hash(&covered).as_bytes()].concat(), Duration::from_secs(1))
+    } else {
+        sleep(LISTING_TIME).await;
+        let is_of_streams =
+            request.contains("prefix=feed/0/ ") || request.contains("prefix=feed/0/&");
+        let stream = |n| format!("<CommonPrefixes><Prefix>feed/0/{n}/</Prefix></CommonPrefixes>");
+        let streams: String = (0..STREAMS).filter(|_| is_of_streams).map(stream).collect();
+        (format!("<ListBucketResult>{streams}</ListBucketResult>").into(), Duration::ZERO)
+    };
+    let dated = "etag: 1\r\nlast-modified: Mon, 01 Jan 2024 00:00:00 GMT\r\nconnection: close";
+    let head = format!("HTTP/1.1 200 OK\r\n{dated}\r\ncontent-length: {}\r\n\r\n", body.len());
+    socket.write_all(head.as_bytes()).await?;
+    for piece in body.chunks(if pause.is_zero() { body.len() } else { 1 }) {
+        socket.write_all(piece).await?;
+        sleep(pause).await;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_download_succeeds_and_many_streams_are_listed_in_time() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for (name, value) in [
+        ("AWS_ENDPOINT", &*format!("http://{}", listener.local_addr().unwrap())),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_SKIP_SIGNATURE", "true"),
+    ] {
+        // SAFETY: this program has one test, which has started no thread yet.
+        unsafe { std::env::set_var(name, value) };
+    }
+    tokio::spawn(async move {
+        loop {
+            tokio::spawn(answer(listener.accept().await.unwrap().0));
+        }
+    });
+    // An idle runtime leaps to its next timer. This one keeps the leaps short.
+    tokio::spawn(async {
+        loop {
+            sleep(Duration::from_millis(5)).await;
+        }
+    });
+    // See `ironfield_transport_tls` for why it is ring.
+    #[allow(deprecated)]
+    let _already_installed = rustls::crypto::ring::default_provider().install_default();
+    let (archive, scratch) = ("s3://bucket", std::env::temp_dir());
+    let location = Location { archive, cell: CellId(0), host: NodeId(1), scratch };
+    let store = Store::open(location, Faults::none()).unwrap();
+
+    let began = Instant::now();
+    let listed = store.next_batches(&BTreeMap::new(), 1).await.unwrap();
+    let listed = listed.iter().filter(|(_, batches)| batches.is_some()).count() as u64;
+    let (took, replay) = (began.elapsed(), store.get(Name::Replay(MatchId::default())).await);
+    let is_downloaded = replay.is_ok_and(|replay| replay.found().is_some());
+    assert_eq!((listed, took < Duration::from_secs(30), is_downloaded), (STREAMS, true, true));
+}

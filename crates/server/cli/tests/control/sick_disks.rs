@@ -1,0 +1,124 @@
+//! A disk that hangs, or fails in part, costs only its own host.
+
+use crate::archive::{HASTY, end, follow, replay, result_of};
+use crate::archive_faults::{archive_a_match, folder};
+use crate::lab::{Lab, root, until};
+use ironfield_protocol::api::Cluster;
+use ironfield_protocol::{MatchId, NodeId};
+use std::fs;
+use std::process::Command;
+
+const HANGS: i32 = 0;
+
+/// A cell whose disks obey [`sicken`].
+fn cell(flags: &str) -> Lab {
+    let mut lab = Lab::new(false);
+    let mut gcc = Command::new("gcc");
+    gcc.args(["-shared", "-fPIC", "sick_disk.c", "-o"]).arg(lab.path("disk.so"));
+    assert!(
+        gcc.current_dir(root().join("crates/server/cli/tests/control")).status().unwrap().success()
+    );
+    lab.environment.push(("LD_PRELOAD", lab.path("disk.so").display().to_string()));
+    lab.environment.push(("SICK_DISK", lab.path("rule").display().to_string()));
+    lab.with_cell(&format!("{HASTY} {flags}"))
+}
+
+fn sicken(lab: &Lab, call: &str, path: &str, errno: i32) {
+    fs::write(lab.path("rule"), format!("{call} {path} {errno}")).unwrap();
+}
+
+/// A running match, with its leader and another host.
+fn play(lab: &Lab) -> (MatchId, u32, u32) {
+    let id = lab.api(1).create_running("live");
+    let leader = lab.api(1).status_once(id, |status| status.leader.is_some()).leader.unwrap().0;
+    (id, leader, leader % 3 + 1)
+}
+
+#[test]
+fn a_hung_archive_folder_is_reported_and_stops_neither_results_nor_its_hosts_exit() {
+    let mut lab = cell("");
+    let (id, sick, other) = play(&lab);
+    sicken(&lab, "sync", &format!("data-{sick}.archive"), HANGS);
+    end(&lab.api(other), id);
+    lab.await_problem(other, &format!("Host {sick} cannot"));
+    for id in [id, archive_a_match(&lab, "later")] {
+        follow(&lab.api(other), &mut String::new(), result_of(id));
+    }
+    lab.signal(sick, libc::SIGTERM);
+    until("it has stopped", || lab.server(sick).process.as_mut()?.0.try_wait().unwrap());
+}
+
+#[test]
+fn a_host_starts_with_a_broken_archive_folder_and_uses_it_once_it_is_mended() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_a_match(&lab, "kept");
+    lab.kill(3);
+    fs::remove_dir_all(folder(&lab, 3)).unwrap();
+    fs::write(folder(&lab, 3), b"not a folder").unwrap();
+    lab.start(3);
+    until("it is ready", || {
+        lab.api(3).unchecked("GET /readyz", None, vec![]).filter(|it| it.status == 200)
+    });
+    lab.await_problem(1, "Host 3 has yet to mark");
+    replay(&lab.api(3), id);
+    fs::remove_file(folder(&lab, 3)).unwrap();
+    lab.await_members(1, 3);
+}
+
+#[test]
+fn a_leader_whose_segment_write_hangs_hands_its_matches_over() {
+    let lab = cell("");
+    let (id, sick, other) = play(&lab);
+    sicken(&lab, "sync", &format!("data-{sick}/segments"), HANGS);
+    lab.await_problem(other, &format!("Host {sick} has a slow or full disk"));
+    let api = lab.api(other);
+    let turns = api.status_once(id, |status| status.leader != Some(NodeId(sick))).room.turns;
+    api.status_once(id, |status| status.room.turns > turns + 20);
+}
+
+#[test]
+fn a_leader_that_cannot_read_even_repaired_segments_hands_its_matches_over() {
+    let lab = cell("");
+    let (id, sick, other) = play(&lab);
+    let segments = || fs::read_dir(lab.path(&format!("data-{sick}/segments"))).unwrap().flatten();
+    let is_its = |file: &fs::DirEntry| {
+        file.file_name().to_string_lossy().starts_with(&id.group().to_string())
+    };
+    until("it has segments", || (segments().filter(is_its).count() > 4).then_some(()));
+    sicken(&lab, "read", &format!("data-{sick}/segments"), libc::EIO);
+    // A file that vanishes is repaired at once, as one that a late joiner could not get would be.
+    let oldest = segments()
+        .filter(is_its)
+        .min_by_key(|file| file.metadata().and_then(|it| it.modified()).ok());
+    fs::remove_file(oldest.unwrap().path()).unwrap();
+    lab.await_problem(other, &format!("Host {sick} has a slow or full disk"));
+    lab.api(other).status_once(id, |status| status.leader != Some(NodeId(sick)));
+}
+
+#[test]
+fn a_host_that_can_write_its_log_but_no_segment_is_replaced() {
+    let mut lab = cell("--replace-after-s 3");
+    let (id, leader, sick) = play(&lab);
+    lab.plan(4, "host", &format!("{HASTY} {}", lab.as_peer(1)));
+    lab.start(4);
+    lab.await_members(1, 4);
+    sicken(&lab, "sync", &format!("data-{sick}/segments"), libc::EIO);
+    lab.api(leader).status_once(id, |status| !status.replicas.contains(&NodeId(sick)));
+}
+
+#[test]
+fn repair_takes_none_of_the_room_that_a_host_keeps_for_its_matches() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    archive_a_match(&lab, "kept");
+    lab.await_members(1, 3);
+    lab.kill(3);
+    fs::remove_dir_all(folder(&lab, 3)).unwrap();
+    // A reserve that no disk has.
+    lab.server(3).arguments.push("--disk-reserve-mib=4000000000".into());
+    lab.start(3);
+    until("health says why copies are short", || {
+        assert!(!folder(&lab, 3).join("replays").exists(), "repair took the reserve");
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        cell.problems.iter().any(|it| it.contains("no room")).then_some(())
+    });
+}
