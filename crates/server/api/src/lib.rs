@@ -82,6 +82,8 @@ pub struct Node {
     build: &'static str,
     membership: Membership,
     started: Instant,
+    /// Whether its API, and so that of every node that it calls, uses TLS.
+    tls: bool,
     keys: Keys,
     faults: Faults,
     registry: Registry,
@@ -136,6 +138,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         build,
         membership,
         started: Instant::now(),
+        tls,
         keys,
         faults,
         registry,
