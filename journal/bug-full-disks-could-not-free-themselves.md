@@ -18,6 +18,8 @@ A host says when it has less than half its reserve, or 128 MiB if that is less. 
 of its voters have more. Archiving, releasing and compacting go on in the room that is left, and turns resume once they
 have freed some.
 
+A segment that also holds turns of a live match is not freed, so disks that are full of live matches need more room.
+
 ## Test
 
 `turns_stop_before_a_majority_of_disks_is_full_and_ended_matches_still_leave`.

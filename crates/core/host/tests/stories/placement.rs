@@ -213,6 +213,8 @@ fn turns_stop_before_a_majority_of_disks_is_full_and_ended_matches_still_leave()
     let (ended, _) = cell.play();
     cell.archive_is_down = true;
     cell.call(NodeId(1), Call::End(ended)).unwrap();
+    // A segment stays for as long as any of its matches does, so the next match must share none.
+    cell.run_ms(5000);
     cell.turns.clear();
     cell.play();
     let advances = |cell: &mut Cell, host, is_out| {

@@ -16,11 +16,11 @@ impl Watch {
     }
 
     pub fn during<T>(&self, call: impl FnOnce() -> T) -> T {
-        let began = Instant::now();
-        self.running().push(began);
+        let start = Instant::now();
+        self.running().push(start);
         let result = call();
         let mut running = self.running();
-        let at = running.iter().position(|&it| it == began).expect("it was noted");
+        let at = running.iter().position(|&it| it == start).expect("it was noted");
         running.swap_remove(at);
         result
     }
