@@ -19,6 +19,11 @@ hosts find, unless another cluster has marked it. A host whose store is not that
 denies nothing, and `health` says so. That includes folders that are all empty. `admin accept-archive` confirms a move.
 Replays expire by the longest retention of any host.
 
+Trying to break this showed that one marked folder must not vouch for any number of empty ones. So a folder is marked
+only once every other host has filled it, and a host that has had a marked folder waits if two are empty. No archive is
+chosen before the cell is founded and most of its hosts answer. A folder that is let in draws a new epoch, so that it is
+compared, and `remove` is refused in the middle of a move out of folders.
+
 A bucket is known by its name, prefix and mark. A copy with all three the same, behind another `AWS_ENDPOINT`, cannot be
 told from the original.
 
@@ -28,6 +33,7 @@ The tests in `crates/server/cli/tests/control/archive_place.rs`, and those of `i
 
 ## Cost
 
+Two archive volumes that are lost together, under data directories that are not, take `accept-archive`.
 A new object, `cells/<cell>/mark`, a new file, `archive-id`, and a new call between hosts. Each host reads the mark
 every 5 s, and after each object that it does not find. A move needs an operator's order, and nothing is archived during
 it. Replays do not expire while a host that is not given up has never been heard.

@@ -21,4 +21,5 @@ loss of all of them has been accepted.
 
 ## Cost
 
-With folders and two machines down, a reader that has read all that it can gets 503s.
+With folders and two machines down, a reader that has read all that it can gets 503s, until one is back or the loss
+of both is accepted. A folder that is still being filled counts as down.

@@ -126,7 +126,7 @@ impl Case {
         let why = match self.last_words().map(doubted).min_by_key(Vec::len) {
             Some(hosts) if hosts.is_empty() => return Ok(()),
             Some(hosts) => format!(
-                "the folders of host(s) {} are damaged or gone, or may have been replaced since it stopped",
+                "the folders of host(s) {} are damaged, gone or not in use, or may have been replaced since it stopped",
                 listed(&hosts)
             ),
             None => "no running host has compared its folder with it".into(),

@@ -10,6 +10,9 @@ use ironfield_protocol::NodeId;
 pub trait Cell: Sync {
     fn me(&self) -> NodeId;
 
+    /// Whether this host has learnt that its cell has been founded.
+    fn is_founded(&self) -> bool;
+
     /// Every host of the cell, this one included, whether or not it is up.
     fn keepers(&self) -> Vec<Keeper>;
 

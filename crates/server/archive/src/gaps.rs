@@ -9,12 +9,13 @@ use futures_util::future::join_all;
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
-/// The missing batches that this host's readers have come upon, each with its date.
+/// The missing batches that this host's readers have come upon, each with its date, unless it
+/// is known only from a listing.
 #[derive(Default)]
-pub struct Gaps(Mutex<BTreeMap<Name, u64>>);
+pub struct Gaps(Mutex<BTreeMap<Name, Option<u64>>>);
 
 impl Gaps {
-    fn all(&self) -> MutexGuard<'_, BTreeMap<Name, u64>> {
+    fn all(&self) -> MutexGuard<'_, BTreeMap<Name, Option<u64>>> {
         self.0.lock().expect("no holder panics")
     }
 }
@@ -31,10 +32,8 @@ impl Archive {
         let batch = match (self.find(cell, name).await, stored_unix_s) {
             (Lookup::Found(json), _) => Some(read_json(json).await?),
             (Lookup::Unreadable, _) => bail!("part of the feed is out of reach or damaged"),
-            // If it has only just expired, the next listing will not show it.
-            (Lookup::Absent, None) => bail!("part of the feed is listed, but cannot be found"),
             (Lookup::Absent, Some(date)) if self.is_expired(cell, name, date) => None,
-            (Lookup::Absent, Some(date)) => {
+            (Lookup::Absent, date) => {
                 self.gaps.all().insert(name, date);
                 bail!("part of the feed is missing; `ironfield admin health` says what to do")
             }
@@ -47,8 +46,9 @@ impl Archive {
         let gaps = self.gaps.all();
         let (count, path) = (gaps.len(), layout::path(self.store.cell, *gaps.keys().next()?));
         Some(format!(
-            "cannot find batches of the results feed, so their readers wait: {count}, such as {path}. \
-             Restore them, or run `ironfield admin accept-archive` to give their results up"
+            "cannot find batches of the results feed, so their readers wait: {count}, such as {path}, \
+             and perhaps others just before them. Restore them, or run \
+             `ironfield admin accept-archive` to give up the results of all of those"
         ))
     }
 
@@ -56,7 +56,14 @@ impl Archive {
     pub(crate) async fn review_gaps(&self, cell: &impl Cell) {
         let gaps = self.gaps.all().clone();
         for (name, date) in gaps {
-            self.find_batch(cell, name, Some(date)).await.ok();
+            // One that had only just expired is no longer listed.
+            if let (Name::Batch { stream, number }, None) = (name, date)
+                && self.store.batches(stream, number, 1).await.is_ok_and(|it| !it.contains(&number))
+            {
+                self.gaps.all().remove(&name);
+            } else {
+                self.find_batch(cell, name, date).await.ok();
+            }
         }
     }
 

@@ -14,6 +14,7 @@ use crate::{Archive, Blob, Cell, Lookup, Result, Store, blocking, checksum};
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
@@ -21,7 +22,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::time::timeout;
-use verdict::{Record, Verdict, judge};
+use verdict::{Record, Setting, Verdict, judge};
 
 const RECORD_FILE: &str = "archive-id";
 
@@ -47,10 +48,18 @@ pub struct Identity {
     state: Mutex<State>,
 }
 
+/// The contents of the record's file.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Saved {
+    #[serde(flatten)]
+    record: Record,
+    right_at: Option<u64>,
+}
+
 struct State {
     own: Whereabouts,
-    /// The record that the data directory has.
-    saved: Option<Record>,
+    /// What the data directory has.
+    saved: Option<Saved>,
     /// How long each host would keep replays, when it last answered.
     retentions: BTreeMap<NodeId, Option<Duration>>,
     problem: Option<String>,
@@ -62,9 +71,10 @@ impl Identity {
         *store.standing() = Standing::Doubted;
         // A record that is damaged is learnt again from the other hosts.
         let saved = fs::read(home.data.join(RECORD_FILE)).ok();
-        let saved: Option<Record> = saved.and_then(|file| checksum::decode_checked(&file));
-        let (place, record) = (store.place_name.clone(), saved.clone());
-        let own = Whereabouts { place, mark: Lookup::Unreadable, record, retention };
+        let saved: Option<Saved> = saved.and_then(|file| checksum::decode_checked(&file));
+        let (record, right_at) = saved.clone().map(|it| (it.record, it.right_at)).unzip();
+        let (place, right_at) = (store.place_name.clone(), right_at.flatten());
+        let own = Whereabouts { place, mark: Lookup::Unreadable, record, right_at, retention };
         let problem = Some("is checking that its archive is the cell's".into());
         let state = State { own, saved, retentions: BTreeMap::new(), problem };
         Identity { home, state: Mutex::new(state) }
@@ -76,6 +86,10 @@ impl Identity {
 
     pub fn problem(&self) -> Option<String> {
         self.state().problem.clone()
+    }
+
+    pub fn is_recorded_as_folders(&self) -> bool {
+        self.state().own.record.as_ref().is_some_and(|record| record.place == FOLDERS)
     }
 
     pub fn own_retention(&self) -> Option<Duration> {
@@ -114,7 +128,7 @@ impl Archive {
         let mut gap = DOUBT_GAP_MIN;
         loop {
             self.identify(cell).await;
-            if *self.store.standing() == Standing::Doubted {
+            if !matches!(*self.store.standing(), Standing::Confirmed(_)) {
                 tokio::time::sleep(gap).await;
                 gap = DOUBT_GAP_MAX.min(gap * 5 / 4);
             } else {
@@ -131,17 +145,19 @@ impl Archive {
         let others = cell.keepers().into_iter().map(|it| it.id).filter(|&id| id != cell.me());
         let (_, others) = tokio::join!(self.whereabouts(true), join_all(others.map(ask)));
         let mut hosts: BTreeMap<_, _> = others.into_iter().flatten().collect();
-        let is_unmarked = {
+        let verdict = {
             let mut state = self.identity.state();
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
-            let (record, verdict) = judge(&state.own, &all, &self.identity.home.cluster);
+            let (record, verdict) = judge(&state.own, &all, &self.setting(cell));
             state.own.record = record;
             self.heed(&mut state, &verdict, all.iter().any(|it| it.mark != Lookup::Unreadable));
-            verdict == Verdict::Unmarked
+            verdict
         };
-        if is_unmarked {
+        if verdict == Verdict::Unmarked
+            || verdict == Verdict::Unfilled && self.monitor.is_filled(cell)
+        {
             // Another host may be quicker. The next round shows how it went.
             timeout(MARK_TIMEOUT, self.store.write_mark(self.new_mark())).await.ok();
         }
@@ -150,12 +166,27 @@ impl Archive {
         }
     }
 
+    fn setting(&self, cell: &impl Cell) -> Setting<'_> {
+        let hosts = cell.keepers().iter().filter(|keeper| !keeper.is_leaving).count();
+        Setting { cluster: &self.identity.home.cluster, is_founded: cell.is_founded(), hosts }
+    }
+
     fn heed(&self, state: &mut State, verdict: &Verdict, is_any_in_reach: bool) {
         let mut standing = self.store.standing();
         let recorded = state.own.record.as_ref().map(|it| Standing::Confirmed(it.mark.clone()));
+        let is_let_in = matches!(verdict, Verdict::Right | Verdict::Unfilled);
+        if is_let_in && *standing == Standing::Doubted && self.store.is_folder() {
+            // The folder has been compared with no other meanwhile.
+            self.monitor.renew_epoch();
+        }
         let problem = match verdict {
             Verdict::Right => {
+                state.own.right_at = state.own.record.as_ref().map(|record| record.moves);
                 (*standing, state.problem) = (recorded.expect("it was judged by one"), None);
+                return;
+            }
+            Verdict::Unfilled => {
+                (*standing, state.problem) = (Standing::Filling, None);
                 return;
             }
             // An outage changes nothing of what was known.
@@ -182,7 +213,8 @@ impl Archive {
     async fn save_record(&self) -> Result<()> {
         let record = {
             let state = self.identity.state();
-            state.own.record.clone().filter(|record| Some(record) != state.saved.as_ref())
+            let saved = |record| Saved { record, right_at: state.own.right_at };
+            state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
         };
         let Some(record) = record else { return Ok(()) };
         let file = checksum::with_checksum(&serde_json::to_vec(&record)?);
@@ -211,16 +243,15 @@ impl Archive {
             }
             Ok(all)
         };
-        let (all, own) = (survey().await?, self.whereabouts(true).await);
-        let (_, verdict) =
-            judge(&own, &all.iter().collect::<Vec<_>>(), &self.identity.home.cluster);
-        if matches!(verdict, Verdict::Right | Verdict::Unmarked) {
+        let (all, setting) = (survey().await?, self.setting(cell));
+        let all: Vec<_> = all.iter().collect();
+        if !all.iter().any(|host| matches!(judge(host, &all, &setting).1, Verdict::Wrong(_))) {
             return Ok(false);
         }
         if all.iter().all(|host| host.mark == Lookup::Absent) {
             self.store.write_mark(self.new_mark()).await?;
         }
-        let (all, place) = (survey().await?, own.place);
+        let (all, place) = (survey().await?, self.store.place_name.clone());
         let Some(mark) = all.iter().find_map(|host| host.mark.clone().found()) else {
             bail!("the archive has not kept its mark")
         };

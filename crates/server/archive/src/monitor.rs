@@ -13,6 +13,7 @@ mod reliance;
 pub use reliance::{Reliance, Testimony};
 
 use crate::layout::Partition;
+use crate::store::Standing;
 use crate::{Archive, Cell, Name, Result};
 use futures_util::future::join_all;
 use ironfield_core_archive::{COPIES_WANTED, Keeper, with_failure_domains};
@@ -195,6 +196,18 @@ impl Monitor {
         self.state().view().as_ref().map(keepers_in)
     }
 
+    /// Has every host compare its folder with this one again.
+    pub fn renew_epoch(&self) {
+        self.state().epoch = crate::random();
+        self.wake.notify_one();
+    }
+
+    /// Whether every other host has sent this one the copies that it should have.
+    pub fn is_filled(&self, cell: &impl Cell) -> bool {
+        let hosts = cell.keepers();
+        self.state().problem(&hosts).is_none()
+    }
+
     pub fn is_full(&self, host: NodeId) -> bool {
         self.state()
             .peers
@@ -216,8 +229,11 @@ impl Archive {
             return of_either_kind;
         }
         let hosts = cell.keepers();
-        match self.store.damaged().len() {
-            0 => self.monitor.state().problem(&hosts),
+        let unmarked = *self.store.standing() == Standing::Filling;
+        let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's".into());
+        let damaged = self.store.damaged().len();
+        match damaged {
+            0 => self.monitor.state().problem(&hosts).or(unmarked),
             count => Some(format!("has damaged files in its archive, not yet replaced: {count}")),
         }
     }
@@ -247,7 +263,7 @@ impl Archive {
             self.monitor.note_short(Partition::of(name));
         } else {
             // Only the hosts that have it can send it, and a new epoch makes them look.
-            self.monitor.state().epoch = crate::random();
+            self.monitor.renew_epoch();
         }
     }
 
@@ -310,6 +326,9 @@ impl Archive {
 
     /// Runs anti-entropy over every partition if the view has changed, or else over the short ones.
     async fn check_copies(&self, cell: &impl Cell) -> Result<()> {
+        if self.store.is_folder() && *self.store.standing() == Standing::Doubted {
+            return Ok(());
+        }
         let (view, is_new_view, mut partitions) = {
             let mut state = self.monitor.state();
             let Some(view) = state.view() else { return Ok(()) };

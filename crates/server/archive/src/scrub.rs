@@ -16,13 +16,13 @@ const REST_MIN: Duration = Duration::from_secs(5);
 /// folder is damaged.
 const SAMPLE_TIME: Duration = Duration::from_secs(3);
 
-const RETRY_AFTER: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 impl Archive {
     pub(crate) async fn keep_scrubbing(&self, cell: &impl Cell) {
         while self.store.is_folder() {
-            let began = Instant::now();
-            self.scrub(began).await;
+            let mut began = Instant::now();
+            self.scrub(&mut began).await;
             self.monitor.note_sampled();
             tokio::time::sleep(REST_MIN.max(began.elapsed() * REST_FACTOR)).await;
             // An error is ignored, because the monitor reports a host that does not answer and the
@@ -33,13 +33,15 @@ impl Archive {
 
     /// Reads every object once. The order is random, so that a host which is often restarted still
     /// reaches every object in time.
-    async fn scrub(&self, began: Instant) {
+    async fn scrub(&self, began: &mut Instant) {
         let pacer = Pacer::default();
-        let mut partitions = self.insist(|| self.store.in_folder(|it| it.partitions())).await;
+        self.insist(began, || async { self.store.reach_own() }).await;
+        let mut partitions =
+            self.insist(began, || self.store.in_folder(|it| it.partitions())).await;
         self.monitor.note_objects(!partitions.is_empty());
         fastrand::shuffle(&mut partitions);
         for partition in partitions {
-            self.insist(|| async { self.store.reach_own().map(drop) }).await;
+            self.insist(began, || async { self.store.reach_own() }).await;
             let Ok(mut names) = self.store.list(partition).await else {
                 // The monitor lists it again, and reports the failure for as long as it lasts.
                 self.monitor.note_short(partition);
@@ -48,7 +50,7 @@ impl Archive {
             fastrand::shuffle(&mut names);
             for name in names {
                 // The store takes note of damage, whoever reads the object.
-                let found = self.insist(|| self.store.get(name)).await.found();
+                let found = self.insist(began, || self.store.get(name)).await.found();
                 let size = found.map_or(0, |blob| blob.size());
                 let worth = (size as f64 / BYTES_PER_S).max(1.0 / OBJECTS_PER_S);
                 pacer.book(Duration::from_secs_f64(worth)).await;
@@ -60,15 +62,22 @@ impl Archive {
     }
 
     /// Repeats a step of the scrub until it succeeds, and has its failure reported meanwhile. Such a
-    /// failure is the whole folder's or the process's, so the next step would do no better.
-    async fn insist<T, F: Future<Output = Result<T>>>(&self, step: impl Fn() -> F) -> T {
+    /// failure is the whole folder's or the process's, so the next step would do no better. The time that
+    /// it costs is added to `began`, since it is neither a sample nor work to rest from.
+    async fn insist<T, F: Future<Output = Result<T>>>(
+        &self,
+        began: &mut Instant,
+        step: impl Fn() -> F,
+    ) -> T {
         loop {
+            let tried_at = Instant::now();
             let result = step().await;
             self.monitor.note_scrub_failure(result.as_ref().err());
             match result {
                 Ok(value) => return value,
                 Err(_) => tokio::time::sleep(RETRY_AFTER).await,
             }
+            *began += tried_at.elapsed();
         }
     }
 

@@ -38,6 +38,8 @@ pub enum Standing {
     Alone,
     /// It is, for as long as it has this mark.
     Confirmed(String),
+    /// It is a folder that the others are filling. It takes objects, and cannot yet say what exists.
+    Filling,
     Doubted,
 }
 
@@ -146,7 +148,7 @@ impl Store {
         Ok(match standing {
             Standing::Alone => true,
             Standing::Confirmed(mark) => self.read_mark().await? == Some(mark),
-            Standing::Doubted => false,
+            Standing::Filling | Standing::Doubted => false,
         })
     }
 
@@ -290,7 +292,8 @@ impl Store {
 
     /// The feed's streams, in order.
     pub async fn streams(&self) -> Result<Vec<u64>> {
-        let streams = self.numbers_in(format!("{FEED}/{}", self.cell)).await?;
+        ensure!(*self.standing() != Standing::Filling, "this folder is still being filled");
+        let streams = self.numbers_in(format!("{FEED}/{}", self.cell), "").await?;
         ensure!(
             !streams.is_empty() || self.is_in_place().await?,
             "the archive is not in its place"
@@ -301,9 +304,9 @@ impl Store {
     /// The numbers of a stream's batches from `from` on: at least `enough` of them, or all.
     pub async fn batches(&self, stream: u64, from: u64, enough: usize) -> Result<Vec<u64>> {
         let (path, mut numbers) = (Partition::Stream(stream).path(self.cell), Vec::new());
-        for shelf in self.numbers_in(path.clone()).await? {
+        for shelf in self.numbers_in(path.clone(), "").await? {
             if shelf >= from / BATCHES_PER_SHELF && numbers.len() < enough {
-                let shelved = self.numbers_in(format!("{path}/{shelf}")).await?;
+                let shelved = self.numbers_in(format!("{path}/{shelf}"), ".json").await?;
                 numbers.extend(shelved.into_iter().filter(|&number| number >= from));
             }
         }
@@ -330,7 +333,7 @@ impl Store {
         stream::iter(streams).map(list).buffer_unordered(LISTINGS_AT_ONCE).try_collect().await
     }
 
-    async fn numbers_in(&self, path: String) -> Result<Vec<u64>> {
+    async fn numbers_in(&self, path: String, suffix: &str) -> Result<Vec<u64>> {
         self.reach_own()?;
         let names = match &self.place {
             Place::Folder(..) => self.in_folder(move |folder| folder.entries(&path)).await?,
@@ -341,7 +344,7 @@ impl Store {
                 paths.filter_map(|path| Some(path.filename()?.to_owned())).collect()
             }
         };
-        let number = |name: &String| name.trim_end_matches(".json").parse().ok();
+        let number = |name: &String| name.strip_suffix(suffix)?.parse().ok();
         let mut numbers: Vec<u64> = names.iter().filter_map(number).collect();
         numbers.sort_unstable();
         Ok(numbers)

@@ -15,6 +15,10 @@ impl Cell for Node {
         self.info.id
     }
 
+    fn is_founded(&self) -> bool {
+        self.membership.view().me().founding.is_some()
+    }
+
     fn keepers(&self) -> Vec<Keeper> {
         let given_up = self.host.as_ref().map(|host| host.core.given_up()).unwrap_or_default();
         let keeper = |host: NodeInfo| Keeper {

@@ -1,7 +1,7 @@
 //! Whether a host's store is its cell's archive, given what every host that answers has found.
 
-use crate::Lookup;
 use crate::store::FOLDERS;
+use crate::{COPIES_NEEDED, Lookup};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -20,6 +20,8 @@ pub struct Whereabouts {
     pub(super) place: String,
     pub(super) mark: Lookup<String>,
     pub(super) record: Option<Record>,
+    /// The record's count of moves when this host last found its own store right.
+    pub(super) right_at: Option<u64>,
     pub(super) retention: Option<Duration>,
 }
 
@@ -32,20 +34,35 @@ impl Whereabouts {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Verdict {
     Right,
-    /// The store is rightly without a mark so far, and is to be given one.
+    /// The cell is new, and the store is to be given a mark.
     Unmarked,
+    /// It is an empty folder, and is to be marked once the others have filled it.
+    Unfilled,
     /// Its mark cannot be read.
     Unknown,
     /// The reason is the end of a sentence that begins "Host 1".
     Wrong(String),
 }
 
+/// What a host knows of its cell, apart from the archive.
+pub struct Setting<'a> {
+    /// The marks that this cluster writes in buckets begin with this.
+    pub cluster: &'a str,
+    pub is_founded: bool,
+    /// How many hosts it has, less those that are given up.
+    pub hosts: usize,
+}
+
 /// Returns the record that this host should keep, and its verdict on its own store. `all` includes
-/// `own`. The marks that this cluster writes in buckets begin with `cluster`.
-pub fn judge(own: &Whereabouts, all: &[&Whereabouts], cluster: &str) -> (Option<Record>, Verdict) {
+/// `own`.
+pub fn judge(
+    own: &Whereabouts,
+    all: &[&Whereabouts],
+    setting: &Setting,
+) -> (Option<Record>, Verdict) {
     let records = || all.iter().filter_map(|host| host.record.as_ref());
     let Some(record) = records().max_by_key(|record| record.moves) else {
-        return choose(own, all, cluster);
+        return choose(own, all, setting);
     };
     if records().any(|other| other.moves == record.moves && other != record) {
         let why = "has heard of two archives that are each said to be the cell's";
@@ -59,34 +76,39 @@ pub fn judge(own: &Whereabouts, all: &[&Whereabouts], cluster: &str) -> (Option<
         _ if own.finds(right, &record.mark) => Verdict::Right,
         Lookup::Unreadable => Verdict::Unknown,
         // An empty folder is filled from the others, but only if one of them is the real thing.
-        Lookup::Absent
-            if all.iter().any(|host| host.finds(FOLDERS, FOLDERS)) && place == FOLDERS =>
-        {
-            Verdict::Unmarked
+        Lookup::Absent if place == FOLDERS && all.iter().any(|it| it.finds(FOLDERS, FOLDERS)) => {
+            // One that has been right may only be unmounted, and two may have every copy of an object.
+            let empty = all.iter().filter(|host| host.mark == Lookup::Absent).count();
+            match own.right_at == Some(record.moves) && empty >= COPIES_NEEDED {
+                true => Verdict::Wrong("finds its folder empty, and so does another host".into()),
+                false => Verdict::Unfilled,
+            }
         }
         _ => Verdict::Wrong(format!("does not find the cell's archive in the {}", kind(place))),
     };
     (Some(record.clone()), verdict)
 }
 
-/// A new cell takes the archive that most of its hosts find, so that one slip decides nothing.
-fn choose(own: &Whereabouts, all: &[&Whereabouts], cluster: &str) -> (Option<Record>, Verdict) {
+/// A new cell takes the archive that most of its hosts find, so that one slip decides nothing. Hosts
+/// that have no record may also be new to an old cell, whose other hosts they do not hear yet.
+fn choose(own: &Whereabouts, all: &[&Whereabouts], setting: &Setting) -> (Option<Record>, Verdict) {
     let place = own.place.clone();
+    let waits = Verdict::Wrong(format!("waits for most hosts to find the same archive, {place}"));
+    if own.mark != Lookup::Unreadable && (!setting.is_founded || 2 * all.len() <= setting.hosts) {
+        return (None, waits);
+    }
     let mark = match &own.mark {
         Lookup::Absent => return (None, Verdict::Unmarked),
         Lookup::Unreadable => return (None, Verdict::Unknown),
         Lookup::Found(mark) => mark.clone(),
     };
-    if place != FOLDERS && !mark.starts_with(cluster) {
+    if place != FOLDERS && !mark.starts_with(setting.cluster) {
         return (None, Verdict::Wrong(format!("finds another cluster's archive in {place}")));
     }
     let agreeing = all.iter().filter(|host| host.finds(&place, &mark)).count();
     let looking = all.iter().filter(|host| host.mark != Lookup::Unreadable).count();
     if agreeing < 2 || 2 * agreeing <= looking {
-        return (
-            None,
-            Verdict::Wrong(format!("waits for most hosts to find the same archive, {place}")),
-        );
+        return (None, waits);
     }
     (Some(Record { moves: 0, place, mark }), Verdict::Right)
 }
@@ -101,7 +123,7 @@ mod tests {
 
     fn host(place: &str, mark: Option<&str>, record: Option<Record>) -> Whereabouts {
         let mark = mark.map_or(Lookup::Absent, |mark| Lookup::Found(mark.into()));
-        Whereabouts { place: place.into(), mark, record, retention: None }
+        Whereabouts { place: place.into(), mark, record, right_at: Some(0), retention: None }
     }
 
     fn record(moves: u64, place: &str, mark: &str) -> Option<Record> {
@@ -110,7 +132,19 @@ mod tests {
 
     /// Whether each host finds its store right.
     fn verdicts<const N: usize>(hosts: [Whereabouts; N]) -> [bool; N] {
-        hosts.each_ref().map(|own| judge(own, &hosts.each_ref(), "us").1 == Verdict::Right)
+        let setting = Setting { cluster: "us", is_founded: true, hosts: N };
+        hosts.each_ref().map(|own| judge(own, &hosts.each_ref(), &setting).1 == Verdict::Right)
+    }
+
+    #[test]
+    fn new_hosts_choose_nothing_while_the_cells_old_ones_are_silent() {
+        let new = host("s3://typo", Some("us 2"), None);
+        for (is_founded, hosts) in [(false, 3), (true, 5)] {
+            assert_eq!(
+                judge(&new, &[&new, &new], &Setting { cluster: "us", is_founded, hosts }).0,
+                None
+            );
+        }
     }
 
     #[test]

@@ -44,13 +44,14 @@ impl State {
 
 impl Archive {
     pub async fn testify(&self, about: NodeId) -> Testimony {
-        let is_folder = self.store.is_folder();
+        // In the middle of a move, the objects are still in folders that nobody is looking at.
+        let is_folder = self.store.is_folder() || self.identity.is_recorded_as_folders();
         let (mut is_sound, mut has_objects) = (true, false);
         if is_folder {
             let partitions = self.store.in_folder(|folder| folder.partitions()).await;
             let is_in_place = self.store.is_in_place().await.unwrap_or(false);
             is_sound = is_in_place && partitions.is_ok() && self.store.damaged().is_empty();
-            has_objects = !partitions.is_ok_and(|partitions| partitions.is_empty());
+            has_objects = !is_in_place || !partitions.is_ok_and(|partitions| partitions.is_empty());
         }
         let state = self.monitor.state();
         let reliance = state.reliances.get(&about).cloned();

@@ -155,6 +155,10 @@ impl ironfield_server_archive::Cell for Host<'_> {
         NodeId(self.index as u32)
     }
 
+    fn is_founded(&self) -> bool {
+        true
+    }
+
     fn keepers(&self) -> Vec<Keeper> {
         let keeper = |id| Keeper {
             id: NodeId(id),

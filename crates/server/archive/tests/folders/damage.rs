@@ -65,3 +65,14 @@ async fn a_directory_that_cannot_be_listed_is_a_problem_until_it_can() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_batch_that_is_listed_and_cannot_be_found_is_reported_until_it_is_no_longer_listed() {
+    in_a_cell(async |cell| {
+        let (host, name) = (cell.host(0), Name::Batch { stream: 1, number: 0 });
+        assert!(host.archive().find_batch(&host, name, None).await.is_err());
+        assert!(host.archive().problem(&host).unwrap().contains("feed/0/1/0/0.json"));
+        until("it is forgotten", async || host.archive().problem(&host).is_none()).await;
+    })
+    .await;
+}

@@ -1,9 +1,10 @@
 //! A cell knows which archive is its own, and neither fills nor trusts another.
 
 use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, start_s3};
-use crate::archive_faults::{archive_a_match, folder};
+use crate::archive_faults::{archive_a_match, folder, objects};
 use crate::lab::{Lab, text, until};
 use ironfield_protocol::MatchId;
+use ironfield_protocol::api::{Cluster, NodeState};
 use std::process::Command;
 
 /// Restarts a host with this archive, or with its own folder.
@@ -78,9 +79,65 @@ fn folders_that_are_all_empty_are_not_taken_for_the_archive() {
     (1..=3).for_each(|host| restart(&mut lab, host, Some(&format!("unmounted-{host}"))));
     lab.await_problem(1, "Host 1 does not find the cell's archive");
     assert_nothing_is_denied(&lab, 1, id);
+
+    // The third may have missed a match that the other two have.
     restart(&mut lab, 2, None);
+    lab.await_problem(2, "Host 1 finds its folder empty");
+    assert_eq!(lab.api(2).call("GET /v1/feed?cursor=").status, 200, "what it has is still read");
+    restart(&mut lab, 3, None);
     lab.await_members(1, 3);
     replay(&lab.api(1), id);
+}
+
+#[test]
+fn a_blank_host_that_starts_first_vouches_for_no_empty_folder() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_a_match(&lab, "kept");
+    (1..=3).for_each(|host| lab.kill(host));
+    std::fs::remove_dir_all(lab.path("data-3")).unwrap();
+    restart(&mut lab, 3, Some("unmounted-3"));
+    lab.await_problem(3, "Host 3 waits for most hosts");
+    assert!(!lab.path("unmounted-3/cells").exists(), "it marked its folder by itself");
+    (1..=2).for_each(|host| restart(&mut lab, host, Some(&format!("unmounted-{host}"))));
+    lab.await_problem(1, "Host 1 does not find the cell's archive");
+    assert_nothing_is_denied(&lab, 1, id);
+}
+
+#[test]
+fn after_a_move_into_one_folder_health_passes_only_once_the_others_have_their_copies() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(&format!("{HASTY} --archive=s3://bucket/league"));
+    archive_a_match(&lab, "older");
+    (1..=3).for_each(|host| restart(&mut lab, host, None));
+    (1..=3).for_each(|host| lab.await_problem(1, &format!("Host {host} is set to use folders")));
+    let sections = ["replays", "feed"].map(|it| lab.path(&format!("s3/bucket/league/{it}")));
+    let copied = Command::new("cp").arg("-a").args(sections).arg(folder(&lab, 1)).status();
+    assert!(copied.unwrap().success());
+    until("the move is accepted", || {
+        lab.run(2, "admin accept-archive").status.success().then_some(())
+    });
+    lab.await_members(1, 3);
+    assert!((2..=3).all(|host| objects(&folder(&lab, host)) == objects(&folder(&lab, 1))));
+}
+
+#[test]
+fn no_host_is_removed_in_the_middle_of_a_move_out_of_folders() {
+    let mut lab = Lab::new(false);
+    plan_s3(&mut lab);
+    let mut lab = lab.with_cell(HASTY);
+    archive_a_match(&lab, "kept");
+    crate::removal::grow(&mut lab, &[4]);
+    (1..=4).for_each(|host| restart(&mut lab, host, Some("s3://bucket/league")));
+    (1..=4).for_each(|host| lab.await_problem(4, &format!("Host {host} is set to use s3")));
+    until("all are ready", || {
+        let cell: Cluster = lab.api(4).try_get("/v1/cluster")?;
+        cell.nodes.iter().all(|node| node.state == NodeState::Ready).then_some(())
+    });
+    crate::removal::give_up(&lab, &[3]);
+    lab.kill(3);
+    crate::removal::await_refusal(&lab, 3, "may have the last copies");
 }
 
 #[test]

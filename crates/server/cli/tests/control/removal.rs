@@ -6,7 +6,7 @@ use crate::lab::{Lab, text, until};
 use ironfield_protocol::api::Cluster;
 
 /// Adds these hosts to a cell of three.
-fn grow(lab: &mut Lab, hosts: &[u32]) {
+pub fn grow(lab: &mut Lab, hosts: &[u32]) {
     for &host in hosts {
         lab.plan(host, "host", &format!("{HASTY} {}", lab.as_peer(1)));
         lab.start(host);
@@ -14,7 +14,7 @@ fn grow(lab: &mut Lab, hosts: &[u32]) {
     hosts.iter().for_each(|&host| lab.await_members(host, 3 + hosts.len()));
 }
 
-fn give_up(lab: &Lab, hosts: &[u32]) {
+pub fn give_up(lab: &Lab, hosts: &[u32]) {
     hosts.iter().for_each(|host| drop(lab.run_ok(4, &format!("admin give-up {host}"))));
     until("no group counts on them", || {
         let cell: Cluster = lab.api(4).try_get("/v1/cluster")?;
@@ -24,7 +24,7 @@ fn give_up(lab: &Lab, hosts: &[u32]) {
 }
 
 #[track_caller]
-fn await_refusal(lab: &Lab, host: u32, words: &str) {
+pub fn await_refusal(lab: &Lab, host: u32, words: &str) {
     until(&format!("the refusal says {words:?}"), || {
         let output = lab.run(4, &format!("admin remove {host}"));
         assert!(!output.status.success(), "host {host} was removed");

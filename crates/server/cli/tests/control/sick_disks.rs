@@ -59,7 +59,7 @@ fn a_host_starts_with_a_broken_archive_folder_and_uses_it_once_it_is_mended() {
     until("it is ready", || {
         lab.api(3).unchecked("GET /readyz", None, vec![]).filter(|it| it.status == 200)
     });
-    lab.await_problem(1, "Host 3 has yet to mark");
+    lab.await_problem(1, "Host 3 cannot check");
     replay(&lab.api(3), id);
     fs::remove_file(folder(&lab, 3)).unwrap();
     lab.await_members(1, 3);
