@@ -1,23 +1,23 @@
-# Lookups of dead nodes' names stopped the archive of healthy hosts
+# A name that DNS did not answer for stopped the archive of healthy hosts
 
 **State:** fixed. **Found by:** an independent review (L11).
 
 ## How it showed
 
-A machine with three nodes died, and lookups of its name timed out. The other hosts then archived nothing.
+A machine with three nodes died, and lookups of their names timed out. Results stopped reaching the feed.
 
 ## Cause
 
-The HTTP clients resolved names on the runtime's blocking threads. Gossip began a lookup for each dead node every
-second, and those filled the pool that the archive uses.
+Gossip began a lookup for each dead node every second, on the pool of 16 threads that the archive uses too. A lookup
+cannot be cancelled.
 
 ## Fix
 
-The clients for peers and for etcd resolve each name on a thread of its own, one lookup at a time.
+The HTTP clients for other nodes and for etcd make one lookup at a time for each name, on a thread of its own.
 
 ## Test
 
-`looking_up_a_name_needs_none_of_the_runtimes_threads`.
+`a_name_keeps_its_last_address_and_has_one_lookup_while_the_name_server_is_down`.
 
 ## Cost
 

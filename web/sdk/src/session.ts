@@ -123,15 +123,22 @@ export class Session {
 
   /** If the world came from a snapshot, starts again from before it. Returns whether it did. */
   distrustSnapshot(): boolean {
-    const { origin } = this.stream.playback;
-    if (typeof origin === "string" || this.stage === "ended") return false;
-    this.reject(origin.claim.turn);
+    const turn = this.stream.playback.snapshotTurn;
+    if (turn === null || this.stage === "ended") return false;
+    this.reject(turn);
     return true;
   }
 
-  private reject(turn: number): void {
-    const older = ++this.rejections < REJECTIONS_MAX;
-    this.stream = new Stream(older ? { kind: "snapshot", before: turn } : FROM_SEED);
+  /** Asks the edge to say if the snapshot that the world came from is withdrawn. */
+  private nameSnapshot(conn: EdgeConnection): void {
+    const turn = this.stream.playback.snapshotTurn;
+    if (turn !== null) conn.connection.send({ kind: "loaded", turn });
+  }
+
+  /** Gives up the snapshot of `turn`, and starts again from one of a turn below `before`. */
+  private reject(turn: number, before = turn): void {
+    const another = ++this.rejections < REJECTIONS_MAX;
+    this.stream = new Stream(another ? { kind: "snapshot", before } : FROM_SEED);
     this.caughtUp = false;
     this.notify({ kind: "snapshot_rejected", turn });
     if (this.stage === "failed") return;
@@ -200,7 +207,8 @@ export class Session {
       this.standby.learn(message.edges);
       this.route.moved(conn, message.edges);
     } else if (message.kind === "bye") {
-      if (message.why === "ended" && welcomed) this.stop("complete");
+      // The last turn ends the session, so this one has had turns that the match has lost.
+      if (message.why === "ended" && welcomed) this.fail("broken_chain");
       else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);
     } else if (welcomed && this.spec) {
       this.readWelcomed(conn, message, this.spec);
@@ -230,6 +238,7 @@ export class Session {
     this.lastSent = conn.helloSent;
     this.outbox.rewind();
     this.uploads.rewind();
+    this.nameSnapshot(conn);
     this.stream.welcomed(welcome);
   }
 
@@ -241,8 +250,6 @@ export class Session {
         this.readTurn(turn, spec);
         this.outbox.primaryDelivered(turn.number);
         if (turn.number < this.head) return;
-        // Only the connection that carries the reports can show that it leads to the room.
-        this.outbox.turnArrived(now);
         // The primary is timed only while joining, which may be slow. The standby is pinged.
         const roundTripMs = this.standby.ready?.roundTripMs ?? conn.roundTripMs ?? 0;
         return this.hedge.primaryDelivered(now, periodMs(spec), roundTripMs);
@@ -252,9 +259,16 @@ export class Session {
         return;
       case "chunk": {
         const bad = this.stream.chunk(message.bytes);
-        if (bad !== null) this.reject(bad);
-        return;
+        return bad === null ? this.nameSnapshot(conn) : this.reject(bad);
       }
+      case "withdrawn":
+        if (message.turn !== this.stream.playback.snapshotTurn) {
+          throw new Malformed("the withdrawal of a snapshot that was not loaded");
+        }
+        // A newer snapshot will do, unless it could skip a turn that holds one of our inputs.
+        return this.reject(message.turn, this.stream.received);
+      case "receipt":
+        return this.outbox.takeReceipt(message.reports);
       case "refused":
         return this.outbox.refused(now, message.seq, message.why);
       case "upload_wanted":
@@ -288,7 +302,10 @@ export class Session {
       this.accept(turn, spec);
     } else if (verdict === "broken") {
       if (++this.chainBreaks < CHAIN_BREAKS_MAX) throw new Malformed("a turn off the chain");
-      if (!this.distrustSnapshot()) this.fail("broken_chain");
+      // Once a turn has followed from a snapshot's link, the snapshot is not to blame.
+      const last = this.stream.received - 1;
+      if (this.stream.playback.snapshotTurn === last) this.reject(last);
+      else this.fail("broken_chain");
     }
   }
 

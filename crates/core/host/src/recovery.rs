@@ -13,17 +13,19 @@
 pub mod answer;
 pub mod damage;
 pub mod lost_majority;
+pub mod missing;
 pub mod repair;
 pub mod survey;
 pub mod transfers;
 
+use crate::cell::incarnation::Incarnations;
 use crate::context::Context;
 use crate::raft::log::{Image, Log};
-use crate::raft::position::{Position, TERMS_PER_ERA, era};
+use crate::raft::position::{Position, new_era};
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::damage::{Damage, Remains};
 use crate::recovery::repair::{Findings, Repair, Verdict};
-use crate::recovery::survey::Survey;
+use crate::recovery::survey::{Absence, Survey};
 use crate::wire::GroupMessage;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,13 +85,14 @@ pub struct Recovery {
     nonce: u64,
     log: Option<Log>,
     repair: Repair,
-    /// The highest term that this replica has heard of.
     term: u64,
     /// Set if this replica has been running all along, and only fell behind. Its own log is then
     /// still safe to vote with.
     only_fell_behind: bool,
     /// Set if it goes on without a host that it needed, because an operator has accepted the loss.
     after_loss: bool,
+    /// The incarnations that answered the last complete survey.
+    answered: Incarnations,
     step: Step,
     waiting_for: BTreeSet<NodeId>,
     timeout: Duration,
@@ -112,6 +115,9 @@ pub fn answer(group: GroupId, log: Option<&Log>, damage: Option<&Damage>, cx: &C
         holding,
         damage: damage.map(|damage| damage.extent).or(doubt),
         tombstone: notes.tombstone(group),
+        past: notes.register().ages.of(cx.me()).clone(),
+        sound_since: cx.wal.doubt().map(|doubt| doubt.since.clone()).unwrap_or_default(),
+        forgiven: cx.forgiven.get(&group).cloned().unwrap_or_default(),
     }
 }
 
@@ -132,6 +138,7 @@ impl Recovery {
             repair: Repair::new(damage),
             only_fell_behind: false,
             after_loss: false,
+            answered: Incarnations::default(),
             step: Step::asking(cx.now),
             waiting_for: BTreeSet::new(),
             timeout: TRANSFER_TIMEOUT_MIN,
@@ -152,6 +159,11 @@ impl Recovery {
         self.log.as_ref()
     }
 
+    /// The highest term that this replica has heard of.
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
     pub fn repair(&self) -> &Repair {
         &self.repair
     }
@@ -169,6 +181,7 @@ impl Recovery {
     /// Goes on from the longest log that can be assembled, because an operator has accepted the
     /// damage.
     pub fn accept_damage(&mut self, cx: &mut Context) {
+        cx.cell.register.decisions.date_loss(cx.unix_s);
         self.repair.accept_loss();
         self.ask_again(cx.now, cx);
     }
@@ -229,10 +242,14 @@ impl Recovery {
     }
 
     /// The survey so far, if that is the present step. An answer counts only for as long as the
-    /// incarnation that gave it is its host's latest.
+    /// incarnation that gave it is its host's latest, and no witness knows that its disk is older
+    /// than it thought. Such a host is asked again, and learns that from the register.
     fn survey(&mut self, cx: &Context) -> Option<Survey> {
         let Step::Asking { answers, .. } = &mut self.step else { return None };
-        answers.retain(|&host, answer| answer.incarnation >= cx.cell.incarnation_of(host));
+        answers.retain(|&host, Answer { incarnation, past, .. }| {
+            *incarnation >= cx.cell.incarnation_of(host)
+                && past.forgotten(cx.cell.register.ages.of(host), *incarnation).is_empty()
+        });
         let mut answers = answers.clone();
         answers.insert(cx.me(), answer(self.group, self.log.as_ref(), self.repair.damage(), cx));
         Some(Survey { me: cx.me(), answers })
@@ -240,7 +257,12 @@ impl Recovery {
 
     /// Whether the survey is complete. If it is not, this asks the hosts that have yet to answer.
     fn has_all_answers(&mut self, survey: &Survey, cx: &mut Context) -> bool {
-        let mut missing = survey.needed(cx.cell.others());
+        let absence = |host| match cx.cell.is_about_to_answer(cx.now, host) {
+            _ if cx.cell.is_lost(host) && !cx.cell.may_be_alive(cx.now, host) => Absence::Accepted,
+            true => Absence::Brief,
+            false => Absence::Unexplained,
+        };
+        let mut missing = survey.needed(cx.cell.others().map(|host| (host, absence(host))));
         missing.retain(|host| !survey.answers.contains_key(host));
         // If no host knows anything of the group, there is nothing to protect. Should it exist, its
         // members will get in touch again.
@@ -310,6 +332,7 @@ impl Recovery {
     /// Decides which log to go on from. Returns false if this host has no part in the group.
     fn choose_log(&mut self, survey: &Survey, cx: &mut Context) -> bool {
         let Some(best) = survey.best() else { return false };
+        self.answered.merge(survey.answers.iter().map(|(&host, it)| (host, it.incarnation)));
         let is_member = best.members.contains(cx.me());
         if !is_member && self.log.is_none() {
             return false;
@@ -408,7 +431,9 @@ impl Recovery {
         log.hard_state.term = log.hard_state.term.max(self.term);
         if self.after_loss {
             cov_mark::hit!(recovered_after_a_loss);
-            log.hard_state.term = (era(log.hard_state.term) + 1) * TERMS_PER_ERA;
+            cx.forgiven.insert(self.group, self.answered.clone());
+            let ordered_at = cx.cell.register.decisions.last_loss_unix_s();
+            log.hard_state.term = new_era(log.hard_state.term, ordered_at, cx.rng.u8(..));
         }
         log.hard_state.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();

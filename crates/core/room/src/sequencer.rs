@@ -10,6 +10,7 @@ mod goodbyes;
 mod inputs;
 mod lifecycle;
 mod orders;
+mod owed_flags;
 mod record_builder;
 mod report_scan;
 mod scan_schedule;
@@ -19,7 +20,7 @@ mod uploads;
 pub use report_scan::{ReportScan, ScanResult};
 
 use crate::record::{LeagueNote, Note};
-use crate::{Room, snapshot_vote};
+use crate::{Room, SEATS, snapshot_vote};
 use divergence::DivergenceDetector;
 use inputs::Inputs;
 use ironfield_prefetch::Depth;
@@ -36,6 +37,9 @@ use record_builder::RecordBuilder;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use uploads::Uploads;
+
+/// The most flags for withdrawn snapshots in one turn.
+const WITHDRAWAL_FLAGS_PER_TURN_MAX: usize = 8;
 
 /// When to ask a player for the bytes of a snapshot that has won its vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +62,7 @@ pub enum RoomEffect {
     Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
     /// The answer to [`Sequencer::find_snapshot`].
     Found { requester: u64, before: TurnNumber, snapshot: Option<StoredSnapshot> },
-    /// Tell every edge that a snapshot of this turn, which was found earlier, has lost its vote.
+    /// Tell every edge that the snapshot of this turn has lost its backing, for good.
     Withdraw { turn: TurnNumber },
     /// Run [`ReportScan::run`] on another thread, and answer with [`Sequencer::scan_finished`]. A
     /// scan that is not answered is asked for again.
@@ -73,6 +77,10 @@ pub struct Sequencer {
     inputs: Inputs,
     lifecycle: Lifecycle,
     detector: DivergenceDetector,
+    /// How many reports and vouches each seat's present connection has sent.
+    reports_received: [u64; SEATS],
+    /// The seats that have sent one since their last receipt.
+    owed_receipts: SeatSet,
     uploads: Box<Uploads>,
     /// Whether nobody has asked for a recent snapshot. Most polls then need not touch `uploads`.
     uploads_idle: bool,
@@ -82,6 +90,8 @@ pub struct Sequencer {
     snapshot_every: TurnNumber,
     /// Whether every snapshot vote is closed. Most ticks then need not look at them.
     all_votes_closed: bool,
+    /// How many of the match's withdrawals of snapshots the edges have been told of.
+    withdrawals_told: usize,
 }
 
 impl Sequencer {
@@ -94,11 +104,14 @@ impl Sequencer {
             inputs: Inputs::new(&spec, &room.state),
             lifecycle: Lifecycle::new(&room.state, now),
             detector: DivergenceDetector::new(room),
+            reports_received: [0; SEATS],
+            owed_receipts: SeatSet::EMPTY,
             uploads: Box::new(Uploads::new(policy, now)),
             uploads_idle: false,
             first_turn: room.turns(),
             snapshot_every: snapshot_vote::interval(&spec),
             all_votes_closed: false,
+            withdrawals_told: room.state.snapshot_votes.withdrawals,
             spec,
         }
     }
@@ -114,6 +127,8 @@ impl Sequencer {
         self.detach(now, seat);
         self.lifecycle.attach(seat);
         self.uploads.attach(seat);
+        self.detector.attach(seat);
+        self.reports_received[seat.index()] = 0;
         let first_seq = self.inputs.first_seq(seat, &self.record.state);
         self.inputs.restart(seat, &self.record.state);
         // A match that has ended takes no inputs, and gets no more records.
@@ -143,7 +158,10 @@ impl Sequencer {
     /// to use.
     pub fn act_by_standby(&mut self, seat: Seat, action: Action) {
         let state = &self.record.state;
-        if !state.playing.contains(seat) || state.phase == Phase::Ended {
+        if !state.playing.contains(seat)
+            || state.phase == Phase::Ended
+            || !self.detector.admits_copy(seat)
+        {
             return;
         }
         match action {
@@ -171,6 +189,10 @@ impl Sequencer {
         let state = &self.record.state;
         if !self.lifecycle.attached().contains(seat) || state.phase == Phase::Ended {
             return;
+        }
+        if matches!(action, Action::Report { .. } | Action::Vouch(_)) {
+            self.reports_received[seat.index()] += 1;
+            self.owed_receipts.insert(seat);
         }
         match action {
             Action::Input { seq, payload } => {
@@ -261,6 +283,7 @@ impl Sequencer {
         }
         if has_turn {
             self.detector.flag(&mut self.record);
+            self.flag_withdrawn_snapshots();
             self.announce_snapshot();
         }
         self.detector.note_uncompared(&mut self.record);
@@ -277,6 +300,14 @@ impl Sequencer {
         true
     }
 
+    /// Takes the next receipt that is due after [`Sequencer::close`]: a seat, and how many reports and
+    /// vouches it has sent since it was attached. Send it once every record so far is saved.
+    pub fn next_receipt(&mut self) -> Option<(Seat, u64)> {
+        let seat = self.owed_receipts.iter().find(|&seat| !self.detector.has_backlog(seat))?;
+        self.owed_receipts.remove(seat);
+        Some((seat, self.reports_received[seat.index()]))
+    }
+
     /// Dates the start or the end of play, in a match that has just left phase `before`.
     fn note_times(&mut self, before: Phase, unix_s: u64) {
         if before == Phase::Waiting {
@@ -284,6 +315,13 @@ impl Sequencer {
         }
         if self.record.state.phase == Phase::Ending {
             self.record.league_note(LeagueNote::Ended { unix_s });
+        }
+    }
+
+    fn flag_withdrawn_snapshots(&mut self) {
+        let owed = self.record.state.snapshot_votes.owed_flags();
+        for flag in Vec::from_iter(owed.take(WITHDRAWAL_FLAGS_PER_TURN_MAX)) {
+            self.record.event(Event::Diverged(flag));
         }
     }
 
@@ -300,7 +338,7 @@ impl Sequencer {
         while !self.all_votes_closed {
             let state = &self.record.state;
             let electorate = SeatSet::all(self.spec.seats) - state.left;
-            let mut open = state.snapshot_votes.iter().filter(|vote| !vote.closed).peekable();
+            let mut open = state.snapshot_votes.iter().filter(|vote| !vote.is_closed()).peekable();
             self.all_votes_closed = open.peek().is_none();
             let complete = open.find(|vote| {
                 let waited = state.turns - vote.turn.max(self.first_turn);
@@ -319,9 +357,30 @@ impl Sequencer {
         self.uploads_idle = false;
     }
 
-    /// Takes the answer to a [`RoomEffect::Check`].
-    pub fn snapshot_checked(&mut self, turn: TurnNumber, seat: Seat, name: Option<PackedDigest>) {
-        self.uploads.checked(turn, seat, name);
+    /// The turns of the last snapshots that were withdrawn, of which a new feed must be told.
+    pub fn withdrawn_snapshots(&self) -> impl Iterator<Item = TurnNumber> {
+        self.record.state.snapshot_votes.withdrawn(0)
+    }
+
+    /// Takes the next withdrawal that the edges have not been told of. It need not be saved, so a
+    /// leader that can save nothing still heeds the disputes that it hears.
+    fn next_withdrawal(&mut self) -> Option<RoomEffect> {
+        let votes = &self.record.state.snapshot_votes;
+        let mut untold = votes.withdrawn(self.withdrawals_told);
+        let turn = untold.next()?;
+        self.withdrawals_told = votes.withdrawals - untold.len();
+        Some(RoomEffect::Withdraw { turn })
+    }
+
+    /// Takes the answer to a [`RoomEffect::Check`]: the name and length of the bytes that are kept, if
+    /// it passed.
+    pub fn snapshot_checked(
+        &mut self,
+        turn: TurnNumber,
+        seat: Seat,
+        kept: Option<(PackedDigest, u32)>,
+    ) {
+        self.uploads.checked(turn, seat, kept);
     }
 
     /// Notes that the caller no longer holds the bytes of this name.
@@ -358,7 +417,7 @@ impl Sequencer {
         room: &Room,
         upload_len_max: u32,
     ) -> Option<RoomEffect> {
-        let effect = self.detector.poll(now, room);
+        let effect = self.next_withdrawal().or_else(|| self.detector.poll(now, room));
         if effect.is_some() || self.uploads_idle {
             return effect;
         }

@@ -8,6 +8,7 @@ mod admin;
 mod admission;
 mod archive;
 mod client;
+mod clocks;
 mod cluster;
 mod create;
 mod edge_list;
@@ -35,6 +36,7 @@ mod wanted_cells;
 pub use client::{Client, ClientError};
 pub use error::Error;
 pub use http::{AUDIT_TARGET, AuditWriter, console, forbidden};
+pub use resolver::Resolver;
 
 use error::Result;
 use ironfield_protocol::NodeInfo;
@@ -162,6 +164,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     node.spawn(async |node| node.membership.keep_gossiping(&*node).await);
     node.spawn(async |node| node.membership.keep_holding_id(&*node).await);
     node.spawn(async |node| node.keep_looking_up_cells().await);
+    node.spawn(async |node| node.keep_clock_right().await);
     node.spawn(async |node| node.metrics.run_upkeep().await);
     if let Some(jobs) = archive_jobs {
         node.spawn(async |node| node.run_archive().await);

@@ -78,11 +78,14 @@ impl Target {
 /// The pools of connections to other nodes, one for each limit on connecting. A pool is replaced
 /// when the keys change.
 #[derive(Default)]
-pub struct PeerClient(Mutex<BTreeMap<Duration, (u64, reqwest::Client)>>);
+pub struct PeerClient {
+    pools: Mutex<BTreeMap<Duration, (u64, reqwest::Client)>>,
+    resolver: crate::Resolver,
+}
 
 impl PeerClient {
     pub fn get(&self, keys: &Keys, connect_timeout: Duration) -> reqwest::Result<reqwest::Client> {
-        let (mut made, version) = (self.0.lock().unwrap(), keys.version());
+        let (mut made, version) = (self.pools.lock().unwrap(), keys.version());
         if let Some((_, client)) =
             made.get(&connect_timeout).filter(|(made_for, _)| *made_for == version)
         {
@@ -93,7 +96,7 @@ impl PeerClient {
         let client = reqwest::Client::builder()
             .tls_backend_preconfigured(tls)
             .no_proxy()
-            .dns_resolver(crate::resolver::Resolver)
+            .dns_resolver(self.resolver.clone())
             .redirect(reqwest::redirect::Policy::none())
             .http2_prior_knowledge()
             .connect_timeout(connect_timeout)
@@ -200,7 +203,7 @@ impl Node {
     /// The URLs of the hosts of `cell`, in the order in which to try them. Each node has a stable
     /// order of its own, so it needs only one connection to a cell, and the callers spread over
     /// that cell's hosts.
-    fn entry_points_of(&self, cell: CellId) -> Vec<String> {
+    pub(crate) fn entry_points_of(&self, cell: CellId) -> Vec<String> {
         let view = self.membership.view();
         let mut urls: Vec<_> = view.hosts(cell).into_iter().filter_map(|h| h.api).collect();
         urls.extend(view.record(cell).into_iter().flat_map(|record| record.contacts.clone()));
@@ -259,24 +262,6 @@ mod tests {
         let urls = ["busy", "slow 1", "slow 2", "slow 3"].map(String::from).into();
         assert!(call_in_turn(urls, Identity::default(), liveness, call).await.is_ok());
         assert_eq!(*allowed_ms.lock().unwrap(), [1100, 1100, 2200, 4400]);
-    }
-
-    /// The lookups of dead nodes' names can fill any pool of threads that they share with other work.
-    #[test]
-    fn looking_up_a_name_needs_none_of_the_runtimes_threads() {
-        let mut runtime = tokio::runtime::Builder::new_current_thread();
-        runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
-            let (_release, released) = std::sync::mpsc::channel::<()>();
-            tokio::task::spawn_blocking(move || released.recv());
-            let dir = tempfile::tempdir().unwrap();
-            let (keys, pools) = (Keys::generate(dir.path(), &[]).unwrap(), PeerClient::default());
-            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let url = format!("https://localhost:{}", listener.local_addr().unwrap().port());
-            tokio::select! {
-                _ = listener.accept() => {}
-                answer = pools.get(&keys, Duration::from_secs(20)).unwrap().get(url).send() => panic!("{answer:?}"),
-            }
-        });
     }
 
     #[tokio::test]

@@ -65,15 +65,9 @@ impl Registry {
     ) -> Registry {
         let registry = Registry { membership, etcd: etcd.clone(), secrets: Arc::new(secrets) };
         if let Some(etcd) = etcd {
-            registry.membership.update(|view| !std::mem::replace(&mut view.awaits_registry, true));
             tokio::spawn(registry.clone().follow_for_ever(etcd));
         }
         registry
-    }
-
-    /// Whether there may be cells that this node has not heard of.
-    pub fn has_etcd(&self) -> bool {
-        self.etcd.is_some()
     }
 
     /// Records in etcd that the cell of `record` is retired.
@@ -139,6 +133,9 @@ impl Registry {
                 let key = node_key(cell, entry.info.id);
                 etcd.put(&key, &published.secrets.sign(&key, &entry)?).await?;
                 published.note_written(entry);
+            }
+            for id in published.take_forgotten(&view).into_iter().filter(|_| may_write) {
+                etcd.delete(&node_key(cell, id)).await?;
             }
             metrics::gauge!("ironfield_registry_up").set(1);
             *pause = RETRY_MIN;

@@ -6,6 +6,7 @@ use crate::group::history::turns_in_memory;
 use crate::ids::EdgeId;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
+use ironfield_core_room::Sequencer;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{MatchId, Seat, SeatSet, TurnNumber};
@@ -72,6 +73,9 @@ impl Leading<'_> {
         for seat in SeatSet::all(hosted.room.spec().seats).iter() {
             feed.tell_of_revocation(&hosted.room, seat, self.cx);
         }
+        for turn in led.sequencer.iter().flat_map(Sequencer::withdrawn_snapshots) {
+            self.cx.out.edge(edge, &ToEdge::SnapshotWithdrawn { feed: id, turn });
+        }
         for bytes in missed {
             self.cx.out.edge(edge, &ToEdge::Turn { feed: id, bytes });
         }
@@ -134,6 +138,9 @@ impl Leading<'_> {
                 {
                     sequencer.find_snapshot(now, &hosted.room, name, before);
                 }
+            }
+            ToHost::Confirm { .. } => {
+                self.tell_once_confirmed(feed, slot, ToEdge::Confirmed { feed: id });
             }
             ToHost::FetchSnapshot { name, offset, .. } => {
                 let packed = self.cx.snapshots.get((hosted.id, name));

@@ -25,6 +25,10 @@ pub struct Disk {
     pub unreadable: BTreeMap<SegmentId, u8>,
     /// Whether the next start finds that batches before these were lost without a trace.
     pub has_gap: bool,
+    /// The summary of each batch of the current run.
+    pub summaries: BTreeMap<BatchNumber, Vec<u8>>,
+    /// The summaries of the newest batches, whose records the next start finds damaged.
+    pub damaged_end: Vec<u8>,
     /// The restart marker that the last run left.
     pub marker: Option<Marker>,
 }
@@ -40,6 +44,8 @@ pub struct Twin(Host, Disk);
 #[derive(Default)]
 pub struct Cell {
     pub now: Time,
+    /// What the wall clock showed at the start.
+    pub unix_s: u64,
     pub disks: BTreeMap<NodeId, Disk>,
     pub cut_off: BTreeSet<NodeId>,
     /// These hosts avoid leading from their next start.
@@ -66,6 +72,10 @@ pub struct Cell {
     pub turns: Vec<(Time, Vec<u8>)>,
     /// Each relayed turn, and when it came.
     pub relayed: Vec<(Time, Vec<u8>)>,
+    /// For each revocation that came by relay, how many turns had been relayed before it.
+    pub relayed_before_revocations: Vec<usize>,
+    pub receipts: Vec<u64>,
+    pub confirmations: usize,
     /// The turns of each page.
     pub pages: Vec<Vec<Vec<u8>>>,
     /// For each feed that was opened, how many old turns came with it.
@@ -126,6 +136,9 @@ impl Cell {
             restored.batch(bytes);
             *number = 0;
         }
+        if !disk.damaged_end.is_empty() {
+            restored.summary(&std::mem::take(&mut disk.damaged_end));
+        }
         disk.segments.keys().for_each(|&segment| restored.segment(segment));
         let mut config = Config {
             compact_every: Duration::from_secs(2),
@@ -154,6 +167,15 @@ impl Cell {
 
     pub fn stop(&mut self, id: NodeId) {
         self.hosts.remove(&id);
+    }
+
+    /// Damages the batch of this host's log that holds this turn, and loses all later ones.
+    pub fn lose_from_turn(&mut self, host: NodeId, turn: usize) {
+        let (turn, disk) = (&self.turns[turn].1, self.disks.get_mut(&host).unwrap());
+        let holds_it = |bytes: &[u8]| bytes.windows(turn.len()).any(|window| window == turn);
+        let at = disk.batches.iter().position(|(_, bytes)| holds_it(bytes)).unwrap();
+        disk.damaged_end = disk.summaries[&disk.batches[at].0].clone();
+        disk.batches.truncate(at);
     }
 
     /// Freezes a host, and leaves its id to another process.
@@ -258,6 +280,7 @@ impl Cell {
         self.now += time;
         let mut effects = Vec::new();
         for (&id, host) in &mut self.hosts {
+            host.set_unix_s(self.unix_s + (self.now - Time::ZERO).as_secs());
             host.tick(self.now);
             effects.extend(std::iter::from_fn(|| host.poll()).map(|effect| (id, effect)));
         }
@@ -322,7 +345,8 @@ impl Cell {
                 frame::each(&frames).flatten().for_each(|body| self.at_edge(from, body));
             }
             Effect::Log { .. } if self.full_disks.contains(&from) => {}
-            Effect::Log { batch, bytes, .. } => {
+            Effect::Log { batch, bytes, summary } => {
+                disk.summaries.insert(batch, summary);
                 disk.marker = Some(Marker { run: self.runs[&from], batch });
                 disk.batches.push((batch, bytes));
                 self.give(from, Input::Logged(batch));
@@ -360,7 +384,12 @@ impl Cell {
                 self.attached.push(feed);
                 self.first_seqs.push(first_seq);
             }
+            ToEdge::Receipt { reports, .. } => self.receipts.push(reports),
+            ToEdge::Confirmed { .. } => self.confirmations += 1,
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
+            ToEdge::Revoked { feed: FeedId(0), .. } => {
+                self.relayed_before_revocations.push(self.relayed.len());
+            }
             ToEdge::Revoked { feed, .. } => self.revoked.push(feed),
             ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),
             _ => {}

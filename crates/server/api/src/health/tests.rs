@@ -41,10 +41,13 @@ fn sound_cell() -> Evidence {
         let info = NodeInfo { id, peer_address: Some("host:7001".into()), ..NodeInfo::default() };
         NodeReport {
             has_expired_certificate: false,
+            keys: Default::default(),
+            unix_s: Some(0),
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
                 ready: true,
                 awaits_init: false,
+                versions: Vec::new(),
                 hosts: HOSTS.map(host_view).into(),
                 groups: vec![group],
                 segments_missing: 0,

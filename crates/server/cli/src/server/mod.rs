@@ -15,7 +15,7 @@ use ironfield_server_archive::{Archive, Home, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Registry};
 use ironfield_server_net::{Faults, Keys};
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,15 +45,22 @@ pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
     // The first call raises the limit on descriptors. It is made here, before there is any thread
     // that would have to wait for it.
     ironfield_server_net::Descriptors::shares();
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(BLOCKING_THREADS_MAX)
-        .thread_name("api-blocking")
-        .on_thread_start(lower_priority)
-        .build()?;
+    let runtime = runtime()?;
     let result = runtime.block_on(serve(node, host));
     runtime.shutdown_timeout(Duration::from_secs(1));
     result.map(|()| ExitCode::SUCCESS)
+}
+
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        // A task that another thread has woken is a request in progress. By default those get one
+        // turn in 31 while new connections keep this thread busy, so a crowd would starve them.
+        .global_queue_interval(1)
+        .max_blocking_threads(BLOCKING_THREADS_MAX)
+        .thread_name("api-blocking")
+        .on_thread_start(lower_priority)
+        .build()
 }
 
 fn lower_priority() {
@@ -101,7 +108,8 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let opener = Identity { cluster, cell: me.cell, founding: None, node: Some(me.id) };
     let owner = args.data.as_ref().map(|data| ironfield_server_storage::check_owner(data, opener));
     let founding = owner.transpose()?.flatten().and_then(|owner| owner.founding);
-    let membership = Membership::of_process(me, cluster, founding, args.format_max());
+    let membership =
+        Membership::of_process(me, cluster, founding, args.format_max(), etcd.is_some());
     if let Some(data) = &args.data {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
         membership.restore(data);
@@ -200,10 +208,18 @@ fn start_host(
         (keys.cluster()?.to_string(), host.tuning(node).disk_reserve_bytes);
     let home = Home { cluster, data: data.clone(), reserve_bytes };
     let archive = Archive::new(store, home, host.retention_days);
+    let listener = listen("peer-address", host.peer_address)?;
+    let mut local = listener.local_addr()?;
+    match local {
+        _ if !local.ip().is_unspecified() => {}
+        SocketAddr::V4(_) => local.set_ip(Ipv4Addr::LOCALHOST.into()),
+        SocketAddr::V6(_) => local.set_ip(Ipv6Addr::LOCALHOST.into()),
+    }
+    membership.update(|view| view.set_local_peer_address(local.to_string()));
     let config = ironfield_server_host::Config {
         replica: host.replica(node),
         data,
-        listener: listen("peer-address", host.peer_address)?,
+        listener,
         membership: membership.clone(),
         keys: (!node.plaintext).then(|| keys.clone()),
         faults: faults.clone(),
@@ -238,4 +254,22 @@ fn start_edge(
         tuning: node.edge_tuning(),
     };
     ironfield_server_edge::start(config).context("cannot listen for clients")
+}
+
+#[test]
+fn tasks_that_other_threads_wake_do_not_wait_behind_a_crowd_of_local_ones() {
+    let (order, done) = std::sync::mpsc::channel();
+    let runtime = runtime().unwrap();
+    runtime.block_on(async {
+        let spawn = |is_remote: bool| {
+            let order = order.clone();
+            runtime.spawn(async move { order.send(is_remote).unwrap() })
+        };
+        let crowd: Vec<_> = (0..1000).map(|_| spawn(false)).collect();
+        std::thread::scope(|scope| drop(scope.spawn(|| (0..100).for_each(|_| drop(spawn(true))))));
+        for task in crowd {
+            task.await.unwrap();
+        }
+    });
+    assert_eq!(done.try_iter().take(200).filter(|&is_remote| is_remote).count(), 100);
 }

@@ -71,7 +71,9 @@ fn a_host_that_may_have_the_last_copy_of_a_replay_is_removed_only_once_its_loss_
     grow(&mut lab, &[4]);
     lab.kill(3);
     [1, 2, 4].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
-    [1, 2].into_iter().for_each(|host| std::fs::remove_dir_all(folder(&lab, host)).unwrap());
+    for host in [1, 2] {
+        std::fs::rename(folder(&lab, host), lab.path(&format!("gone-{host}"))).unwrap();
+    }
     give_up(&lab, &[3]);
     [1, 2, 4].into_iter().for_each(|host| lab.switch(host, "archive_down off"));
     await_refusal(&lab, 3, "may have the last copies");

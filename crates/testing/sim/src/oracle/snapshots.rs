@@ -10,8 +10,9 @@ use ironfield_protocol::{Digest, PassGeneration, Seat, SeatSet, Time, TurnNumber
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// How long an edge whose path to the leader has failed may go on serving a withdrawn snapshot.
-const WITHDRAWN_WITHIN: Duration = Duration::from_secs(3);
+/// How long a client may go on playing from a snapshot that has lost its backing. It is told ahead
+/// of the next turn, unless it is between connections or its edge is cut off from the leader.
+const TOLD_WITHIN: Duration = Duration::from_secs(5);
 
 /// A claim, and the pass of the player who made it.
 pub struct Vouch {
@@ -30,9 +31,9 @@ pub struct Served {
 }
 
 impl Served {
-    /// Whether the servers must have known, when this was asked for, of what happened at `time`.
-    fn comes_well_after(self, time: Time) -> bool {
-        self.asked_at - time > WITHDRAWN_WITHIN
+    /// Whether this was asked for after `time`, so the servers must heed what had happened by then.
+    fn comes_after(self, time: Time) -> bool {
+        self.asked_at > time
     }
 }
 
@@ -43,8 +44,7 @@ fn vouches(model: &MatchModel, turn: TurnNumber, digest: Digest) -> impl Iterato
 
 /// Checks a snapshot at the moment when a client has received it.
 pub fn check_attested(model: &MatchModel, served: Served) -> Verdict {
-    let stands =
-        |it: &&Vouch| !served.comes_well_after(model.orders.revoked_at(it.seat, it.generation));
+    let stands = |it: &&Vouch| !served.comes_after(model.orders.revoked_at(it.seat, it.generation));
     let standing: Vec<_> = vouches(model, served.turn, served.digest).filter(stands).collect();
     let seats: SeatSet = standing.iter().map(|it| it.seat).collect();
     // An official names a substitute by its generation, so two seats' substitutes may be one player.
@@ -55,12 +55,33 @@ pub fn check_attested(model: &MatchModel, served: Served) -> Verdict {
     })
 }
 
+/// Checks that a client which has been given a turn that closed at `closed` may still be playing
+/// from this snapshot: it stood a while before then, or its vote may have been forgotten.
+pub fn check_still_backed(model: &MatchModel, served: Served, closed: Time) -> Verdict {
+    let (Served { turn, digest, .. }, by) = (served, closed - TOLD_WITHIN);
+    let kept_until = model.closed(turn + 4 * model.spec.snapshot_every_turns);
+    let is_past = |time: Time| time < by.min(kept_until - TOLD_WITHIN);
+    let has_recanted = |vouch: &Vouch| {
+        let others = model.reports.iter().filter(|it| (it.seat, it.turn) == (vouch.seat, turn));
+        let mut heard =
+            others.filter(|it| it.hash != vouch.claim.hash).map(|it| model.heard_by(it));
+        heard.any(|by| by.is_some_and(|by| is_past(model.closed(by))))
+    };
+    let stands = |it: &&Vouch| {
+        !is_past(model.orders.revoked_at(it.seat, it.generation)) && !has_recanted(it)
+    };
+    let backers: SeatSet = vouches(model, turn, digest).filter(stands).map(|it| it.seat).collect();
+    require("P15", backers.len() >= 2, || {
+        format!("the withdrawn snapshot of turn {turn} is in use")
+    })
+}
+
 pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
     tally.add("snapshots served", model.served.len() as u64);
     for &served in &model.served {
         let Served { turn, digest, .. } = served;
         let backers: SeatSet = vouches(model, turn, digest).map(|it| it.seat).collect();
-        let in_time = |by| by <= turn + PROMPT_TURNS || served.comes_well_after(model.closed(by));
+        let in_time = |by| by <= turn + PROMPT_TURNS || served.comes_after(model.closed(by));
         let reports = model.reports.iter().filter(|report| report.turn == turn);
         let heard = reports.filter(|report| model.heard_by(report).is_some_and(in_time));
         let mut hashes = vouches(model, turn, digest).map(|it| it.claim.hash);
@@ -70,6 +91,7 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
             !backers.contains(report.seat) || forged_hash.is_some_and(|hash| hash != report.hash)
         });
         let rivals: SeatSet = against.map(|report| report.seat).collect();
+        let rivals = rivals | (model.electorates[&turn] - backers);
         let what = || format!("the snapshot of turn {turn} was served against {rivals:?}");
         require("P16", rivals.len() < backers.len(), what)?;
         tally.add("forgeries served before they were disputed", forged_hash.is_some().into());
