@@ -14,11 +14,13 @@ from the last copy of a batch that had been stored.
 
 ## Fix
 
-A host writes a batch to its own folder only once another has it.
+A host writes a batch to its own folder only once another has it. A damaged batch that has no other copy all the same is
+dropped if a later one shows that its write had failed. Otherwise `health` names the file.
 
 ## Test
 
-`a_batch_is_not_written_here_unless_another_host_has_it`.
+`a_batch_is_not_written_here_unless_another_host_has_it`,
+`a_damaged_batch_is_dropped_if_the_next_one_shows_that_it_never_counted`.
 
 ## Cost
 

@@ -46,7 +46,9 @@ pub async fn serve<T: Transfer>(node: &Node, request: &str, body: Body) -> Resul
     let request = BASE64.decode(request).map_err(Error::bad_request)?;
     let request = node.membership.versions().newest().read_tagged::<T>(&request);
     let (_, request) = request.map_err(|why| Error::caused_by("the request", why))?;
-    let sent = streaming::spool(body.into_data_stream().map_err(io::Error::other), &node.scratch);
+    // What is sent is for the archive, which may use the reserve since it frees more.
+    let sent =
+        streaming::spool(body.into_data_stream().map_err(io::Error::other), &node.scratch, 0);
     let sent = sent.await.map_err(|error| Error::caused_by("receiving a file", error))?;
     Ok(match request.handle(node, unless_empty(sent)).await? {
         Some(blob) => Body::from_stream(streaming::chunks(blob)).into_response(),
@@ -60,6 +62,11 @@ fn unless_empty(blob: Blob) -> Option<Blob> {
 }
 
 impl Node {
+    /// The free space that a replay on its way to or from a client must leave.
+    pub(crate) fn reserve_bytes(&self) -> u64 {
+        self.host.as_ref().map_or(0, |host| host.archive.store().reserve_bytes)
+    }
+
     /// Calls one node, which may be this one.
     pub(crate) async fn transfer<T: Transfer>(
         &self,
@@ -89,7 +96,8 @@ impl Node {
                 return Ok(Err(Error(response.json().await?)));
             }
             let chunks = response.bytes_stream().err_into::<anyhow::Error>();
-            anyhow::Ok(Ok(unless_empty(streaming::spool(chunks, &self.scratch).await?)))
+            let file = streaming::spool(chunks, &self.scratch, self.reserve_bytes()).await?;
+            anyhow::Ok(Ok(unless_empty(file)))
         };
         let answer = exchange.await;
         self.membership.liveness().on_call(url, answer.is_ok());

@@ -111,7 +111,7 @@ impl Archive {
     /// The folder may share its disk with the data directory, so repair stays well clear of the reserve.
     pub(crate) async fn ensure_room(&self, bytes: u64) -> Result<()> {
         let free = self.store.in_folder(|folder| folder.free_bytes()).await?;
-        let kept = self.identity.home.reserve_bytes / 2 * 3;
+        let kept = self.store.reserve_bytes / 2 * 3;
         anyhow::ensure!(free >= kept + bytes, "its disk has no room for more copies");
         Ok(())
     }

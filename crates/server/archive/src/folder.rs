@@ -32,8 +32,11 @@ impl Folder {
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
-        let disk = rustix::fs::statvfs(&self.root)?;
-        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+        crate::free_bytes(&self.root)
+    }
+
+    pub fn delete(&self, name: Name) -> io::Result<()> {
+        unless_missing(fs::remove_file(self.path(name))).map(drop)
     }
 
     /// The folder as an object store.

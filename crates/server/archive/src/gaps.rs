@@ -82,7 +82,11 @@ impl Archive {
             let date = self.date_of_new_object()?;
             let hosts = self.other_keepers(cell, |_| true).chain([cell.me()]);
             let puts = join_all(hosts.map(|host| cell.put(host, name, file.clone(), date))).await;
-            ensure!(puts.iter().any(Result::is_ok), "the archive takes no object");
+            let path = layout::path(self.store.cell, name);
+            ensure!(
+                puts.iter().any(Result::is_ok),
+                "cannot write {path}; if it is still listed, delete it first"
+            );
             tracing::warn!(?name, "an operator has accepted the loss of a batch of the feed");
             self.gaps.all().remove(&name);
             is_changed = true;

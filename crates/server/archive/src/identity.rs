@@ -39,12 +39,12 @@ pub struct Home {
     pub cluster: String,
     /// The host's data directory.
     pub data: PathBuf,
-    /// The free space that the host keeps for its matches, and that repair must not take.
+    /// The free space that the host keeps for its matches, and that neither repair nor downloads may take.
     pub reserve_bytes: u64,
 }
 
 pub struct Identity {
-    pub home: Home,
+    home: Home,
     state: Mutex<State>,
 }
 

@@ -67,7 +67,8 @@ pub struct Archive {
 
 impl Archive {
     /// `retention` is how long this host would keep replays. `None` is for ever.
-    pub fn new(store: Store, home: Home, retention: Option<Duration>) -> Archive {
+    pub fn new(mut store: Store, home: Home, retention: Option<Duration>) -> Archive {
+        store.reserve_bytes = home.reserve_bytes;
         let identity = identity::Identity::new(&store, home, retention);
         let (gaps, ingest, monitor, clock) = Default::default();
         Archive { store, identity, gaps, ingest, monitor, clock }
@@ -96,6 +97,11 @@ async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> std::io::Result<T> + Send + 'static,
 ) -> std::io::Result<T> {
     tokio::task::spawn_blocking(work).await?
+}
+
+fn free_bytes(path: &std::path::Path) -> std::io::Result<u64> {
+    let disk = rustix::fs::statvfs(path)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
 fn random() -> u64 {

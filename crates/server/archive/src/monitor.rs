@@ -231,11 +231,12 @@ impl Archive {
         let hosts = cell.keepers();
         let unmarked = *self.store.standing() == Standing::Filling;
         let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's".into());
-        let damaged = self.store.damaged().len();
-        match damaged {
-            0 => self.monitor.state().problem(&hosts).or(unmarked),
-            count => Some(format!("has damaged files in its archive, not yet replaced: {count}")),
-        }
+        let damaged = self.store.damaged().clone();
+        let Some(&first) = damaged.first() else {
+            return self.monitor.state().problem(&hosts).or(unmarked);
+        };
+        let (count, path) = (damaged.len(), crate::layout::path(self.store.cell, first));
+        Some(format!("has damaged files in its archive, not yet replaced: {count}, such as {path}"))
     }
 
     pub fn answer_probe(&self, probe: Probe) -> ProbeAnswer {

@@ -1,7 +1,7 @@
 //! Reads every object in the folder back, slowly and for ever, and replaces those that are damaged.
 
 use crate::anti_entropy::COPY_BYTES_PER_S;
-use crate::{Archive, Cell, Lookup, Name, Pacer, Result};
+use crate::{Archive, Batch, Cell, Lookup, Name, Pacer, Result, read_json};
 use std::time::{Duration, Instant};
 
 /// The most bytes that the scrub reads in a second. After each scan of the folder, it rests for
@@ -115,7 +115,22 @@ impl Archive {
             pacer.book(Duration::from_secs_f64(blob.size() as f64 / COPY_BYTES_PER_S)).await;
             self.store.put(name, blob, archived_unix_s).await?;
             metrics::counter!("ironfield_archive_copies_restored_total").increment(1);
+        } else if self.is_disowned(name).await? {
+            tracing::warn!(?name, "dropping a damaged batch whose write had failed");
+            self.store.in_folder(move |folder| folder.delete(name)).await?;
+            self.store.damaged().remove(&name);
         }
         Ok(())
+    }
+
+    /// Whether this is a batch that a later one passes over. Its events were then written again.
+    async fn is_disowned(&self, name: Name) -> Result<bool> {
+        let Name::Batch { stream, number } = name else { return Ok(false) };
+        let later = self.store.batches(stream, number + 1, 1).await?;
+        let Some(&next) = later.first() else { return Ok(false) };
+        let Some(file) = self.store.get(Name::Batch { stream, number: next }).await?.found() else {
+            return Ok(false);
+        };
+        Ok(read_json::<Batch>(file).await?.previous.is_none_or(|previous| previous < number))
     }
 }

@@ -62,6 +62,8 @@ pub struct Store {
     standing: Mutex<Standing>,
     pub(crate) cell: CellId,
     scratch: PathBuf,
+    /// The free space that objects on their way must leave there.
+    pub reserve_bytes: u64,
     faults: Faults,
     /// Held while a damaged file is replaced, so that its replacement is not replaced in turn.
     repairing: tokio::sync::Mutex<()>,
@@ -89,7 +91,17 @@ impl Store {
         let is_bucket = matches!(place, Place::Bucket(_));
         let place_name = if is_bucket { archive.trim_end_matches('/') } else { FOLDERS }.into();
         let standing = Mutex::new(Standing::Alone);
-        Ok(Store { place, place_name, standing, cell, scratch, faults, repairing, damaged })
+        Ok(Store {
+            place,
+            place_name,
+            standing,
+            cell,
+            scratch,
+            reserve_bytes: 0,
+            faults,
+            repairing,
+            damaged,
+        })
     }
 
     /// Whether the objects are in a folder. Unlike a bucket, a folder may die with this machine.
@@ -268,7 +280,7 @@ impl Store {
             Err(object_store::Error::NotFound { .. }) => Ok(Lookup::Absent),
             found => {
                 let chunks = found?.into_stream().err_into::<anyhow::Error>();
-                streaming::spool(chunks, &self.scratch).await.map(Lookup::Found)
+                streaming::spool(chunks, &self.scratch, self.reserve_bytes).await.map(Lookup::Found)
             }
         }
     }

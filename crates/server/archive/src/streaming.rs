@@ -36,18 +36,25 @@ pub fn chunks(blob: Blob) -> impl Stream<Item = io::Result<Bytes>> + Send {
     }
 }
 
-/// Collects a stream into a blob, which goes to a file in `scratch` if it is large.
+/// Collects a stream into a blob, which goes to a file in `scratch` if it is large. It fails
+/// rather than leave that disk with less than `keep_free` bytes.
 pub async fn spool<E: From<io::Error>>(
     chunks: impl Stream<Item = Result<Bytes, E>>,
     scratch: &Path,
+    keep_free: u64,
 ) -> Result<Blob, E> {
     let (mut chunks, mut writer) = (pin!(chunks), BlobWriter::new(scratch));
     let mut has_spilled = false;
     while let Some(chunk) = chunks.try_next().await? {
         if writer.would_spill(chunk.len()) {
-            writer = SCRATCH
-                .run(chunk.len() as u64, move || writer.write_all(&chunk).map(|()| writer))
-                .await?;
+            let (bytes, scratch) = (chunk.len() as u64, scratch.to_owned());
+            let write = move || {
+                if crate::free_bytes(&scratch)? < keep_free {
+                    return Err(io::ErrorKind::StorageFull.into());
+                }
+                writer.write_all(&chunk).map(|()| writer)
+            };
+            writer = SCRATCH.run(bytes, write).await?;
             has_spilled = true;
         } else {
             writer.write_all(&chunk)?;

@@ -43,8 +43,8 @@ async fn within<T>(limit: Duration, read: impl Future<Output = Result<T>>) -> Re
 }
 
 /// Reads a body that may be too large for memory. A large one goes to a file in `scratch`.
-pub async fn file(body: Body, bytes_max: usize, scratch: &Path) -> Result<Blob> {
-    within(FILE_TIMEOUT, streaming::spool(bounded(body, bytes_max), scratch)).await
+pub async fn file(body: Body, bytes_max: usize, scratch: &Path, keep_free: u64) -> Result<Blob> {
+    within(FILE_TIMEOUT, streaming::spool(bounded(body, bytes_max), scratch, keep_free)).await
 }
 
 /// A body that is taken for JSON, whatever the content type says. An empty body stands for `{}`.

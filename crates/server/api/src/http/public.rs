@@ -126,7 +126,7 @@ async fn resume(
     body: Body,
 ) -> Result<impl IntoResponse> {
     let _slot = node.limits.shares.take(api_key, Resource::Upload).await?;
-    let file = extract::file(body, BODY_BYTES_MAX, &node.scratch).await?;
+    let file = extract::file(body, BODY_BYTES_MAX, &node.scratch, node.reserve_bytes()).await?;
     let policy = request.policy();
     let ResumeMatch { turns, label, cell, ticket_ttl_s, .. } = request;
     let ((header, log), players) =

@@ -76,3 +76,30 @@ async fn a_batch_that_is_listed_and_cannot_be_found_is_reported_until_it_is_no_l
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_damaged_batch_is_dropped_if_the_next_one_shows_that_it_never_counted() {
+    in_a_cell(async |cell| {
+        let host = cell.host(0);
+        let store = host.archive().store();
+        // Batch 0 of both streams is on this host alone, and only the second stream's was stored.
+        for (stream, previous) in [(1, "null"), (2, "0")] {
+            let next = format!(r#"{{"previous":{previous},"events":[]}}"#);
+            store
+                .put(Name::Batch { stream, number: 1 }, Blob::Memory(next.into()), u32::MAX.into())
+                .await
+                .unwrap();
+            let name = Name::Batch { stream, number: 0 };
+            fs::write(host.path(name), b"torn").unwrap();
+            assert_eq!(store.checksum_of(name).await.unwrap(), Lookup::Unreadable);
+        }
+        let exists = |stream| host.path(Name::Batch { stream, number: 0 }).exists();
+        until("it is dropped", async || !exists(1)).await;
+        let is_named = async || {
+            host.archive().problem(&host).unwrap().contains("1, such as feed/0/2/0/0.json")
+        };
+        until("the other is named", is_named).await;
+        assert!(exists(2));
+    })
+    .await;
+}

@@ -85,3 +85,19 @@ fn a_client_that_sends_its_whole_body_before_it_reads_still_gets_the_refusal() {
     let bad_query = "POST /v1/matches/from-replay?turns=many";
     assert_eq!(status_of(&mut request(&lab, 1, bad_query, &body)), "400");
 }
+
+#[test]
+fn a_replay_on_its_way_takes_none_of_the_room_that_a_host_keeps_for_its_matches() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let (mut lab, old) =
+        (lab.with_cell(&format!("{HASTY} --archive s3://bucket/league")), recorded(2));
+    let route = format!("GET /v1/matches/{}/replay", archived(&lab, &old).status.id);
+    lab.kill(3);
+    // A reserve that no disk has.
+    lab.server(3).arguments.push("--disk-reserve-mib=4000000000".into());
+    lab.start(3);
+    let answer = crate::lab::until("it answers", || lab.api(3).unchecked(&route, None, vec![]));
+    assert_eq!((answer.status, lab.api(2).call(&route).status), (503, 200));
+}
