@@ -62,9 +62,9 @@ pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
 pub fn check(name: Name, blob: &Blob) -> Option<Checksum> {
     let hash = match name {
         Name::Replay(id) => verify_replay(blob).ok()?.filter(|_| may_be_replay_of(id, blob)),
-        Name::Status(_) | Name::Batch { .. } => {
+        Name::Status(_) | Name::Batch { .. } | Name::InheritedBatch { .. } => {
             let file = read_all(blob).ok()?;
-            verify_json(&file).filter(|_| may_be_named(name, &file))
+            verify_json(&file).filter(|_| may_be_named(name.as_written(), &file))
         }
     };
     Some(Checksum(hash?.into()))

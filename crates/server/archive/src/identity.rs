@@ -152,7 +152,7 @@ impl Archive {
             let all: Vec<_> = hosts.values().collect();
             let (record, verdict) = judge(&state.own, &all, &self.setting(cell));
             state.own.record = record;
-            self.heed(&mut state, &verdict, all.iter().any(|it| it.mark != Lookup::Unreadable));
+            self.heed(&mut state, &verdict, &all);
             verdict
         };
         if verdict == Verdict::Unmarked
@@ -171,7 +171,8 @@ impl Archive {
         Setting { cluster: &self.identity.home.cluster, is_founded: cell.is_founded(), hosts }
     }
 
-    fn heed(&self, state: &mut State, verdict: &Verdict, is_any_in_reach: bool) {
+    fn heed(&self, state: &mut State, verdict: &Verdict, all: &[&Whereabouts]) {
+        let is_any_in_reach = all.iter().any(|host| host.mark != Lookup::Unreadable);
         let mut standing = self.store.standing();
         let recorded = state.own.record.as_ref().map(|it| Standing::Confirmed(it.mark.clone()));
         let is_let_in = matches!(verdict, Verdict::Right | Verdict::Unfilled);
@@ -200,7 +201,9 @@ impl Archive {
                  archives nothing"
             )),
         };
-        if matches!(verdict, Verdict::Wrong(_)) && recorded.is_some() && problem != state.problem {
+        // A host that has heard no other yet may only have an empty folder, which they will fill.
+        let is_sure = recorded.is_some() && all.len() > 1;
+        if matches!(verdict, Verdict::Wrong(_)) && is_sure && problem != state.problem {
             tracing::error!(problem, "this host's archive is not the cell's");
         }
         (*standing, state.problem) = (Standing::Doubted, problem);

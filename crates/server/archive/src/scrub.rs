@@ -126,7 +126,7 @@ impl Archive {
     /// Whether this is a batch that a later one passes over. Its events were then written again.
     async fn is_disowned(&self, name: Name) -> Result<bool> {
         let Name::Batch { stream, number } = name else { return Ok(false) };
-        let later = self.store.batches(stream, number + 1, 1).await?;
+        let later = self.store.batches(self.store.cell, stream, number + 1, 1).await?;
         let Some(&next) = later.first() else { return Ok(false) };
         let Some(file) = self.store.get(Name::Batch { stream, number: next }).await?.found() else {
             return Ok(false);

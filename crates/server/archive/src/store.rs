@@ -302,10 +302,10 @@ impl Store {
         Ok(blocking(move || Ok(summary.difference(&names))).await?)
     }
 
-    /// The feed's streams, in order.
-    pub async fn streams(&self) -> Result<Vec<u64>> {
+    /// The streams of a cell's feed, in order.
+    pub async fn streams(&self, cell: CellId) -> Result<Vec<u64>> {
         ensure!(*self.standing() != Standing::Filling, "this folder is still being filled");
-        let streams = self.numbers_in(format!("{FEED}/{}", self.cell), "").await?;
+        let streams = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
         ensure!(
             !streams.is_empty() || self.is_in_place().await?,
             "the archive is not in its place"
@@ -314,8 +314,14 @@ impl Store {
     }
 
     /// The numbers of a stream's batches from `from` on: at least `enough` of them, or all.
-    pub async fn batches(&self, stream: u64, from: u64, enough: usize) -> Result<Vec<u64>> {
-        let (path, mut numbers) = (Partition::Stream(stream).path(self.cell), Vec::new());
+    pub async fn batches(
+        &self,
+        cell: CellId,
+        stream: u64,
+        from: u64,
+        enough: usize,
+    ) -> Result<Vec<u64>> {
+        let (path, mut numbers) = (Partition::Stream(stream).path(cell), Vec::new());
         for shelf in self.numbers_in(path.clone(), "").await? {
             if shelf >= from / BATCHES_PER_SHELF && numbers.len() < enough {
                 let shelved = self.numbers_in(format!("{path}/{shelf}"), ".json").await?;
@@ -325,22 +331,42 @@ impl Store {
         Ok(numbers)
     }
 
-    /// Every stream, with the next few of its batches from its place in `cursor` on. Those are `None`
+    /// Leaves a token, by which a host of another cell can tell that it sees this very store.
+    pub async fn leave_token(&self, token: u64) -> Result<()> {
+        let path = format!("{}/{token}", layout::tokens_path(self.cell));
+        match &self.place {
+            Place::Folder(..) => self.in_folder(move |folder| folder.create_empty(&path)).await,
+            Place::Bucket(bucket) => {
+                bucket.create(&path.into(), Blob::Memory(Default::default())).await
+            }
+        }
+    }
+
+    /// The tokens that hosts of `cell` have left here.
+    pub async fn tokens(&self, cell: CellId) -> Result<Vec<u64>> {
+        self.numbers_in(layout::tokens_path(cell), "").await
+    }
+
+    /// Every stream of `cells`, with the next few of its batches from its place in `cursor` on. Those are `None`
     /// if time ran out. The order is random, so that the next call reaches others.
     pub async fn next_batches(
         &self,
+        cells: &[CellId],
         cursor: &BTreeMap<u64, u64>,
         enough: usize,
-    ) -> Result<Vec<(u64, Option<Vec<u64>>)>> {
-        let mut streams = self.streams().await?;
+    ) -> Result<Vec<((u64, CellId), Option<Vec<u64>>)>> {
+        let mut streams = Vec::new();
+        for &cell in cells {
+            streams.extend(self.streams(cell).await?.into_iter().map(|stream| (stream, cell)));
+        }
         fastrand::shuffle(&mut streams);
         let deadline = tokio::time::Instant::now() + LISTING_TIME;
-        let list = |stream: u64| async move {
+        let list = |(stream, cell): (u64, CellId)| async move {
             if tokio::time::Instant::now() >= deadline {
-                return Ok((stream, None));
+                return Ok(((stream, cell), None));
             }
             let from = cursor.get(&stream).copied().unwrap_or(0);
-            Ok((stream, Some(self.batches(stream, from, enough).await?)))
+            Ok(((stream, cell), Some(self.batches(cell, stream, from, enough).await?)))
         };
         stream::iter(streams).map(list).buffer_unordered(LISTINGS_AT_ONCE).try_collect().await
     }
@@ -362,15 +388,20 @@ impl Store {
         Ok(numbers)
     }
 
-    /// Deletes what this cell put under `section` before that time, and counts the objects.
-    pub(crate) async fn expire(&self, section: &str, before_unix_s: u64) -> Result<usize> {
+    /// Deletes what `cell` put under `section` before that time, and counts the objects.
+    pub(crate) async fn expire(
+        &self,
+        section: &str,
+        cell: CellId,
+        before_unix_s: u64,
+    ) -> Result<usize> {
         self.reach_own()?;
         let objects: &dyn ObjectStore = match &self.place {
             Place::Folder(..) => &self.in_folder(Folder::objects).await?,
             Place::Bucket(bucket) => &bucket.objects,
         };
         let mut deleted = 0;
-        let mut listing = objects.list(Some(&format!("{section}/{}", self.cell).into()));
+        let mut listing = objects.list(Some(&format!("{section}/{cell}").into()));
         while let Some(object) = listing.try_next().await? {
             if object.last_modified.timestamp() < before_unix_s as i64 {
                 match objects.delete(&object.location).await {

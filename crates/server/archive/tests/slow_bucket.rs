@@ -70,7 +70,7 @@ async fn a_long_download_succeeds_and_many_streams_are_listed_in_time() {
     let store = Store::open(location, Faults::none()).unwrap();
 
     let began = Instant::now();
-    let listed = store.next_batches(&BTreeMap::new(), 1).await.unwrap();
+    let listed = store.next_batches(&[CellId(0)], &BTreeMap::new(), 1).await.unwrap();
     let listed = listed.iter().filter(|(_, batches)| batches.is_some()).count() as u64;
     let (took, replay) = (began.elapsed(), store.get(Name::Replay(MatchId::default())).await);
     let is_downloaded = replay.is_ok_and(|replay| replay.found().is_some());

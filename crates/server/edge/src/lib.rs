@@ -16,6 +16,8 @@ mod listeners;
 mod pass_shares;
 mod telemetry;
 mod transport;
+mod unsent;
+mod upstream_ids;
 mod websocket;
 mod worker;
 

@@ -1,10 +1,11 @@
 //! The process's clock. The system's wall clock is read once, at start, and is then advanced by the
 //! monotonic clock. So a later jump of the wall clock expires no ticket and no certificate.
 //!
-//! That reading may have been wrong, as before NTP has run. So the process takes the system's time
-//! again if the other machines bear it out: see [`reconcile`].
+//! That reading may have been wrong, as before NTP has run. So it is compared with those of the
+//! cell's other machines, and gives way if most of them disagree: see [`reconcile`].
 
 use ironfield_protocol::Time;
+use serde::{Deserialize, Serialize};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
@@ -20,11 +21,14 @@ static ANCHOR: LazyLock<Anchor> =
 /// What the `clock_jump` fault switch has added to the system's wall clock.
 static JUMPED_S: AtomicI64 = AtomicI64::new(0);
 
-/// What has been added to the anchor's time since the start.
-static CORRECTED_MS: AtomicI64 = AtomicI64::new(0);
+/// What has been added to the anchor, by reading the system's clock again.
+static REREAD_MS: AtomicI64 = AtomicI64::new(0);
+
+/// What is added on top of that while this machine's time is far from the cell's.
+static BORROWED_MS: AtomicI64 = AtomicI64::new(0);
 
 /// A smaller difference between two clocks is not worth correcting.
-pub const TOLERANCE_MS: u64 = 2000;
+pub const TOLERANCE_MS: i64 = 5000;
 
 /// The monotonic time since the process started.
 pub fn now() -> Time {
@@ -47,10 +51,19 @@ pub fn thread_processor_time() -> Duration {
 
 /// The time since the Unix epoch, by this process's clock.
 pub fn unix() -> Duration {
-    let (anchored, ms) =
-        (ANCHOR.unix + ANCHOR.instant.elapsed(), CORRECTED_MS.load(Ordering::Relaxed));
-    let correction = Duration::from_millis(ms.unsigned_abs());
-    if ms < 0 { anchored.saturating_sub(correction) } else { anchored + correction }
+    shifted(own_unix(), &BORROWED_MS)
+}
+
+/// The same by this machine alone. This is its vote on the cell's time, which would be worth nothing
+/// if it were borrowed from the others.
+pub fn own_unix() -> Duration {
+    shifted(ANCHOR.unix + ANCHOR.instant.elapsed(), &REREAD_MS)
+}
+
+fn shifted(time: Duration, by_ms: &AtomicI64) -> Duration {
+    let ms = by_ms.load(Ordering::Relaxed);
+    let shift = Duration::from_millis(ms.unsigned_abs());
+    if ms < 0 { time.saturating_sub(shift) } else { time + shift }
 }
 
 pub fn unix_s() -> u64 {
@@ -66,23 +79,57 @@ pub fn skew_s() -> f64 {
     system_clock().as_secs_f64() - unix().as_secs_f64()
 }
 
-/// Takes the system's time if that is nearer than ours to the median of all clocks, ours included.
-/// `others_ms` has one for each other machine. Returns by how many milliseconds our clock moved.
-pub fn reconcile(others_ms: Vec<u64>) -> Option<i64> {
-    let (ours, system) = (unix_ms(), system_clock().as_millis() as u64);
-    let by_ms = system.cast_signed() - ours.cast_signed();
-    is_borne_out(system, ours, others_ms).then(|| {
-        CORRECTED_MS.fetch_add(by_ms, Ordering::Relaxed);
-        by_ms
-    })
+/// One machine's two clocks, in milliseconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    /// Its process's [`own_unix`].
+    own: i64,
+    system: i64,
 }
 
-/// Of an even number of clocks there are two medians, and both must agree.
-fn is_borne_out(system: u64, ours: u64, mut clocks: Vec<u64>) -> bool {
-    clocks.push(ours);
-    clocks.sort_unstable();
-    let medians = [clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]];
-    medians.iter().all(|median| median.abs_diff(system) + TOLERANCE_MS / 2 < median.abs_diff(ours))
+impl Reading {
+    pub fn now() -> Reading {
+        Reading { own: own_unix().as_millis() as i64, system: system_clock().as_millis() as i64 }
+    }
+
+    /// How far each of its clocks is ahead of this process's own time at present.
+    pub fn lead(self) -> Reading {
+        let ours = Reading::now().own;
+        Reading { own: self.own - ours, system: self.system - ours }
+    }
+}
+
+/// Puts this process's clock right, given the [`Reading::lead`] of each other machine. Returns by how
+/// many milliseconds [`unix`] has moved.
+pub fn reconcile(others: &[Reading]) -> i64 {
+    let Some((reread, borrowed)) = corrections(Reading::now().lead().system, others) else {
+        return 0;
+    };
+    REREAD_MS.fetch_add(reread, Ordering::Relaxed);
+    reread + borrowed - BORROWED_MS.swap(borrowed, Ordering::Relaxed)
+}
+
+/// How far to move this machine's own time, and how much to borrow on top. It moves to the system's
+/// only if other machines bear that out, so one jump changes nothing. It is `None` without a majority.
+fn corrections(system: i64, others: &[Reading]) -> Option<(i64, i64)> {
+    let is_near = |a: i64, b: i64| (a - b).abs() <= TOLERANCE_MS;
+    // Most processes may have started wrong, as after a power cut. All systems have since been put
+    // right if they agree with each other, and with a process that never saw them jump.
+    if others.len() >= 2
+        && others.iter().all(|it| is_near(it.system, system))
+        && others.iter().any(|it| is_near(it.own, system))
+    {
+        return Some((if is_near(system, 0) { 0 } else { system }, 0));
+    }
+    let mut leads = Vec::from_iter(others.iter().map(|it| it.own).chain([0]));
+    leads.sort_unstable();
+    // Of an even number of clocks there are two medians, and they must agree.
+    let (low, high) = (leads[(leads.len() - 1) / 2], leads[leads.len() / 2]);
+    (!others.is_empty() && is_near(low, high)).then(|| match low {
+        median if is_near(median, 0) => (0, 0),
+        median if is_near(median, system) => (system, 0),
+        median => (0, median),
+    })
 }
 
 #[cfg(feature = "fault-switches")]
@@ -102,13 +149,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_systems_time_is_taken_only_if_most_machines_bear_it_out() {
-        let (right, wrong) = (90_000, 10_000);
-        assert!(is_borne_out(right, wrong, vec![right, right]));
-        assert!(is_borne_out(right, wrong, vec![right, right, 500_000]));
-        for others in [vec![], vec![wrong], vec![right, right], vec![right, wrong]] {
-            assert!(!is_borne_out(wrong, right, others), "a jump was followed");
+    fn a_clock_gives_way_only_to_most_machines() {
+        const HOUR: i64 = 3_600_000;
+        let given = |system, others: &[(i64, i64)]| {
+            let others = others.iter().map(|&(own, system)| Reading { own, system });
+            corrections(system, &Vec::from_iter(others))
+        };
+        let (ahead, level, jumped) = ((HOUR, HOUR), (9, 9), (9, HOUR));
+        assert_eq!(given(0, &[ahead, ahead]), Some((0, HOUR)));
+        assert_eq!(given(HOUR, &[ahead, ahead, (2 * HOUR, 2 * HOUR)]), Some((HOUR, 0)));
+        // The system's clock has jumped, alone or with others.
+        for others in [&[level][..], &[level, level], &[level, ahead], &[jumped, jumped]] {
+            assert_eq!(given(HOUR, others), Some((0, 0)));
         }
+        assert_eq!([given(HOUR, &[]), given(0, &[ahead])], [None; 2]);
+        // Two of three started wrong, and every system has been put right.
+        assert_eq!(given(HOUR, &[jumped, ahead]), Some((HOUR, 0)));
     }
 
     #[test]

@@ -10,11 +10,13 @@ use crate::disk::{Damage, Files};
 use crate::event_queue::ms;
 use crate::fault::Fault;
 use crate::machine::{Machine, node};
+use crate::matchmaker::MatchmakerState;
+use crate::net::MachineState;
 use crate::sim::Sim;
 use crate::tally;
-use ironfield_core_host::inspect::{DiskState, Incarnation, Past};
+use ironfield_core_host::inspect::{Ages, Incarnation, Past, sender_age};
 use ironfield_core_host::{Call, Stored, contents};
-use ironfield_protocol::{GroupId, Time};
+use ironfield_protocol::{FoundingId, GroupId, NodeId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -28,6 +30,9 @@ const ORDERS_EVERY: Duration = ms(8000);
 const END_AFTER: Duration = ms(10_000);
 const RUN_MIN: Duration = ms(20_000);
 const RUN_MAX: Duration = ms(150_000);
+
+/// A host writes what it has heard within a second, and its disk may then be slow.
+const AGES_SAVED_WITHIN: Duration = ms(2000);
 
 /// How much harm a scenario may do at once. Each includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,6 +66,8 @@ pub struct Losses {
     pub sole_copies: BTreeSet<GroupId>,
     /// The disks that have started with nothing to show that they are old, since the cell was whole.
     pub hidden: Vec<Rollback>,
+    /// Set once no disk knows the cell's founding. It is then founded anew, and knows no earlier key.
+    pub is_cell_erased: bool,
     next_orders: Time,
 }
 
@@ -69,6 +76,32 @@ pub struct Rollback {
     pub machine: usize,
     pub past: Past,
     pub forgotten: Vec<Incarnation>,
+}
+
+/// What one process has heard of the other hosts' ages. The simulator keeps this apart from the
+/// register, so that a host which forgets what it heard excuses nothing.
+pub struct Witness {
+    heard: Ages,
+    /// What it had heard by that time.
+    earlier: (Time, Ages),
+}
+
+impl Witness {
+    pub fn new(now: Time, files: &Files) -> Witness {
+        Witness { heard: files.heard.clone(), earlier: (now, files.heard.clone()) }
+    }
+
+    pub fn on_frame(&mut self, from: NodeId, frame: &[u8]) {
+        if let Some((incarnation, age)) = sender_age(frame) {
+            self.heard.note(from, incarnation, age);
+        }
+    }
+
+    pub fn on_synced(&mut self, now: Time, files: &mut Files) {
+        if now - self.earlier.0 >= AGES_SAVED_WITHIN {
+            files.heard = std::mem::replace(&mut self.earlier, (now, self.heard.clone())).1;
+        }
+    }
 }
 
 fn entries(files: &Files) -> BTreeSet<Stored> {
@@ -81,11 +114,18 @@ impl Sim<'_> {
         let is_corruption = damage == Damage::Corruption;
         let before = is_corruption.then(|| entries(&self.machines[at].disk.files));
         self.machines[at].disk.apply_damage(damage, &mut self.world.events.rng);
-        let Some(mut lost) = before else { return };
-        for machine in self.machines.iter().filter(|machine| !machine.is_lost()) {
-            lost = &lost - &entries(&machine.disk.files);
-        }
-        self.world.operator.losses.sole_copies.extend(lost.iter().map(|entry| entry.group));
+        let is_blank = |machine: &Machine| machine.disk.files.founding.is_none();
+        self.world.operator.losses.is_cell_erased |=
+            self.world.scenario.harm == Harm::Anything && self.machines.iter().all(is_blank);
+        let Some(before) = before else { return };
+        let live = self.machines.iter().filter(|machine| !machine.is_lost());
+        let left: BTreeSet<_> = live.flat_map(|machine| entries(&machine.disk.files)).collect();
+        let is_compacted = |entry: &Stored| {
+            left.iter()
+                .any(|it| it.is_checkpoint && it.group == entry.group && it.index >= entry.index)
+        };
+        let lost = before.difference(&left).filter(|it| !it.is_checkpoint && !is_compacted(it));
+        self.world.operator.losses.sole_copies.extend(lost.map(|entry| entry.group));
     }
 
     /// Gives the order for each group that has stopped because a sole copy was destroyed.
@@ -109,7 +149,11 @@ impl Sim<'_> {
         if now > self.heal_at + ORDERS_AFTER {
             self.accept_damage(self.world.operator.groups_with_a_loss());
             if let Some(at) = self.world.operator.awaits_init(&self.machines[..hosts]) {
+                self.world.oracle.has_accepted_a_loss = true;
                 self.call_as_operator(at, Call::Init);
+            }
+            if self.world.operator.losses.is_cell_erased {
+                self.wipe_disks_of_a_former_cell();
             }
             for at in 0..hosts {
                 if self.machines[at].is_lost() {
@@ -127,6 +171,13 @@ impl Sim<'_> {
                 }
             }
         }
+        // A loss may have undone the end of a match whose matchmaker has finished.
+        let finished = self.matchmakers.iter().filter(|it| it.state == MatchmakerState::Done);
+        for id in finished.filter_map(|it| it.id).collect::<Vec<_>>() {
+            if problem.is_some() && self.world.oracle.has_accepted_a_loss {
+                self.call_at_every_host(Call::End(id));
+            }
+        }
         self.finished = problem.is_none() && now > self.heal_at + RUN_MIN;
         if let Some(problem) = problem.filter(|_| now > self.heal_at + RUN_MAX) {
             let states: Vec<_> = self.matchmakers.iter().map(|it| it.state).collect();
@@ -134,12 +185,31 @@ impl Sim<'_> {
         }
     }
 
+    /// A cell that was founded anew refuses a backup from before, so the runbook has that disk emptied.
+    fn wipe_disks_of_a_former_cell(&mut self) {
+        let hosts = &self.machines[..self.world.scenario.hosts];
+        let live = hosts.iter().filter(|host| !host.is_lost());
+        let foundings: Vec<_> = live.filter_map(|host| host.disk.files.founding).collect();
+        let count = |it: &FoundingId| foundings.iter().filter(|other| *other == it).count();
+        let usual = foundings.iter().copied().max_by_key(count);
+        for at in 0..hosts.len() {
+            let machine = &mut self.machines[at];
+            if !machine.is_lost() && machine.disk.files.founding.is_some_and(|it| Some(it) != usual)
+            {
+                self.world.oracle.has_accepted_a_loss = true;
+                machine.stop(MachineState::NoProcess, &mut self.world);
+                machine.disk.files = Files::default();
+                machine.start(&mut self.world);
+            }
+        }
+    }
+
     /// Whether some disk is old, and no running host can know. The hosts then see what they would
     /// after a power cut, so the guarantees excuse a turn that changes.
     pub fn has_an_unwitnessed_rollback(&self) -> bool {
         let running = self.machines.iter().filter(|it| it.is_running_host(&self.world));
-        let read = |it: &Machine| (it.index, DiskState::from(it.disk.read_log()).register.ages);
-        let witnesses: Vec<_> = running.map(read).collect();
+        let witnesses: Vec<_> =
+            running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
         self.world.operator.losses.hidden.iter().any(|Rollback { machine, past, forgotten }| {
             let mut heard = witnesses.iter().filter(|it| self.world.net.reaches(it.0, *machine));
             !heard.any(|(_, ages)| {

@@ -11,11 +11,13 @@ mod forgetting;
 mod founding;
 mod identity;
 mod lagging;
+mod lost_segments;
 mod officials;
 mod placement;
 mod relays;
 mod revival;
 mod slow_apply;
+mod slow_copies;
 mod unanimity;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};

@@ -15,7 +15,7 @@ use ironfield_server_net::{Faults, Traffic};
 use std::io;
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -40,6 +40,9 @@ const STREAMS_MAX: u32 = 1024;
 const UNKEPT_READ_MAX: usize = 4096;
 const UNKEPT_REST: Duration = Duration::from_millis(1);
 
+/// A connection that sends this much and shows no key is closed. HTTP/2 would hold a megabyte for it.
+const READ_WITHOUT_KEY_MAX: usize = 128 << 10;
+
 /// How often a connection that a fault test has cut checks whether it has been healed.
 const HEAL_CHECK: Duration = Duration::from_millis(50);
 
@@ -51,15 +54,24 @@ pub struct Caller {
     is_peer: AtomicBool,
     /// Each request in progress that has shown an API key holds a clone of this.
     requests: Arc<()>,
+    /// How many bytes have been read since a request with a key was last in progress.
+    read_without_key: AtomicUsize,
 }
 
 impl Caller {
     pub(super) fn new(ip: IpAddr) -> Caller {
-        Caller { ip, slot: OnceLock::new(), is_peer: false.into(), requests: Arc::default() }
+        Caller {
+            ip,
+            slot: OnceLock::new(),
+            is_peer: false.into(),
+            requests: Arc::default(),
+            read_without_key: 0.into(),
+        }
     }
 
     /// The connection counts as being served until the returned value is dropped.
     pub(super) fn begin_request(&self) -> Arc<()> {
+        self.read_without_key.store(0, Relaxed);
         self.requests.clone()
     }
 
@@ -227,6 +239,12 @@ impl AsyncRead for FaultySocket {
         let len = part.filled().len();
         buf.advance(len);
         socket.ration -= len;
+        let caller = &socket.caller;
+        if !caller.is_being_served()
+            && caller.read_without_key.fetch_add(len, Relaxed) > READ_WITHOUT_KEY_MAX
+        {
+            return Poll::Ready(Err(io::Error::other("it has sent too much without a key")));
+        }
         Poll::Ready(Ok(()))
     }
 }

@@ -123,7 +123,7 @@ fn a_retry_gets_the_same_match_after_a_cell_is_added_and_after_it_is_retired() {
     let retire = |lab: &Lab| lab.api(11).call("POST /v1/cells/2/retire");
     retire(&lab).assert_refused(409, ProblemCode::Conflict, "still running");
     [21, 22, 23].into_iter().for_each(|id| lab.kill(id));
-    lab.run_ok(11, "admin retire-cell 2");
+    lab.run_ok(11, "admin retire-cell 2 --accept-loss");
     retire(&lab).assert_refused(409, ProblemCode::Conflict, "already retired");
     await_cells(&lab, 12, 1);
     assert_eq!(create(&lab, 11, 0..20), first);
@@ -215,6 +215,35 @@ fn a_gateway_without_etcd_learns_of_other_cells_from_its_hosts_and_denies_none()
     await_cells(&lab, 11, 2);
     let id = lab.api(11).create("k", json!({ "cell": 2 })).status.id;
     gateway.status_once(id, |_| true);
+}
+
+#[test]
+fn an_edge_serves_the_matches_of_two_cells_whose_hosts_have_the_same_ids() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    for slot in [11, 12, 13, 21, 22, 23] {
+        let (id, cell) = (slot % 10, slot / 10);
+        lab.plan(slot, "host", &format!("--etcd http://{} --cell {cell} --id {id}", ports[0]));
+        lab.start(slot);
+    }
+    [11, 21].into_iter().for_each(|id| await_cells(&lab, id, 2));
+    let api = lab.api(11);
+    let create = |cell: u16| {
+        api.create(&cell.to_string(), json!({ "cell": cell, "spec": { "start_timeout_s": 600 } }))
+    };
+    let matches = [1, 2].map(create);
+    let edge = matches[1].passes[0].edges[0].clone();
+    let passes = matches.iter().flat_map(|created| created.passes.clone());
+    let players = Vec::from_iter(passes.map(|mut pass| {
+        pass.edges = vec![edge.clone()];
+        play(&pass, true)
+    }));
+    for id in matches.map(|created| created.status.id) {
+        api.status_once(id, |status| status.room.turns > 0);
+        api.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    }
+    players.into_iter().for_each(|player| assert!(player.join().is_ok()));
 }
 
 #[test]
