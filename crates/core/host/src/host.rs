@@ -125,6 +125,11 @@ impl Host {
             }
             Input::DiskFailing(failing) => self.cx.wal.failing = failing,
             Input::ApiUnreachable(unreachable) => self.cx.is_api_unreachable = unreachable,
+            Input::SegmentsFailing(failing) => {
+                let since = self.cx.segments_failing_since.unwrap_or(self.cx.now);
+                self.cx.segments_failing_since = failing.then_some(since);
+            }
+            Input::OutOfRoom(is_out) => self.cx.out_of_room = is_out,
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),
             Input::Call(id, call) => self.on_call(id, call),

@@ -140,6 +140,11 @@ pub enum Input<'a> {
     DiskFailing(bool),
     /// Whether the other hosts cannot reach this one's API, through which a leader takes its calls.
     ApiUnreachable(bool),
+    /// Segments have begun or stopped failing to be written, or their reads or writes hang. If that lasts,
+    /// the host is replaced.
+    SegmentsFailing(bool),
+    /// The disk has begun or stopped having only the room that is needed in order to free more.
+    OutOfRoom(bool),
     /// A scrub or a read found this segment damaged or missing. It is fetched again from a peer.
     SegmentDamaged(SegmentId),
     /// A [`Job`] has finished.

@@ -10,6 +10,9 @@ use ironfield_protocol::{CellId, NodeId};
 pub trait Cell: Sync {
     fn me(&self) -> NodeId;
 
+    /// Whether this host has learnt that its cell has been founded.
+    fn is_founded(&self) -> bool;
+
     /// Every host of the cell, this one included, whether or not it is up.
     fn keepers(&self) -> Vec<Keeper>;
 
@@ -48,6 +51,15 @@ pub trait Cell: Sync {
 
     /// [`Store::put`](crate::Store::put).
     fn put(
+        &self,
+        host: NodeId,
+        name: Name,
+        blob: Blob,
+        archived_unix_s: u64,
+    ) -> impl Future<Output = Result<()>> + Send;
+
+    /// [`Archive::take_repair`](crate::Archive::take_repair).
+    fn repair(
         &self,
         host: NodeId,
         name: Name,

@@ -13,6 +13,7 @@ mod reliance;
 pub use reliance::{Reliance, Testimony};
 
 use crate::layout::Partition;
+use crate::store::Standing;
 use crate::{Archive, Cell, Name, Result};
 use futures_util::future::join_all;
 use ironfield_core_archive::{COPIES_WANTED, Keeper, with_failure_domains};
@@ -52,6 +53,8 @@ pub struct ProbeAnswer {
     /// The asker's epoch, as it was when this host last found all of its own objects safe.
     checked_against: Option<Epoch>,
     unix_s: u64,
+    /// Whether its folder has no room for repairs.
+    is_full: bool,
     reliance: Reliance,
 }
 
@@ -85,6 +88,7 @@ struct State {
     /// How many machines could have a copy, as of the last round.
     copies_possible: usize,
     is_sampled: bool,
+    is_full: bool,
     folder_failure: Option<String>,
     scrub_failure: Option<String>,
     check_failure: Option<String>,
@@ -154,6 +158,7 @@ impl Default for Monitor {
             short: BTreeMap::new(),
             copies_possible: COPIES_WANTED,
             is_sampled: false,
+            is_full: false,
             folder_failure: None,
             scrub_failure: None,
             check_failure: None,
@@ -191,6 +196,26 @@ impl Monitor {
         self.state().view().as_ref().map(keepers_in)
     }
 
+    /// Has every host compare its folder with this one again.
+    pub fn renew_epoch(&self) {
+        self.state().epoch = crate::random();
+        self.wake.notify_one();
+    }
+
+    /// Whether every other host has sent this one the copies that it should have.
+    pub fn is_filled(&self, cell: &impl Cell) -> bool {
+        let hosts = cell.keepers();
+        self.state().problem(&hosts).is_none()
+    }
+
+    pub fn is_full(&self, host: NodeId) -> bool {
+        self.state()
+            .peers
+            .get(&host)
+            .and_then(|peer| peer.answer.as_ref())
+            .is_some_and(|it| it.is_full)
+    }
+
     pub fn note_short(&self, partition: Partition) {
         *self.state().short.entry(partition).or_default() += 1;
     }
@@ -204,10 +229,14 @@ impl Archive {
             return of_either_kind;
         }
         let hosts = cell.keepers();
-        match self.store.damaged().len() {
-            0 => self.monitor.state().problem(&hosts),
-            count => Some(format!("has damaged files in its archive, not yet replaced: {count}")),
-        }
+        let unmarked = *self.store.standing() == Standing::Filling;
+        let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's".into());
+        let damaged = self.store.damaged().clone();
+        let Some(&first) = damaged.first() else {
+            return self.monitor.state().problem(&hosts).or(unmarked);
+        };
+        let (count, path) = (damaged.len(), crate::layout::path(self.store.cell, first));
+        Some(format!("has damaged files in its archive, not yet replaced: {count}, such as {path}"))
     }
 
     pub fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
@@ -222,13 +251,20 @@ impl Archive {
             epoch: state.epoch,
             checked_against,
             unix_s: ironfield_server_net::clock::own_unix().as_secs(),
+            is_full: state.is_full,
             reliance: state.reliance(),
         }
     }
 
-    pub(crate) fn note_stored(&self, name: Name, copies: usize) {
-        if self.store.is_folder() && copies < self.monitor.state().copies_possible {
+    pub(crate) fn note_stored(&self, name: Name, copies: usize, is_here: bool) {
+        if !self.store.is_folder() || copies >= self.monitor.state().copies_possible {
+            return;
+        }
+        if is_here {
             self.monitor.note_short(Partition::of(name));
+        } else {
+            // Only the hosts that have it can send it, and a new epoch makes them look.
+            self.monitor.renew_epoch();
         }
     }
 
@@ -291,6 +327,9 @@ impl Archive {
 
     /// Runs anti-entropy over every partition if the view has changed, or else over the short ones.
     async fn check_copies(&self, cell: &impl Cell) -> Result<()> {
+        if self.store.is_folder() && *self.store.standing() == Standing::Doubted {
+            return Ok(());
+        }
         let (view, is_new_view, mut partitions) = {
             let mut state = self.monitor.state();
             let Some(view) = state.view() else { return Ok(()) };
@@ -330,12 +369,15 @@ impl Archive {
     /// Draws a new epoch if the folder is emptied or restored while this host runs.
     pub(crate) async fn keep_watching_folder(&self) {
         let mut expected = None;
+        // If this fails, the files only take room. The canary shows whether the folder works.
+        self.store.in_folder(|folder| folder.clear_private()).await.ok();
         while self.store.is_folder() {
             let canary = crate::random();
             match self.store.in_folder(move |folder| folder.swap_canary(canary)).await {
                 Ok(found) => {
+                    let is_full = self.ensure_room(0).await.is_err();
                     let mut state = self.monitor.state();
-                    state.folder_failure = None;
+                    (state.folder_failure, state.is_full) = (None, is_full);
                     if expected.replace(canary) != found {
                         tracing::warn!(
                             "the archive folder was replaced; its copies will be checked"

@@ -3,29 +3,30 @@
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
+use crate::watchdog::Watchdog;
 use crate::{
     Blob, Checksum, Difference, Lookup, Name, Result, Summary, blocking, checksum, streaming,
 };
 use anyhow::{Context, bail, ensure};
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ironfield_core_archive::Storage;
 use ironfield_protocol::{CellId, NodeId};
 use ironfield_server_net::{Faults, Traffic};
-use object_store::local::LocalFileSystem;
-use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
-/// The error of a write whose name is taken by an undamaged object with other contents.
-#[derive(Debug, thiserror::Error)]
-#[error("the archive already has another version of {0:?}")]
-pub struct Conflict(Name);
+const FOLDER_THREADS: usize = 16;
+
+/// Each run of each host leaves a stream of the feed, so there can be thousands. They are listed this
+/// many at a time, and for no longer than leaves a request the time to be answered.
+const LISTINGS_AT_ONCE: usize = 32;
+const LISTING_TIME: Duration = Duration::from_secs(10);
 
 enum Place {
-    /// The folder is written through `Folder`, and listed and expired as an object store.
-    Folder(Folder, LocalFileSystem),
+    Folder(Folder, Watchdog),
     Bucket(Bucket),
 }
 
@@ -37,6 +38,8 @@ pub enum Standing {
     Alone,
     /// It is, for as long as it has this mark.
     Confirmed(String),
+    /// It is a folder that the others are filling. It takes objects, and cannot yet say what exists.
+    Filling,
     Doubted,
 }
 
@@ -59,6 +62,8 @@ pub struct Store {
     standing: Mutex<Standing>,
     pub(crate) cell: CellId,
     scratch: PathBuf,
+    /// The free space that objects on their way must leave there.
+    pub reserve_bytes: u64,
     faults: Faults,
     /// Held while a damaged file is replaced, so that its replacement is not replaced in turn.
     repairing: tokio::sync::Mutex<()>,
@@ -76,17 +81,27 @@ impl Store {
             Some(place) => Place::Bucket(Bucket::open(place)?),
             None => {
                 ensure!(!archive.contains("://"), "only folders and s3:// are supported");
-                let folder = Folder::open(archive.as_ref(), cell, host);
-                let folder = folder.context("cannot make the folder")?;
-                let objects = LocalFileSystem::new_with_prefix(archive)?;
-                Place::Folder(folder, objects.with_automatic_cleanup(true))
+                Place::Folder(
+                    Folder::open(archive.as_ref(), cell, host)?,
+                    Watchdog::new(FOLDER_THREADS),
+                )
             }
         };
         let (repairing, damaged) = Default::default();
         let is_bucket = matches!(place, Place::Bucket(_));
         let place_name = if is_bucket { archive.trim_end_matches('/') } else { FOLDERS }.into();
         let standing = Mutex::new(Standing::Alone);
-        Ok(Store { place, place_name, standing, cell, scratch, faults, repairing, damaged })
+        Ok(Store {
+            place,
+            place_name,
+            standing,
+            cell,
+            scratch,
+            reserve_bytes: 0,
+            faults,
+            repairing,
+            damaged,
+        })
     }
 
     /// Whether the objects are in a folder. Unlike a bucket, a folder may die with this machine.
@@ -98,22 +113,19 @@ impl Store {
         if self.is_folder() { Storage::Folders } else { Storage::Bucket }
     }
 
-    /// Returns the object store, or an error while a fault test has made it unreachable.
-    fn reach(&self) -> Result<&dyn ObjectStore> {
+    /// Fails while a fault test has made the archive unreachable.
+    fn reach(&self) -> Result<&Place> {
         let traffic = if self.is_folder() { Traffic::Local } else { Traffic::Peer };
         let is_up = !self.faults.archive_down() && self.faults.can_send(traffic);
         ensure!(is_up, "the archive does not answer");
-        Ok(match &self.place {
-            Place::Folder(_, objects) => objects,
-            Place::Bucket(bucket) => &bucket.objects,
-        })
+        Ok(&self.place)
     }
 
-    /// The same, but it also fails unless this is known to be the cell's archive.
-    pub(crate) fn reach_own(&self) -> Result<&dyn ObjectStore> {
-        let objects = self.reach()?;
+    /// Fails unless the store can be reached, and is known to be the cell's archive.
+    pub(crate) fn reach_own(&self) -> Result<()> {
+        self.reach()?;
         ensure!(*self.standing() != Standing::Doubted, "it is not known to be the cell's archive");
-        Ok(objects)
+        Ok(())
     }
 
     pub(crate) fn standing(&self) -> MutexGuard<'_, Standing> {
@@ -121,10 +133,9 @@ impl Store {
     }
 
     pub(crate) async fn read_mark(&self) -> Result<Option<String>> {
-        let objects = self.reach()?;
-        if self.is_folder() {
+        let Place::Bucket(Bucket { objects, .. }) = self.reach()? else {
             return Ok(self.in_folder(Folder::has_mark).await?.then(|| FOLDERS.into()));
-        }
+        };
         match objects.get(&layout::mark_path(self.cell).into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(String::from_utf8_lossy(&found?.bytes().await?).into())),
@@ -149,7 +160,7 @@ impl Store {
         Ok(match standing {
             Standing::Alone => true,
             Standing::Confirmed(mark) => self.read_mark().await? == Some(mark),
-            Standing::Doubted => false,
+            Standing::Filling | Standing::Doubted => false,
         })
     }
 
@@ -157,16 +168,27 @@ impl Store {
         &self,
         work: impl FnOnce(&Folder) -> std::io::Result<T> + Send + 'static,
     ) -> Result<T> {
-        let Place::Folder(folder, _) = &self.place else { bail!("this archive is not a folder") };
+        self.with_bytes(0, work).await
+    }
+
+    /// The same, for work that reads or writes this many bytes.
+    async fn with_bytes<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl FnOnce(&Folder) -> std::io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let Place::Folder(folder, watchdog) = &self.place else {
+            bail!("this archive is not a folder")
+        };
         let folder = folder.clone();
-        blocking(move || work(&folder)).await.context("the archive folder failed")
+        watchdog.run(bytes, move || work(&folder)).await.context("the archive folder failed")
     }
 
     pub(crate) fn damaged(&self) -> MutexGuard<'_, BTreeSet<Name>> {
         self.damaged.lock().expect("no holder panics")
     }
 
-    /// Stores the object durably, unless it is damaged. It fails with [`Conflict`] rather than
+    /// Stores the object durably, unless it is damaged. It fails rather than
     /// replace a good copy. A bucket dates objects by its own clock.
     pub async fn put(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
         self.reach_own()?;
@@ -178,18 +200,26 @@ impl Store {
             }
             Place::Folder(..) => {
                 let blob = blob.clone();
-                self.in_folder(move |folder| folder.create(name, &blob, archived_unix_s)).await
+                self.with_bytes(blob.size(), move |folder| {
+                    folder.create(name, &blob, archived_unix_s)
+                })
+                .await
             }
         };
         if let Err(error) = created {
             let _alone = if self.is_folder() { Some(self.repairing.lock().await) } else { None };
             match (self.verified(name).await?.map(|(_, old)| old), self.is_folder()) {
-                (Lookup::Found(old), _) if old != new => bail!(Conflict(name)),
+                (Lookup::Found(old), _) if old != new => {
+                    bail!("the archive already has another version of {name:?}")
+                }
                 // The write that put the file there may have failed before its last sync.
                 (Lookup::Found(_), true) => self.in_folder(move |folder| folder.sync(name)).await?,
                 (Lookup::Found(_), false) => {}
                 (Lookup::Unreadable, true) => {
-                    self.in_folder(move |it| it.replace(name, &blob, archived_unix_s)).await?;
+                    self.with_bytes(blob.size(), move |it| {
+                        it.replace(name, &blob, archived_unix_s)
+                    })
+                    .await?;
                 }
                 // A bucket's object may be intact although one read of it was garbled.
                 (Lookup::Unreadable, false) | (Lookup::Absent, _) => return Err(error),
@@ -221,7 +251,7 @@ impl Store {
             return Ok(Lookup::Absent);
         }
         if let Lookup::Found(blob) = read
-            && let Some(checksum) = checksum::verify(name, &blob).await
+            && let Some(checksum) = self.check(name, blob.clone()).await?
         {
             // An operator, or a host that shares the folder, may have put a good copy back.
             self.damaged().remove(&name);
@@ -235,16 +265,22 @@ impl Store {
         Ok(Lookup::Unreadable)
     }
 
-    async fn read(&self, name: Name) -> Result<Lookup<Blob>> {
-        let objects = self.reach()?;
-        if self.is_folder() {
-            return self.in_folder(move |folder| folder.read(name)).await;
+    async fn check(&self, name: Name, blob: Blob) -> Result<Option<Checksum>> {
+        if !self.is_folder() {
+            return Ok(checksum::verify(name, &blob).await);
         }
+        self.with_bytes(blob.size(), move |_| Ok(checksum::check(name, &blob))).await
+    }
+
+    async fn read(&self, name: Name) -> Result<Lookup<Blob>> {
+        let Place::Bucket(Bucket { objects, .. }) = self.reach()? else {
+            return self.in_folder(move |folder| folder.read(name)).await;
+        };
         match objects.get(&layout::path(self.cell, name).into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(Lookup::Absent),
             found => {
                 let chunks = found?.into_stream().err_into::<anyhow::Error>();
-                streaming::spool(chunks, &self.scratch).await.map(Lookup::Found)
+                streaming::spool(chunks, &self.scratch, self.reserve_bytes).await.map(Lookup::Found)
             }
         }
     }
@@ -268,7 +304,8 @@ impl Store {
 
     /// The streams of a cell's feed, in order.
     pub async fn streams(&self, cell: CellId) -> Result<Vec<u64>> {
-        let streams = self.numbers_in(format!("{FEED}/{cell}")).await?;
+        ensure!(*self.standing() != Standing::Filling, "this folder is still being filled");
+        let streams = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
         ensure!(
             !streams.is_empty() || self.is_in_place().await?,
             "the archive is not in its place"
@@ -285,9 +322,9 @@ impl Store {
         enough: usize,
     ) -> Result<Vec<u64>> {
         let (path, mut numbers) = (Partition::Stream(stream).path(cell), Vec::new());
-        for shelf in self.numbers_in(path.clone()).await? {
+        for shelf in self.numbers_in(path.clone(), "").await? {
             if shelf >= from / BATCHES_PER_SHELF && numbers.len() < enough {
-                let shelved = self.numbers_in(format!("{path}/{shelf}")).await?;
+                let shelved = self.numbers_in(format!("{path}/{shelf}"), ".json").await?;
                 numbers.extend(shelved.into_iter().filter(|&number| number >= from));
             }
         }
@@ -307,14 +344,46 @@ impl Store {
 
     /// The tokens that hosts of `cell` have left here.
     pub async fn tokens(&self, cell: CellId) -> Result<Vec<u64>> {
-        self.numbers_in(layout::tokens_path(cell)).await
+        self.numbers_in(layout::tokens_path(cell), "").await
     }
 
-    async fn numbers_in(&self, path: String) -> Result<Vec<u64>> {
-        let listed = self.reach_own()?.list_with_delimiter(Some(&path.into())).await?;
-        let paths = listed.common_prefixes.iter().chain(listed.objects.iter().map(|o| &o.location));
-        let number = |path: &Path| path.filename()?.trim_end_matches(".json").parse().ok();
-        let mut numbers: Vec<u64> = paths.filter_map(number).collect();
+    /// Every stream of `cells`, with the next few of its batches from its place in `cursor` on. Those are `None`
+    /// if time ran out. The order is random, so that the next call reaches others.
+    pub async fn next_batches(
+        &self,
+        cells: &[CellId],
+        cursor: &BTreeMap<u64, u64>,
+        enough: usize,
+    ) -> Result<Vec<((u64, CellId), Option<Vec<u64>>)>> {
+        let mut streams = Vec::new();
+        for &cell in cells {
+            streams.extend(self.streams(cell).await?.into_iter().map(|stream| (stream, cell)));
+        }
+        fastrand::shuffle(&mut streams);
+        let deadline = tokio::time::Instant::now() + LISTING_TIME;
+        let list = |(stream, cell): (u64, CellId)| async move {
+            if tokio::time::Instant::now() >= deadline {
+                return Ok(((stream, cell), None));
+            }
+            let from = cursor.get(&stream).copied().unwrap_or(0);
+            Ok(((stream, cell), Some(self.batches(cell, stream, from, enough).await?)))
+        };
+        stream::iter(streams).map(list).buffer_unordered(LISTINGS_AT_ONCE).try_collect().await
+    }
+
+    async fn numbers_in(&self, path: String, suffix: &str) -> Result<Vec<u64>> {
+        self.reach_own()?;
+        let names = match &self.place {
+            Place::Folder(..) => self.in_folder(move |folder| folder.entries(&path)).await?,
+            Place::Bucket(bucket) => {
+                let listed = bucket.objects.list_with_delimiter(Some(&path.into())).await?;
+                let files = listed.objects.iter().map(|object| &object.location);
+                let paths = listed.common_prefixes.iter().chain(files);
+                paths.filter_map(|path| Some(path.filename()?.to_owned())).collect()
+            }
+        };
+        let number = |name: &String| name.strip_suffix(suffix)?.parse().ok();
+        let mut numbers: Vec<u64> = names.iter().filter_map(number).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }
@@ -326,7 +395,12 @@ impl Store {
         cell: CellId,
         before_unix_s: u64,
     ) -> Result<usize> {
-        let (objects, mut deleted) = (self.reach_own()?, 0);
+        self.reach_own()?;
+        let objects: &dyn ObjectStore = match &self.place {
+            Place::Folder(..) => &self.in_folder(Folder::objects).await?,
+            Place::Bucket(bucket) => &bucket.objects,
+        };
+        let mut deleted = 0;
         let mut listing = objects.list(Some(&format!("{section}/{cell}").into()));
         while let Some(object) = listing.try_next().await? {
             if object.last_modified.timestamp() < before_unix_s as i64 {

@@ -11,9 +11,12 @@ use ironfield_protocol::{CellId, NodeId, frame};
 use ironfield_server_archive::{Batch, COPIES_NEEDED, Cell, Name, with_failure_domains};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 /// A page ends with the batch that takes it past this many events.
 const PAGE_EVENTS: usize = 500;
+/// A page that has events also ends with the stream that takes it past this time.
+const PAGE_TIME: Duration = Duration::from_secs(15);
 const BATCHES_PER_STREAM: usize = 64;
 
 /// A stream's number, which is random, and the cell that wrote it.
@@ -48,6 +51,7 @@ impl Rpc for ReadResults {
     type Response = Bytes;
 
     async fn handle(self, node: &Node) -> Result<Bytes> {
+        let began = Instant::now();
         let (ReadResults { cell, mut cursor }, own) = (self, node.info.cell);
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.
         let cells = if cell == own { [vec![own], node.inherited()].concat() } else { vec![cell] };
@@ -57,15 +61,22 @@ impl Rpc for ReadResults {
             return Err(error.clone());
         }
         let mut listed: BTreeMap<Stream, BTreeSet<u64>> = BTreeMap::new();
+        let mut held_up = Ok(());
         for (stream, numbers) in lists.iter().flatten().flatten() {
-            listed.entry(*stream).or_default().extend(numbers);
+            listed.entry(*stream).or_default().extend(numbers.iter().flatten());
+            if numbers.is_none() {
+                held_up = Err(Error::unavailable("there was no time to list all of the feed"));
+            }
         }
         if lists.iter().all(Result::is_ok) {
             let streams = BTreeSet::from_iter(listed.keys().map(|&(stream, _)| stream));
             cursor.retain(|stream, _| streams.contains(stream));
         }
-        let (mut events, mut held_up) = (Vec::new(), Ok(()));
+        let mut events = Vec::new();
         for ((stream, cell), numbers) in listed {
+            if !events.is_empty() && began.elapsed() >= PAGE_TIME {
+                break;
+            }
             let fetch = |number, date| async move {
                 let name = match cell == own {
                     true => Name::Batch { stream, number },
@@ -142,7 +153,7 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
 }
 
 /// Asks a host for every stream of `cells`, each with the numbers of its next few batches after
-/// the cursor.
+/// the cursor, unless time ran out.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListBatches {
     cells: Vec<CellId>,
@@ -151,18 +162,11 @@ pub struct ListBatches {
 
 impl Rpc for ListBatches {
     const NAME: &str = "batches";
-    type Response = Vec<(Stream, Vec<u64>)>;
+    type Response = Vec<(Stream, Option<Vec<u64>>)>;
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
-        let (archive, mut streams) = (node.host()?.archive.store(), Vec::new());
-        for cell in self.cells {
-            for stream in archive.streams(cell).await.map_err(failed)? {
-                let from = self.cursor.get(&stream).copied().unwrap_or(0);
-                let numbers = archive.batches(cell, stream, from, BATCHES_PER_STREAM).await;
-                streams.push(((stream, cell), numbers.map_err(failed)?));
-            }
-        }
-        Ok(streams)
+        let store = node.host()?.archive.store();
+        store.next_batches(&self.cells, &self.cursor, BATCHES_PER_STREAM).await.map_err(failed)
     }
 }
 

@@ -51,7 +51,7 @@ fn the_feed_does_not_say_caught_up_while_two_hosts_that_may_have_results_are_sil
     lab.await_members(1, 3);
 
     [2, 3].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
-    fs::remove_dir_all(folder(&lab, 1).join("feed")).unwrap();
+    fs::rename(folder(&lab, 1).join("feed"), lab.path("gone")).unwrap();
     assert_eq!(catch_up(&lab, cursor.clone()), None);
     [2, 3].into_iter().for_each(|host| lab.switch(host, "archive_down off"));
     follow(&lab.api(1), &mut cursor.clone(), result_of(id));

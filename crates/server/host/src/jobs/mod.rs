@@ -8,6 +8,7 @@ mod fair_queue;
 mod reader;
 mod replay;
 mod scrub;
+mod watch;
 mod writer;
 
 pub use scrub::Scrubbed;
@@ -28,6 +29,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Instant;
+use watch::Watch;
 use writer::Change;
 
 const fn class(name: &'static str, nice: i32, mib_per_second: Option<u64>) -> Class {
@@ -72,6 +74,7 @@ pub struct Jobs {
     writer: Sender<Change>,
     _scrub: Sender<()>,
     pub scrubbed: Scrubbed,
+    pub watch: Watch,
     archiver: Archiver,
 }
 
@@ -86,9 +89,18 @@ impl Jobs {
         archiver: Archiver,
     ) -> io::Result<(Jobs, JoinHandle<()>)> {
         let class = |class: Class| class.unless_off(tuning.budgets);
-        let reader =
-            |of| reader::spawn(class(of), segments.clone(), scratch.into(), mailbox.clone());
-        let (writer, thread) = writer::spawn(class(WRITER), segments.clone(), mailbox.clone())?;
+        let watch = Watch::default();
+        let reader = |of| {
+            reader::spawn(
+                class(of),
+                segments.clone(),
+                scratch.into(),
+                mailbox.clone(),
+                watch.clone(),
+            )
+        };
+        let (writer, thread) =
+            writer::spawn(class(WRITER), segments.clone(), mailbox.clone(), watch.clone())?;
         let scrubbed = Scrubbed::default();
         let jobs = Jobs {
             players: reader(PLAYERS)?,
@@ -101,6 +113,7 @@ impl Jobs {
             writer,
             _scrub: scrub::spawn(SCRUB, segments.clone(), mailbox.clone(), scrubbed.clone())?,
             scrubbed,
+            watch,
             archiver,
         };
         Ok((jobs, thread))
