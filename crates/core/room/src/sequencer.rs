@@ -421,7 +421,7 @@ impl Sequencer {
         }
         burdens.sort_unstable();
         while let Some((_, at, seat)) = burdens.pop().filter(|_| len > len_max) {
-            len = len.saturating_sub(rooms[at].uploads.give_up(seat));
+            len = len.saturating_sub(rooms[at].uploads.shed(now, seat));
         }
         len
     }

@@ -39,6 +39,10 @@ const DECLINE_WITHIN: Duration = Duration::from_millis(400);
 /// queued there.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// How long a seat is left alone after the host has had to drop its upload, at first and at most.
+const BACK_OFF_MIN: Duration = Duration::from_secs(10);
+const BACK_OFF_MAX: Duration = Duration::from_secs(160);
+
 /// One piece of an upload.
 pub(super) struct Chunk<'a> {
     pub packed_len: u32,
@@ -54,6 +58,10 @@ pub(super) struct Uploads {
     /// The end of the time in which backers that are not attached may be on their way from the last
     /// leader.
     settled_at: Time,
+    /// The seats whose upload the host had no room for. They are not asked before `ask_again_at`.
+    resting: SeatSet,
+    ask_again_at: Time,
+    back_off: Duration,
     attached: SeatSet,
     /// The seats that sent wrong bytes. They are not asked again.
     liars: SeatSet,
@@ -101,6 +109,9 @@ impl Uploads {
             policy,
             len_max: u32::MAX,
             settled_at: now + RECONNECT_GRACE,
+            resting: SeatSet::EMPTY,
+            ask_again_at: now,
+            back_off: Duration::ZERO,
             attached: SeatSet::EMPTY,
             liars: SeatSet::EMPTY,
             stallers: SeatSet::EMPTY,
@@ -196,6 +207,7 @@ impl Uploads {
         let claim = winner.header.claim;
         self.checked.insert(claim.turn, StoredSnapshot { header: winner.header, name });
         self.stallers.remove(winner.seat);
+        self.back_off = Duration::ZERO;
         while let Some(loser) = self.take(|u| u.header.claim == claim && u.is_receiving()) {
             if loser.asked_at < winner.asked_at {
                 self.stallers.insert(loser.seat);
@@ -222,12 +234,24 @@ impl Uploads {
             .map(move |it| (it.seat, u64::from(it.len()) * (now - it.asked_at).as_millis() as u64))
     }
 
-    /// Gives up a seat's upload as if it had stalled, and returns how many bytes that frees.
-    pub fn give_up(&mut self, seat: Seat) -> u32 {
-        let Some(upload) = self.take(|upload| upload.seat == seat) else { return 0 };
+    /// Drops a seat's upload for want of room, and returns how many bytes that frees. The seat may be
+    /// asked again after a wait, which doubles each time so that the host's other uploads can finish.
+    pub fn shed(&mut self, now: Time, seat: Seat) -> u32 {
+        if now >= self.ask_again_at {
+            self.resting = SeatSet::EMPTY;
+            self.back_off = (2 * self.back_off).clamp(BACK_OFF_MIN, BACK_OFF_MAX);
+        }
+        self.resting.insert(seat);
+        self.ask_again_at = now + self.back_off;
+        self.stallers.insert(seat);
+        self.take(|upload| upload.seat == seat).map_or(0, |upload| upload.len())
+    }
+
+    /// Gives up a seat's upload because it has stalled.
+    fn give_up(&mut self, seat: Seat) {
+        let Some(upload) = self.take(|upload| upload.seat == seat) else { return };
         self.stallers.insert(seat);
         self.failed.entry(upload.header.claim.turn).or_default().insert(seat);
-        upload.len()
     }
 
     /// Whether polls will find nothing to do until the next call to `find`.
@@ -277,6 +301,7 @@ impl Uploads {
             .winner()
             .filter(|(claim, _)| claim.len <= self.len_max && !self.is_checked(vote))?;
         let busy: SeatSet = self.under_way.iter().map(|upload| upload.seat).collect();
+        let busy = if now < self.ask_again_at { busy | self.resting } else { busy };
         let seat = ((self.untried(vote) & self.attached) - busy).iter().min_by_key(|&seat| {
             // All else being equal, the seats upload in rotation, since an upload costs bandwidth.
             let rotation = seat.0.wrapping_add(vote.link.0[0]) % room.spec().seats;

@@ -110,6 +110,8 @@ fn no_seat_plays_through_an_officials_pause_by_taking_back_its_finish() {
         let inputs = table.inputs();
         let last_earlier = inputs.iter().rfind(|input| input.2 <= 60).unwrap().0;
         assert!(inputs.iter().all(|input| input.0 <= last_earlier + 1));
+        let earlier = inputs.iter().filter(|input| input.2 <= 60).count();
+        assert!(if fails_over { inputs.len() - earlier <= 1 } else { earlier == 60 });
         assert_eq!(table.room.phase(), if fails_over { Phase::Paused } else { Phase::Ended });
     }
 }

@@ -575,3 +575,21 @@ fn an_upload_takes_room_only_as_it_arrives_and_a_full_host_gives_up_the_slowest(
     slow.run(1);
     assert_eq!(slow.asked.len(), 2, "the other backer is asked");
 }
+
+#[test]
+fn seats_whose_uploads_a_full_host_gave_up_are_asked_again_after_a_wait() {
+    let mut table = uploading(2);
+    for _ in 0..2 {
+        let (seat, turn) = *table.asked.last().unwrap();
+        table.act(seat, Action::Upload { turn, packed_len: 30_000, offset: 0, bytes: &[0; 100] });
+        assert_eq!(Sequencer::shed_uploads(&mut [&mut table.sequencer], table.now, 0), 0);
+        table.run(1);
+    }
+    table.run(95);
+    assert_eq!(table.asked.len(), 2);
+    table.run(5);
+    assert_eq!(table.asked.len(), 3);
+    upload(&mut table, STATE);
+    table.find_snapshot(NEWEST);
+    assert_eq!(table.found.last(), Some(&Some(600)));
+}

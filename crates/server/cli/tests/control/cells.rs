@@ -278,9 +278,11 @@ fn a_refused_request_for_passes_leaves_another_cell_its_room() {
         lab.await_members(id, 3);
         await_cells(&lab, id, 2);
     }
-    for id in [11, 21] {
+    for (id, least) in [(11, 1.0), (21, 800.0)] {
         let limit = || lab.metric(id, "ironfield_cell_clients_max");
-        until("the cell knows its limit", || limit().filter(|limit| limit.is_normal()));
+        until("the cell knows its limit", || {
+            limit().filter(|&limit| limit.is_finite() && limit >= least)
+        });
     }
     let id = lab.api(11).create("final", json!({ "cell": 1 })).status.id;
     let crowd = json!({ "spectators": 1000, "audience": 1200 });
