@@ -28,6 +28,7 @@ mod scopes;
 mod season;
 mod settings;
 mod shares;
+mod sick_disks;
 mod stolen_keys;
 mod upgrades;
 mod write_once;
