@@ -587,3 +587,21 @@ fn a_client_that_sends_no_loaded_is_told_when_its_snapshots_backers_are_removed(
     assert!(table.withdrawn.contains(&1200));
     assert!(table.flagged()[told_before..].contains(&1200), "no flag tells of the withdrawal");
 }
+
+#[test]
+fn seats_whose_uploads_a_full_host_gave_up_are_asked_again_after_a_wait() {
+    let mut table = uploading(2);
+    for _ in 0..2 {
+        let (seat, turn) = *table.asked.last().unwrap();
+        table.act(seat, Action::Upload { turn, packed_len: 30_000, offset: 0, bytes: &[0; 100] });
+        assert_eq!(Sequencer::shed_uploads(&mut [&mut table.sequencer], table.now, 0), 0);
+        table.run(1);
+    }
+    table.run(95);
+    assert_eq!(table.asked.len(), 2);
+    table.run(5);
+    assert_eq!(table.asked.len(), 3);
+    upload(&mut table, STATE);
+    table.find_snapshot(NEWEST);
+    assert_eq!(table.found.last(), Some(&Some(600)));
+}
