@@ -172,6 +172,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [An edge behind an unsteady link keeps its clients](bug-slow-edge-keeps-its-clients.md) | open | K11 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
+| [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | open | S5 |
 | [On a path with a small MTU, a client never joins and never tries TLS](bug-small-mtu-never-leads-to-tls.md) | open | D4 |
 | [On a shared core, overdue spectators and handshakes starve](bug-overdue-work-starves-on-a-shared-core.md) | open | B4 |
 | [Over WebSocket, the C library fails in an `atexit` handler](bug-websocket-fails-at-exit.md) | open | C6 |
@@ -223,7 +224,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Any stall of half a second threw a snapshot's download away](bug-a-stall-threw-a-download-away.md) | fixed | C2 |
 | [Behind a NAT that does not reflect, a host's edge could not reach its own host](bug-an-edge-could-not-reach-its-own-host.md) | fixed | D6 |
 | [Damage to hash reports alone cost a replay, and ended late flags](bug-lost-reports-cost-a-replay.md) | fixed | K7 |
-| [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | fixed | S5 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
 | [Era 256 used the segment numbers of era 0 again](bug-era-256-reused-segment-numbers.md) | fixed | the known limits |
 | [Former hosts on backups brought a group's old log back](bug-former-hosts-revived-an-old-log.md) | fixed | R4 |

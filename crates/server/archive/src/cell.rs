@@ -46,7 +46,7 @@ pub trait Cell: Sync {
         name: Name,
     ) -> impl Future<Output = Result<Lookup<Checksum>>> + Send;
 
-    /// [`Store::get`](crate::Store::get), with `None` unless the host has an undamaged copy.
+    /// [`Store::get_for_archiving`](crate::Store::get_for_archiving), with `None` unless the host has an undamaged copy.
     fn get(&self, host: NodeId, name: Name) -> impl Future<Output = Result<Option<Blob>>> + Send;
 
     /// [`Store::put`](crate::Store::put).

@@ -187,7 +187,8 @@ impl Archive {
                 return;
             }
             Verdict::Unfilled => {
-                (*standing, state.problem) = (Standing::Filling, None);
+                (*standing, state.problem) =
+                    (Standing::Filling { was_right: state.own.right_at.is_some() }, None);
                 return;
             }
             // An outage changes nothing of what was known.

@@ -229,7 +229,7 @@ impl Archive {
             return of_either_kind;
         }
         let hosts = cell.keepers();
-        let unmarked = *self.store.standing() == Standing::Filling;
+        let unmarked = matches!(*self.store.standing(), Standing::Filling { .. });
         let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's".into());
         let damaged = self.store.damaged().clone();
         let Some(&first) = damaged.first() else {

@@ -39,7 +39,10 @@ pub enum Standing {
     /// It is, for as long as it has this mark.
     Confirmed(String),
     /// It is a folder that the others are filling. It takes objects, and cannot yet say what exists.
-    Filling,
+    /// Unless it has been right before, it has lost nothing, so its list of the feed hides nothing.
+    Filling {
+        was_right: bool,
+    },
     Doubted,
 }
 
@@ -160,7 +163,7 @@ impl Store {
         Ok(match standing {
             Standing::Alone => true,
             Standing::Confirmed(mark) => self.read_mark().await? == Some(mark),
-            Standing::Filling | Standing::Doubted => false,
+            Standing::Filling { .. } | Standing::Doubted => false,
         })
     }
 
@@ -208,7 +211,7 @@ impl Store {
         };
         if let Err(error) = created {
             let _alone = if self.is_folder() { Some(self.repairing.lock().await) } else { None };
-            match (self.verified(name).await?.map(|(_, old)| old), self.is_folder()) {
+            match (self.verified(name, 0).await?.map(|(_, old)| old), self.is_folder()) {
                 (Lookup::Found(old), _) if old != new => {
                     bail!("the archive already has another version of {name:?}")
                 }
@@ -231,22 +234,27 @@ impl Store {
 
     /// Reads an object, and checks it against its checksum.
     pub async fn get(&self, name: Name) -> Result<Lookup<Blob>> {
-        Ok(self.get_verified(name).await?.map(|(blob, _)| blob))
+        Ok(self.get_verified(name, self.reserve_bytes).await?.map(|(blob, _)| blob))
+    }
+
+    /// The same for the archive's own work, which may use the disk's reserve since it frees more.
+    pub async fn get_for_archiving(&self, name: Name) -> Result<Lookup<Blob>> {
+        Ok(self.get_verified(name, 0).await?.map(|(blob, _)| blob))
     }
 
     pub async fn checksum_of(&self, name: Name) -> Result<Lookup<Checksum>> {
-        Ok(self.get_verified(name).await?.map(|(_, checksum)| checksum))
+        Ok(self.get_verified(name, 0).await?.map(|(_, checksum)| checksum))
     }
 
-    async fn get_verified(&self, name: Name) -> Result<Lookup<(Blob, Checksum)>> {
-        match self.verified(name).await? {
+    async fn get_verified(&self, name: Name, keep_free: u64) -> Result<Lookup<(Blob, Checksum)>> {
+        match self.verified(name, keep_free).await? {
             Lookup::Absent if !self.is_in_place().await? => Ok(Lookup::Unreadable),
             other => Ok(other),
         }
     }
 
-    async fn verified(&self, name: Name) -> Result<Lookup<(Blob, Checksum)>> {
-        let read = self.read(name).await?;
+    async fn verified(&self, name: Name, keep_free: u64) -> Result<Lookup<(Blob, Checksum)>> {
+        let read = self.read(name, keep_free).await?;
         if let Lookup::Absent = read {
             return Ok(Lookup::Absent);
         }
@@ -272,7 +280,7 @@ impl Store {
         self.with_bytes(blob.size(), move |_| Ok(checksum::check(name, &blob))).await
     }
 
-    async fn read(&self, name: Name) -> Result<Lookup<Blob>> {
+    async fn read(&self, name: Name, keep_free: u64) -> Result<Lookup<Blob>> {
         let Place::Bucket(Bucket { objects, .. }) = self.reach()? else {
             return self.in_folder(move |folder| folder.read(name)).await;
         };
@@ -280,7 +288,7 @@ impl Store {
             Err(object_store::Error::NotFound { .. }) => Ok(Lookup::Absent),
             found => {
                 let chunks = found?.into_stream().err_into::<anyhow::Error>();
-                streaming::spool(chunks, &self.scratch, self.reserve_bytes).await.map(Lookup::Found)
+                streaming::spool(chunks, &self.scratch, keep_free).await.map(Lookup::Found)
             }
         }
     }
@@ -304,10 +312,14 @@ impl Store {
 
     /// The streams of a cell's feed, in order.
     pub async fn streams(&self, cell: CellId) -> Result<Vec<u64>> {
-        ensure!(*self.standing() != Standing::Filling, "this folder is still being filled");
+        ensure!(
+            *self.standing() != Standing::Filling { was_right: true },
+            "this folder is still being filled"
+        );
+        let is_new = *self.standing() == Standing::Filling { was_right: false };
         let streams = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
         ensure!(
-            !streams.is_empty() || self.is_in_place().await?,
+            !streams.is_empty() || is_new || self.is_in_place().await?,
             "the archive is not in its place"
         );
         Ok(streams)
@@ -333,6 +345,7 @@ impl Store {
 
     /// Leaves a token, by which a host of another cell can tell that it sees this very store.
     pub async fn leave_token(&self, token: u64) -> Result<()> {
+        ensure!(self.is_in_place().await?, "it is not known to be the cell's archive");
         let path = format!("{}/{token}", layout::tokens_path(self.cell));
         match &self.place {
             Place::Folder(..) => self.in_folder(move |folder| folder.create_empty(&path)).await,

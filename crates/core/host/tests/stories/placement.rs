@@ -227,12 +227,23 @@ fn a_founding_that_nobody_joined_is_abandoned_though_its_founder_has_restarted()
 
 #[test]
 fn turns_stop_before_a_majority_of_disks_is_full_and_ended_matches_still_leave() {
+    run_out_of_room(5000);
+}
+
+/// A known bug: see `journal/bug-full-disks-could-not-free-themselves.md`.
+#[test]
+#[should_panic(expected = "the ended match still takes room")]
+fn an_ended_match_that_shares_a_segment_with_a_stopped_one_frees_its_room() {
+    run_out_of_room(0);
+}
+
+/// One match ends while the archive is down, and the next begins this much later.
+fn run_out_of_room(between_ms: u32) {
     let mut cell = Cell::new(3);
     let (ended, _) = cell.play();
     cell.archive_is_down = true;
     cell.call(NodeId(1), Call::End(ended)).unwrap();
-    // A segment stays for as long as any of its matches does, so the next match must share none.
-    cell.run_ms(5000);
+    cell.run_ms(between_ms);
     cell.turns.clear();
     cell.play();
     let advances = |cell: &mut Cell, host, is_out| {
@@ -247,7 +258,8 @@ fn turns_stop_before_a_majority_of_disks_is_full_and_ended_matches_still_leave()
     cell.archive_is_down = false;
     cell.run_ms(80_000);
     let mut blocks = cell.disks.values().flat_map(|disk| disk.segments.values().flatten());
-    assert!(cell.archived.contains(&ended) && blocks.all(|block| block.room != ended));
+    assert!(cell.archived.contains(&ended));
+    assert!(blocks.all(|block| block.room != ended), "the ended match still takes room");
     assert!(advances(&mut cell, 3, false));
 }
 

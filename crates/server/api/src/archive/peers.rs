@@ -148,9 +148,10 @@ pub struct Get(Name);
 
 impl Transfer for Get {
     const NAME: &str = "archive-get";
+    const MAY_USE_RESERVE: bool = true;
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
-        Ok(node.host()?.archive.store().get(self.0).await.map_err(failed)?.found())
+        Ok(node.host()?.archive.store().get_for_archiving(self.0).await.map_err(failed)?.found())
     }
 }
 

@@ -5,7 +5,7 @@ use ironfield_protocol::CellId;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::replay::{Codec, Header, Replay};
-use ironfield_server_archive::{Blob, Lookup, Name};
+use ironfield_server_archive::{Archive, Blob, Home, Lookup, Name};
 use std::fs;
 
 #[tokio::test]
@@ -103,4 +103,12 @@ async fn a_damaged_batch_is_dropped_if_the_next_one_shows_that_it_never_counted(
         assert!(exists(2));
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_store_that_is_not_known_to_be_the_cells_archive_takes_no_token() {
+    let root = tempfile::tempdir().unwrap();
+    let home = Home { cluster: String::new(), data: root.path().into(), reserve_bytes: 0 };
+    let archive = Archive::new(crate::cell::open_store(root.path(), 0), home, None);
+    assert!(archive.store().leave_token(1).await.is_err());
 }

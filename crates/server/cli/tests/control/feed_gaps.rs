@@ -56,3 +56,13 @@ fn the_feed_does_not_say_caught_up_while_two_hosts_that_may_have_results_are_sil
     [2, 3].into_iter().for_each(|host| lab.switch(host, "archive_down off"));
     follow(&lab.api(1), &mut cursor.clone(), result_of(id));
 }
+
+#[test]
+fn a_host_that_is_added_beside_a_dead_one_does_not_hold_the_feed_up() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    lab.kill(3);
+    lab.plan(4, "host", &format!("{HASTY} {}", lab.as_peer(1)));
+    lab.start(4);
+    lab.await_problem(1, "Host 4 is checking that its archived matches");
+    until("the feed answers", || catch_up(&lab, String::new()));
+}
