@@ -178,6 +178,17 @@ mod tests {
         assert_ne!(judge(&emptied, &[&whole, &emptied, &emptied], &setting).1, Verdict::Unfilled);
     }
 
+    /// A known bug: see `journal/bug-a-wiped-host-passes-for-a-new-one.md`.
+    #[test]
+    #[should_panic(expected = "it may have the last copies")]
+    fn an_unmounted_folder_waits_beside_that_of_a_wiped_host() {
+        let at = |mark| host(FOLDERS, mark, record(0, FOLDERS, FOLDERS));
+        let (whole, unmounted, wiped) = (at(Some(FOLDERS)), at(None), host(FOLDERS, None, None));
+        let setting = Setting { cluster: "us", is_founded: true, hosts: 3 };
+        let (_, verdict) = judge(&unmounted, &[&whole, &unmounted, &wiped], &setting);
+        assert_ne!(verdict, Verdict::Unfilled, "it may have the last copies");
+    }
+
     #[test]
     fn the_latest_move_prevails_and_rival_records_stop_everyone() {
         let at = |moves, place| host(place, Some("us 1"), record(moves, place, "us 1"));
