@@ -183,7 +183,11 @@ mod tests {
     #[should_panic(expected = "it may have the last copies")]
     fn an_unmounted_folder_waits_beside_that_of_a_wiped_host() {
         let at = |mark| host(FOLDERS, mark, record(0, FOLDERS, FOLDERS));
-        let (whole, unmounted, wiped) = (at(Some(FOLDERS)), at(None), host(FOLDERS, None, None));
+        let (whole, unmounted, wiped) = (
+            at(Some(FOLDERS)),
+            at(None),
+            Whereabouts { right_at: None, ..host(FOLDERS, None, None) },
+        );
         let setting = Setting { cluster: "us", is_founded: true, hosts: 3 };
         let (_, verdict) = judge(&unmounted, &[&whole, &unmounted, &wiped], &setting);
         assert_ne!(verdict, Verdict::Unfilled, "it may have the last copies");
