@@ -177,7 +177,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [On a shared core, overdue spectators and handshakes starve](bug-overdue-work-starves-on-a-shared-core.md) | open | B4 |
 | [Over WebSocket, the C library fails in an `atexit` handler](bug-websocket-fails-at-exit.md) | open | C6 |
 | [The TypeScript SDK shares its own objects with the game](bug-typescript-shares-its-objects.md) | open | C5 |
-| [The archive takes a wiped host for a new one, which has lost nothing](bug-a-wiped-host-passes-for-a-new-one.md) | open | S10, S18 |
+| [The archive cannot tell a wiped host from a new one](bug-a-wiped-host-passes-for-a-new-one.md) | open | S10, S18 |
 | [`accept-damage` for a segment is forgotten at a restart](bug-accepted-loss-of-a-segment-is-forgotten.md) | open |  |
 | [`leave` never finishes for a seat that has already left](bug-leave-never-finishes.md) | open | C4 |
 | [A broken archive folder kept its host from starting](bug-a-broken-folder-kept-a-host-from-starting.md) | fixed | S13 |

@@ -1,12 +1,14 @@
-# The archive takes a wiped host for a new one, which has lost nothing
+# The archive cannot tell a wiped host from a new one
 
 **State:** open. **Found by:** an independent review (S10, S18).
 
 ## How it showed
 
-By reading. One host has lost both its data directory and its folder, and another starts without its archive volume. An
-object that only those two had then gets a 404 until the volume is mounted. If the other host is down instead, the feed
-may give an empty page too soon, though its cursor passes nothing.
+A host was added while another came back with an empty archive volume. Each waited for the other, neither was filled, and the feed gave 503s,
+though the other two hosts had everything. `health` asked for `accept-archive`, which loses nothing then.
+
+By reading, the opposite can happen too. Beside a host that is down, a wiped one counts as having lost nothing, so the feed may give an empty
+page too soon. Its cursor passes nothing.
 
 ## Cause
 
@@ -14,13 +16,14 @@ Only a host's own data directory records that its folder was ever part of the ar
 
 ## Fix
 
-None yet. Counting every blank folder as a loss was tried, and stopped the feed or the repair whenever a host was added
-beside a dead or emptied one. The other hosts could record whose folders have been marked.
+None yet. Counting only folders that were once marked ended the wait. But an object that only a wiped host and an unmounted folder had then got
+a 404, which is worse, so that was undone. The other hosts could record whose folders have been marked.
 
 ## Test
 
-`an_unmounted_folder_waits_beside_that_of_a_wiped_host`, which is expected to fail.
+`a_new_host_does_not_keep_one_emptied_folder_from_being_filled` is expected to fail. `an_unmounted_folder_waits_beside_that_of_a_wiped_host` keeps
+the 404 away.
 
 ## Cost
 
-None.
+None yet.

@@ -20,7 +20,7 @@ denies nothing, and `health` says so. That includes folders that are all empty. 
 Replays expire by the longest retention of any host.
 
 Trying to break this showed that one marked folder must not vouch for any number of empty ones. So a folder is marked
-only once every other host has filled it, and a host that has had a marked folder waits if two such are empty. No archive is
+only once every other host has filled it, and a host that has had a marked folder waits if two are empty. No archive is
 chosen before the cell is founded and most of its hosts answer. A folder that is let in draws a new epoch, so that it is
 compared, and `remove` is refused in the middle of a move out of folders.
 
