@@ -173,6 +173,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [An edge behind an unsteady link keeps its clients](bug-slow-edge-keeps-its-clients.md) | open | K11 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | open | S5 |
+| [Each edge that is cut off from a leader holds a client for another 1.2 s](bug-each-cut-off-edge-holds-a-client-afresh.md) | open | N4 |
 | [On a path with a small MTU, a client never joins and never tries TLS](bug-small-mtu-never-leads-to-tls.md) | open | D4 |
 | [On a shared core, overdue spectators and handshakes starve](bug-overdue-work-starves-on-a-shared-core.md) | open | B4 |
 | [Over WebSocket, the C library fails in an `atexit` handler](bug-websocket-fails-at-exit.md) | open | C6 |

@@ -3,6 +3,7 @@
 import asyncio
 import sys
 from asyncio import gather, sleep
+from collections import deque
 from itertools import combinations
 from typing import Callable, NamedTuple
 
@@ -316,6 +317,22 @@ async def crowd(nemesis):
     say((cell.folder / "crowd.log").read_text().splitlines()[-1])
 
 
+async def cut_edges(nemesis):
+    """A leader keeps its majority but loses three edges, and a player tries them in a row."""
+    cell, room = nemesis.cell, nemesis.backend.rooms["late lies"]
+    client = room.clients[0]
+    for _ in range(2):
+        leader, kept, _ = await room.locate()
+        cut = [host for host in cell.hosts if host not in (leader, kept)]
+        client.edges, client.moving = deque(map(cell.edge, cut)), True
+        await sleep(2)
+        others = [host for host in cut if host != client.link.node][:2]
+        client.edges = deque(map(cell.edge, [*others, kept, *cell.gateways]))
+        async with nemesis.single(leader):
+            await nemesis.harm("link", leader, 6.0, cut)
+        await sleep(4)
+
+
 class Scenario(NamedTuple):
     script: Callable
     hosts: int
@@ -366,4 +383,5 @@ SCENARIOS = {
         far, 5, 2, 150, matches=LONG | LONG_MATCHES, flags=BRISK[:1] + ("--linger-s=10",), client_lag_ms=80
     ),
     "slow-links": Scenario(slow_links, 3, 1, 0, client_lag_ms=80),
+    "cut-edges": Scenario(cut_edges, 5, 1, 0),
 }
