@@ -60,7 +60,7 @@ pub struct Peer {
     /// When it last showed that messages pass both ways, or else when it joined the roster.
     heard: Time,
     ever_heard: bool,
-    /// When it was last silent, draining, degraded or recovering.
+    /// When it was last silent, draining, degraded, unreached or recovering.
     last_unwell: Time,
     /// When it was last silent, or had a replica that was recovering or had no leader.
     last_unled: Time,
@@ -154,7 +154,8 @@ impl Cell {
     pub fn on_status(&mut self, now: Time, from: NodeId, status: Status) {
         let was_silent = self.is_silent(now, from);
         if let Some(peer) = self.hosts.get_mut(&from) {
-            if was_silent || status.draining || status.degraded || status.groups_recovering > 0 {
+            let is_unwell = status.draining || status.degraded || status.unreached;
+            if was_silent || is_unwell || status.groups_recovering > 0 {
                 peer.last_unwell = now;
             }
             if was_silent || status.groups_recovering > 0 || status.groups_leaderless > 0 {
@@ -217,6 +218,12 @@ impl Cell {
         let has_room = |host: &&NodeId| !is_out(host) && !self.is_silent(now, **host);
         members.voters.iter().any(is_out)
             && members.voters.iter().filter(has_room).count() < members.majority()
+    }
+
+    /// Whether that host is up, and edges can reach it.
+    pub fn can_lead(&self, now: Time, host: NodeId) -> bool {
+        self.health(now, host) == Health::Up
+            && self.get(host).is_some_and(|peer| !peer.status.unreached)
     }
 
     pub fn avoids_leading(&self, host: NodeId) -> bool {
@@ -397,7 +404,11 @@ impl Cell {
     pub fn views(&self, now: Time) -> Vec<HostView> {
         let view = |(id, peer): (NodeId, &Peer)| {
             let Status { rooms_led, rooms_held, groups_recovering, .. } = peer.status;
-            let (health, heard) = (self.health(now, id), !self.is_silent(now, id));
+            let health = match self.health(now, id) {
+                Health::Up if !self.can_lead(now, id) => Health::Degraded,
+                health => health,
+            };
+            let heard = !self.is_silent(now, id);
             let deaf = self.is_deaf(now, id);
             let (lost, has_run) = (self.is_lost(id), self.register.incarnations.has(id));
             let vacated = self.is_given_up(id) && peer.status.holds_nothing;

@@ -80,6 +80,8 @@ pub struct Context {
     pub out_of_room: bool,
     /// The times since when and until when this host's disk or network counts as degraded.
     degraded: Option<(Time, Time)>,
+    /// The same, for when it counts as out of every edge's reach.
+    unreached: Option<(Time, Time)>,
 }
 
 impl Context {
@@ -112,6 +114,7 @@ impl Context {
             segments_failing_since: None,
             out_of_room: false,
             degraded: None,
+            unreached: None,
             config,
         }
     }
@@ -171,17 +174,18 @@ impl Context {
         self.degraded = self.degraded.filter(|&(_, until)| now < until);
     }
 
-    /// Marks this host as degraded if its network is slow or no edge reaches it, so that it gets no
-    /// new work.
+    /// Marks this host as degraded if its network is slow, so that it gets no new work. If no edge
+    /// reaches it, it only stops leading: the hosts that edges do reach need it as a replica.
     pub fn check_network(&mut self) {
         if self.now >= self.unsure_until && self.cell.has_slow_network(self.now) {
             cov_mark::hit!(host_found_its_network_slow);
             self.mark_degraded();
         }
+        self.unreached = self.unreached.filter(|&(_, until)| self.now < until);
         let edges = self.reach.edges(self.now);
         if self.reach.is_unreached(self.now, &edges) {
             cov_mark::hit!(host_found_that_no_edge_reaches_it);
-            self.mark_degraded();
+            self.unreached = self.renewed(self.unreached);
         } else if !edges.is_empty() {
             self.cell.broadcast(&mut self.out, &PeerMessage::Edges(edges));
         }
@@ -199,8 +203,11 @@ impl Context {
     }
 
     fn mark_degraded(&mut self) {
-        let since = self.degraded.map_or(self.now, |(since, _)| since);
-        self.degraded = Some((since, self.now + DEGRADED_FOR));
+        self.degraded = self.renewed(self.degraded);
+    }
+
+    fn renewed(&self, mark: Option<(Time, Time)>) -> Option<(Time, Time)> {
+        Some((mark.map_or(self.now, |(since, _)| since), self.now + DEGRADED_FOR))
     }
 
     /// Whether the log or the segments have taken no write for so long that this host should be replaced.
@@ -213,6 +220,10 @@ impl Context {
         self.degraded.is_some()
     }
 
+    pub fn is_unreached(&self) -> bool {
+        self.unreached.is_some()
+    }
+
     /// Whether this host is being drained or has been given up.
     pub fn is_leaving(&self) -> bool {
         self.draining || self.cell.health(self.now, self.me()) == Health::GivenUp
@@ -220,7 +231,7 @@ impl Context {
 
     /// Whether another host should lead in this one's place, if any can.
     pub fn should_not_lead(&self) -> bool {
-        self.is_leaving()
-            || self.degraded.is_some_and(|(since, _)| self.now - since >= HAND_OVER_AFTER)
+        let mut marks = self.degraded.iter().chain(&self.unreached);
+        self.is_leaving() || marks.any(|&(since, _)| self.now - since >= HAND_OVER_AFTER)
     }
 }

@@ -12,6 +12,10 @@ fn with_room(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
     cell.hosts().filter(move |&(id, peer)| cell.health(now, id) == Health::Up && !peer.status.full)
 }
 
+fn able_to_lead(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
+    with_room(cell, now).filter(move |&(id, _)| cell.can_lead(now, id))
+}
+
 /// A sort key by which hosts are chosen to lead new matches, lowest first. A host that is still
 /// getting its own groups back comes late, because it would found a needless group for the match.
 fn reluctance(Peer { status, .. }: &Peer) -> (bool, bool) {
@@ -20,14 +24,14 @@ fn reluctance(Peer { status, .. }: &Peer) -> (bool, bool) {
 
 /// Whether some other host has room, and no reason to avoid leading a new match.
 pub fn has_another_eager_leader(cell: &Cell, now: Time) -> bool {
-    with_room(cell, now).any(|(id, peer)| id != cell.me && reluctance(peer) == (false, false))
+    able_to_lead(cell, now).any(|(id, peer)| id != cell.me && reluctance(peer) == (false, false))
 }
 
 /// Chooses the host to lead a new match: the less loaded of two drawn at random. Always taking the
 /// least loaded would send every match to whichever host has just come back.
 pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refusal> {
-    let least = with_room(cell, now).map(|(_, peer)| reluctance(peer)).min();
-    let willing = with_room(cell, now).filter(|(_, peer)| Some(reluctance(peer)) == least);
+    let least = able_to_lead(cell, now).map(|(_, peer)| reluctance(peer)).min();
+    let willing = able_to_lead(cell, now).filter(|(_, peer)| Some(reluctance(peer)) == least);
     let mut hosts: Vec<_> = willing.map(|(id, peer)| (peer.status.rooms_led, id)).collect();
     rng.shuffle(&mut hosts);
     let Some(&(_, chosen)) = hosts.iter().take(2).min_by_key(|host| host.0) else {

@@ -11,6 +11,8 @@ pub struct Status {
     pub draining: bool,
     /// Its disk is slow or failing, or its network is slow.
     pub degraded: bool,
+    /// No edge reaches it, though they reach others. It takes replicas, but should not lead.
+    pub unreached: bool,
     /// It takes no new replicas.
     pub full: bool,
     /// Its log or its segments have taken no write for so long that the host should be replaced.

@@ -110,6 +110,7 @@ impl Host {
         let status = Status {
             draining: self.cx.draining,
             degraded: self.cx.is_degraded(),
+            unreached: self.cx.is_unreached(),
             least_round_trip: self.cx.cell.least_round_trip(self.cx.now),
             full: self.is_full(),
             disk_dead: self.cx.is_disk_dead(),

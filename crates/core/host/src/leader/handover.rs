@@ -11,7 +11,6 @@
 //! - The leader waits for as long as that host should need.
 //! - Attempts back off, and the backoff outlives the term.
 
-use crate::api::call::Health;
 use crate::cell::{Cell, SETTLED_AFTER};
 use crate::context::SLOW_SYNC;
 use crate::leader::state::{Handover, Leading};
@@ -36,7 +35,7 @@ const REBALANCE_SLOWER: u32 = 10;
 enum Reason {
     /// This host is draining, or has been given up.
     Leaving,
-    /// Its disk is slow or full, or its network is slow.
+    /// Its disk is slow or full, its network is slow, or no edge reaches it.
     Degraded,
     /// The host that should lead the group is able to again.
     Rebalance,
@@ -112,7 +111,7 @@ impl Leading<'_> {
         };
         let able = members.voters.iter().copied().filter(is_ready).filter(is_any_help);
         // Among equally good hosts the first is chosen, which keeps the order of succession.
-        able.filter(|&host| cell.health(now, host) == Health::Up)
+        able.filter(|&host| cell.can_lead(now, host))
             .min_by_key(|&host| (is_slow(host), cell.avoids_leading(host)))
     }
 }

@@ -14,6 +14,7 @@ mod lagging;
 mod lost_segments;
 mod officials;
 mod placement;
+mod reach;
 mod relays;
 mod revival;
 mod slow_apply;
