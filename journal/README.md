@@ -167,12 +167,16 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A crowd with no standbys multiplies its own handshakes](bug-cold-crowd-multiplies-its-handshakes.md) | open | B2 |
 | [A joiner who needs a lost segment is never told why it gets no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | open |  |
 | [A lagging replica gives up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | open |  |
+| [A live match whose group has no trace on any disk gets a 404](bug-match-with-no-trace-is-denied.md) | open |  |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
+| [A run on empty volumes leaves a group stopped after the true ones are back](bug-run-on-empty-volumes-leaves-a-needless-stop.md) | open | F11 |
 | [A visible page never frees a match that it has closed](bug-page-keeps-closed-matches.md) | open | C8 |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
+| [After an order on a fast clock, the earlier of two accepted losses can prevail](bug-fast-clock-lets-an-earlier-order-prevail.md) | open | F6 |
 | [An edge behind an unsteady link keeps its clients](bug-slow-edge-keeps-its-clients.md) | open | K11 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | open | S5 |
+| [Eight reboots of two hosts stop a waiting group whose disks are whole](bug-eight-reboots-stop-a-waiting-group.md) | open |  |
 | [On a path with a small MTU, a client never joins and never tries TLS](bug-small-mtu-never-leads-to-tls.md) | open | D4 |
 | [On a shared core, overdue spectators and handshakes starve](bug-overdue-work-starves-on-a-shared-core.md) | open | B4 |
 | [Over WebSocket, the C library fails in an `atexit` handler](bug-websocket-fails-at-exit.md) | open | C6 |

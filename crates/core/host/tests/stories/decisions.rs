@@ -285,3 +285,53 @@ fn two_hosts_that_were_taken_for_lost_by_an_old_disk_give_way_to_its_era() {
     cell.run_ms(3000);
     assert!(cell.raft_leaders(id).iter().all(|leader| [c, spare].contains(leader)));
 }
+
+/// A loss is accepted on a clock that is this far ahead, and withdrawn. With the clocks right, each
+/// of two sides then takes the other for lost. The log with the higher term prevails when they meet.
+fn take_each_other_for_lost_after_an_order(ahead_s: u64) {
+    let mut cell = Cell::new(3);
+    cell.unix_s = 1_800_000_000 + ahead_s;
+    let (id, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    cell.stop(c);
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    cell.unix_s -= ahead_s;
+    cell.start(c);
+    cell.run_ms(3000);
+    cell.call(a, Call::GiveUp { host: c, given_up: false }).unwrap();
+    cell.run_ms(5000);
+
+    cell.stop(c);
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    for _each_reboot_begins_an_era in 0..3 {
+        cell.start(b);
+        cell.run_ms(3000);
+    }
+    let term = |cell: &mut Cell, host| {
+        cell.overview(host).groups.iter().find(|view| view.id == id.group()).unwrap().term
+    };
+    let earlier = term(&mut cell, a);
+
+    let spare = NodeId(4);
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.disks.insert(spare, Disk::default());
+    [c, spare].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(1000);
+    [a, b].into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(5000);
+    assert!(term(&mut cell, c) > earlier, "the earlier order's log outranks the later one's");
+}
+
+#[test]
+fn the_later_of_two_orders_stands_after_a_loss_that_was_withdrawn() {
+    take_each_other_for_lost_after_an_order(0);
+}
+
+/// A known bug: see `journal/bug-fast-clock-lets-an-earlier-order-prevail.md`.
+#[test]
+#[should_panic(expected = "the earlier order's log outranks the later one's")]
+fn the_later_of_two_orders_stands_though_a_clock_was_once_ahead() {
+    take_each_other_for_lost_after_an_order(86_400);
+}

@@ -396,3 +396,68 @@ fn an_unwitnessed_backup_beside_a_wiped_disk_waits_for_the_one_host_that_is_down
     cell.run_ms(8000);
     assert!(!is_led(&mut cell, &hosts, id), "the match goes on without turns that were delivered");
 }
+
+/// A known bug: see `journal/bug-run-on-empty-volumes-leaves-a-needless-stop.md`.
+#[test]
+#[should_panic(expected = "every disk is whole, and the group stands still")]
+fn a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back_without_a_reboot() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, _]) = cell.play();
+    let own = [a, b].map(|host| cell.disks[&host].clone());
+    [a, b].into_iter().for_each(|host| come_back(&mut cell, host, Wiped, &Disk::default()));
+    cell.run_ms(5000);
+    assert!(is_stopped(&mut cell, &hosts, id));
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &own[at]));
+    cell.run_ms(15_000);
+    assert!(is_led(&mut cell, &hosts, id), "every disk is whole, and the group stands still");
+}
+
+/// A known bug: see `journal/bug-match-with-no-trace-is-denied.md`.
+#[test]
+#[should_panic(expected = "a match that never ended is said not to exist")]
+fn a_match_that_only_two_wiped_disks_held_is_not_denied_after_an_order_for_another_group() {
+    let mut cell = Cell::new(3);
+    let hosts @ [a, b, c] = [1, 2, 3].map(NodeId);
+    let key_group = cell.overview(c).groups[0].id;
+    cell.stop(c);
+    cell.run_ms(1000);
+    let (id, _) = cell.play();
+    [a, b].into_iter().for_each(|host| come_back(&mut cell, host, Wiped, &Disk::default()));
+    cell.restart(c);
+    cell.run_ms(8000);
+    assert_eq!(cell.call(c, Call::Inspect(id)), Err(Refusal::NotLeader { hint: None }));
+    cell.call(c, Call::AcceptDamage(key_group)).unwrap();
+    cell.run_ms(20_000);
+    let is_denied = |host| cell.call(host, Call::Inspect(id)) == Err(Refusal::NoSuchMatch);
+    assert!(!hosts.into_iter().any(is_denied), "a match that never ended is said not to exist");
+}
+
+/// No disk forgets anything. A group waits for its third host, while the other two reboot again and
+/// again, and take part in a new group each time.
+fn reboot_beside_a_waiting_group(reboots: usize) {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, c]) = cell.play();
+    cell.stop(c);
+    for _ in 0..reboots {
+        [a, b].into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(600);
+        cell.call(a, Call::Allocate).unwrap();
+        assert!(!is_led(&mut cell, &[a, b], id));
+    }
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    cell.restart(c);
+    cell.run_ms(15_000);
+    assert!(is_led(&mut cell, &hosts, id), "every disk is whole, and the group stands still");
+}
+
+#[test]
+fn a_waiting_group_goes_on_by_itself_after_two_hosts_have_rebooted_seven_times() {
+    reboot_beside_a_waiting_group(7);
+}
+
+/// A known bug: see `journal/bug-eight-reboots-stop-a-waiting-group.md`.
+#[test]
+#[should_panic(expected = "every disk is whole, and the group stands still")]
+fn a_waiting_group_goes_on_by_itself_after_two_hosts_have_rebooted_eight_times() {
+    reboot_beside_a_waiting_group(8);
+}
