@@ -165,6 +165,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that can never join does not say why](bug-last-error-stays-empty.md) | open | C7 |
 | [A client that sends no `Loaded` can keep a forged world after the forgers are removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | open | K2 |
 | [A crowd with no standbys multiplies its own handshakes](bug-cold-crowd-multiplies-its-handshakes.md) | open | B2 |
+| [A group goes back to a host that an edge cannot hear](bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md) | open | N5 |
 | [A joiner who needs a lost segment is never told why it gets no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | open |  |
 | [A lagging replica gives up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | open |  |
 | [A live match whose group has no trace on any disk gets a 404](bug-match-with-no-trace-is-denied.md) | open |  |

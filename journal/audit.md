@@ -532,3 +532,77 @@ set aside 9,112 late turns or inputs, and the witness explained even real gaps o
 - **Reproduced** in 2 of 3 runs, at loads over 100. Side by side, 523b1cd kept Q22 in both of its runs. That key's median wait was 0.4 and 2.0 s
   there, and 1.0 and 5.3 s at 4eaf29a. Two pairs are a small sample.
 - **Cause:** not isolated. Both the API's HTTP server and the way in which nodes prove themselves to it have changed.
+
+## The check of the promises, at d756756
+
+An independent review repeated [the check](../audit/promises/README.md) after the later fixes. These are all 30 runs: 29 on d756756, and one on
+523b1cd for comparison. No turn forked or was lost, and no answer was wrong. Of the 26 scenarios, 24 held. There are two new bugs, N4 and N5.
+Both make turns late. N4 shows at 523b1cd too, and N5 seems as old. `api-port`, `edge`, `hung-disk`, `read-errors` and `lone-copy`
+broke at 4eaf29a, and now hold. `crowd` held too, but **that does not clear N3**, which has shown only at loads over 100.
+
+The machine had 32 cores, builds ran beside the check, and *Load* is as above. The whole run set aside 1,244 late turns, which were not
+counted by scenario, so it is weak evidence that the time limits hold.
+
+### One whole run, six scenarios at a time
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `one` | 301 | 35 to 125 | Held |  |
+| `sick` | 301 | 35 to 125 | Held |  |
+| `lasting` | 301 | 35 to 125 | Held |  |
+| `three` | 301 | 35 to 125 | Held |  |
+| `seven` | 301 | 35 to 125 | Held |  |
+| `cells` | 301 | 35 to 125 | Held |  |
+| `stale` | 301 | 50 to 85 | Held |  |
+| `two-wiped` | 301 | 69 to 85 | Held |  |
+| `two-old` | 301 | 63 to 76 | Held |  |
+| `reboot` | 301 | 34 to 76 | **Broke** P8 | A6 |
+| `edge` | 301 | 34 to 69 | Held |  |
+| `api-port` | 301 | 44 to 66 | Held |  |
+| `orders` | 301 | 33 to 63 | Held |  |
+| `reports` | 301 | 33 to 55 | Held |  |
+| `snapshots` | 301 | 28 to 50 | Held |  |
+| `return` | 301 | 20 to 47 | Held |  |
+| `crowd` | 301 | 27 to 43 | Held |  |
+| `hung-disk` | 301 | 19 to 43 | Held |  |
+| `read-errors` | 301 | 17 to 43 | Held |  |
+| `unreadable-log` | 301 | 30 to 39 | Held |  |
+| `lone-copy` | 301 | 24 to 32 | Held |  |
+| `removals` | 301 | 17 to 28 | Held |  |
+| `rack` | 301 | 22 to 27 | Held |  |
+| `rotation` | 301 | 16 to 24 | Held |  |
+| `far` | 301 | 13 to 47 | **Broke** P8 | **New:** N5 |
+| `slow-links` | 301 | 16 to 23 | Held |  |
+
+### The runs for N4
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `sick` (a) | 7311 | 35 to 125 | Held, with 584 late turns set aside |  |
+| `cut-edges` (b) | 301 | 37 to 70 | **Broke** P8 | **New:** N4 |
+| `cut-edges`, with one such edge fewer (c) | 301 | 37 to 70 | **Broke** P8 | N4 |
+| `cut-edges`, at 523b1cd | 301 | 70 to 125 | **Broke** P8 | N4 |
+
+- (a) An author's run with this seed broke P8 at cb8b011, at a load of 50 to 100. N4 was traced in its record. That the seed held here clears nothing.
+- (b) A scenario written for N4, which the check now keeps. It has five hosts and a gateway. Twice, a leader loses its links to three hosts for 6 s, and
+  keeps one follower. A player is at one of the three, and the other two come next in its list.
+- (c) This was meant as the control, and did not hold. Its gaps were 1.2 and 1.3 s, but they ended 2.7 s after the cut, and the check allows 2 s from a fault's start.
+
+### N4. Each edge that is cut off from a live leader holds a client for another 1.2 s
+
+- **Broken:** P8, though other edges reach the leader and the match never stops.
+- **It takes** a leader that keeps its majority but loses its links to three edges, and a client that tries those in a row.
+- **It shows** as `Unreachable`, "this edge hears from no leader of the match", from each in turn. In `sick` the gap was 2,543 ms. The witness saw about 0.25 s
+  of stalls in it, and each wait had the timer's length, so the machine did not cause it.
+- **Reproduced** by `cut-edges` in 4 of 4 cuts: 2.4 and 2.5 s at d756756, and 2.6 and 2.5 s at 523b1cd.
+- **Cause,** by reading: `visit_conn` counts `LEADERLESS_FOR_MAX` from each client's arrival, even if the edge lost that leader long before. It says `Alive` meanwhile,
+  and [the protocol](../docs/protocol.md#9-failover) lets a client wait, since "other edges would wait for the same leader". Both SDKs wait too.
+
+### N5. A group is handed back to a host that an edge cannot hear
+
+- **Broken:** P8 as the check judges it. The gap was under 2 s, but it ended more than 2 s after the fault began.
+- **It takes** a host that has just returned, and that loses its path to one edge before it gets its groups back.
+- **It shows** as no turns at that edge from 1.8 s after the cut, and none relayed. A spectator had waited 1.1 s when it left. A player was dismissed and had a new
+  `Welcome` after 1.6 s, and its standby hid the gap. The witness saw no stall.
+- **Seen** once, in `far` with seed 301, and not repeated.
+- **Cause,** inferred: the matches' leader changed to the returned host during the cut. A leader hands back without asking whether the edges can hear its successor.

@@ -8,7 +8,7 @@ A host was added while another came back with an empty archive volume. Each wait
 though the other two hosts had everything. `health` asked for `accept-archive`, which loses nothing then.
 
 By reading, the opposite can happen too. Beside a host that is down, a wiped one counts as having lost nothing, so the feed may give an empty
-page too soon. Its cursor passes nothing.
+page too soon. So does a spare whose folder is emptied while it is being filled. The cursor passes nothing.
 
 ## Cause
 

@@ -18,15 +18,20 @@ counts as unreached. So it hands its groups over, does not take them back, and f
 no longer mends the link.
 
 At first such a host took no replicas either. One gateway that had once had a player, and reached only one host of three,
-then kept every match from being created. An independent review found that. An unreached host now takes replicas.
+then kept every match from being created. An independent review found that. An unreached host now takes replicas,
+but only if no reached host is as well placed, since a further review found groups with no follower that could take over. That review also
+found that an unreached leader kept its groups if every disk was slow. It now hands them over whatever the disks do.
 
 ## Test
 
-`a_leader_that_the_only_edge_cannot_reach_hands_its_matches_over`, and
-`hosts_that_a_gateway_cannot_reach_take_replicas_but_do_not_lead`.
+`a_leader_that_the_only_edge_cannot_reach_hands_its_matches_over`,
+`hosts_that_a_gateway_cannot_reach_take_replicas_but_do_not_lead`,
+`groups_are_founded_on_hosts_that_the_gateway_reaches_while_there_are_enough` and
+`a_leader_that_the_gateway_cannot_reach_hands_over_though_every_disk_is_slow`.
 
 ## Cost
 
-If the edges that have had players reach only one host, it leads every match until that is mended.
+If the edges that have had players reach only one host, it leads every match until that is mended. Spreading replicas over zones
+comes before reach, so a group may still have no reached follower, and then waits for the link.
 Ten more small messages a second between each two hosts. The format of the
 messages between hosts changed.

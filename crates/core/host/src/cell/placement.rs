@@ -69,7 +69,7 @@ pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> 
 }
 
 /// Chooses the best host for one more replica of a group that has replicas on `beside`. Among
-/// equally distant hosts, the one with the least `burden` wins.
+/// equally distant hosts, one that edges reach wins, and then the one with the least `burden`.
 pub fn spare<K: Ord>(
     cell: &Cell,
     now: Time,
@@ -95,7 +95,8 @@ pub fn spare_except<K: Ord>(
             // The random factor keeps leaders that choose at the same moment from all choosing the
             // same host.
             let load = (u64::from(peer.status.rooms_held) + 100) * rng.u64(100..150);
-            Some(((closeness(cell, beside, &peer.member)?, burden(id), load), id))
+            let closeness = closeness(cell, beside, &peer.member)?;
+            Some(((closeness, peer.status.unreached, burden(id), load), id))
         })
         .min()
         .map(|(_, id)| id)

@@ -107,6 +107,7 @@ impl Leading<'_> {
         // Hosts whose disks are all about as slow would otherwise pass the group round and round.
         let is_any_help = |&host: &NodeId| {
             reason == Reason::Leaving
+                || self.cx.is_unreached()
                 || cell.sync_time(host) <= NEGLIGIBLE.max(cell.sync_time(cell.me) / 2)
         };
         let able = members.voters.iter().copied().filter(is_ready).filter(is_any_help);

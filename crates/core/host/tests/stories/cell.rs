@@ -44,6 +44,9 @@ pub struct Twin(Host, Disk);
 #[derive(Default)]
 pub struct Cell {
     pub now: Time,
+    /// How long every disk takes to sync a batch.
+    pub sync_time: Duration,
+    syncing: Vec<(Time, NodeId, BatchNumber)>,
     /// What the wall clock showed at the start.
     pub unix_s: u64,
     pub disks: BTreeMap<NodeId, Disk>,
@@ -283,6 +286,10 @@ impl Cell {
 
     fn step(&mut self, time: Duration) {
         self.now += time;
+        let synced: Vec<_> = self.syncing.extract_if(.., |it| it.0 <= self.now).collect();
+        for (_, host, batch) in synced {
+            self.give(host, Input::Logged(batch));
+        }
         let mut effects = Vec::new();
         for (&id, host) in &mut self.hosts {
             host.set_unix_s(self.unix_s + (self.now - Time::ZERO).as_secs());
@@ -366,7 +373,11 @@ impl Cell {
                 disk.summaries.insert(batch, summary);
                 disk.marker = Some(Marker { run: self.runs[&from], batch });
                 disk.batches.push((batch, bytes));
-                self.give(from, Input::Logged(batch));
+                if self.sync_time.is_zero() {
+                    self.give(from, Input::Logged(batch));
+                } else {
+                    self.syncing.push((self.now + self.sync_time, from, batch));
+                }
             }
             Effect::Trim { before } => disk.batches.retain(|batch| batch.0 >= before),
             Effect::Job(job @ Job::WriteSegment { .. }) if self.slow_segments.contains(&from) => {

@@ -4,7 +4,8 @@ use crate::cell::{Cell, create_call};
 use ironfield_core_host::{Call, EdgeId, Health, Input, Reply};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{MatchSpec, NodeId, frame};
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, frame};
+use std::time::Duration;
 
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
@@ -56,4 +57,77 @@ fn hosts_that_a_gateway_cannot_reach_take_replicas_but_do_not_lead() {
     }
     let shown: Vec<_> = cell.overview(HOSTS[0]).hosts.iter().map(|host| host.health).collect();
     assert_eq!(shown, [Health::Up, Health::Degraded, Health::Degraded]);
+}
+
+/// Lets `seconds` pass, in which a gateway with players pings only `reached`.
+fn ping_for(cell: &mut Cell, reached: &[NodeId], seconds: u32) {
+    reached.iter().for_each(|&host| cell.tell(host, &ToHost::Heartbeat));
+    for _ in 0..seconds * 10 {
+        reached.iter().for_each(|&host| cell.tell(host, &ToHost::Ping));
+        cell.run_ms(100);
+    }
+}
+
+/// Creates a match on the first host, and returns its id and its replicas.
+fn create_match(cell: &mut Cell) -> (MatchId, Vec<NodeId>) {
+    let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
+    let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
+    let Ok(Reply::Status(status)) = cell.call(HOSTS[0], create_call(id, spec)) else {
+        panic!("no match")
+    };
+    (id, status.replicas.to_vec())
+}
+
+#[test]
+fn groups_are_founded_on_hosts_that_the_gateway_reaches_while_there_are_enough() {
+    let mut cell = Cell::configured(5, |config| config.rooms_per_group = 1);
+    ping_for(&mut cell, &HOSTS, 5);
+    for _ in 0..12 {
+        let (_, replicas) = create_match(&mut cell);
+        assert!(replicas.iter().all(|host| HOSTS.contains(host)), "founded on {replicas:?}");
+        ping_for(&mut cell, &HOSTS, 1);
+    }
+}
+
+#[test]
+fn a_leader_that_the_gateway_cannot_reach_hands_over_though_every_disk_is_slow() {
+    let mut cell = Cell::new(3);
+    ping_for(&mut cell, &HOSTS, 3);
+    let (id, _) = create_match(&mut cell);
+    cell.sync_time = Duration::from_millis(120);
+    ping_for(&mut cell, &HOSTS, 30);
+    assert_eq!(cell.raft_leaders(id), [HOSTS[0]]);
+    ping_for(&mut cell, &HOSTS[1..], 4);
+    let leaders = cell.raft_leaders(id);
+    assert!(leaders.len() == 1 && leaders != [HOSTS[0]], "led by {leaders:?}");
+}
+
+/// A known bug: see `journal/bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md`.
+#[test]
+#[should_panic(expected = "handed back to a host that the gateway cannot hear")]
+fn a_group_is_not_handed_back_to_a_host_that_one_of_two_edges_cannot_hear() {
+    let mut cell = Cell::new(3);
+    ping_for(&mut cell, &HOSTS, 3);
+    let (id, _) = create_match(&mut cell);
+    cell.stop(HOSTS[0]);
+    ping_for(&mut cell, &HOSTS[1..], 2);
+    cell.start(HOSTS[0]);
+    assert_ne!(cell.raft_leaders(id), [HOSTS[0]]);
+
+    let (edge, format, mut frames) = (EdgeId(102), Format::NEWEST, [Vec::new(), Vec::new()]);
+    format.scope(|| frame::put_value(&mut frames[0], &ToHost::Ping));
+    format.scope(|| frame::put_value(&mut frames[1], &ToHost::Heartbeat));
+    for host in HOSTS {
+        cell.give(host, Input::EdgeOpened { edge, node: HOSTS[1], format, foreign: false });
+    }
+    for _ in 0..60 {
+        for (host, frame) in
+            HOSTS.into_iter().flat_map(|host| frames.iter().map(move |it| (host, it)))
+        {
+            cell.give(host, Input::Edge { from: edge, frame });
+        }
+        ping_for(&mut cell, &HOSTS[1..], 1);
+        let is_back = cell.raft_leaders(id) == [HOSTS[0]];
+        assert!(!is_back, "handed back to a host that the gateway cannot hear");
+    }
 }
