@@ -606,3 +606,13 @@ counted by scenario, so it is weak evidence that the time limits hold.
   `Welcome` after 1.6 s, and its standby hid the gap. The witness saw no stall.
 - **Seen** once, in `far` with seed 301, and not repeated.
 - **Cause,** inferred: the matches' leader changed to the returned host during the cut. A leader hands back without asking whether the edges can hear its successor.
+
+## Three scenarios, at d16fe9e
+
+An independent review ran these after the last change to the server, one at a time. No late turn was set aside.
+
+| Scenario | Seed | Load | Verdict |
+|---|---|---|---|
+| `edge` | 401 | 28 to 36 | Held |
+| `one` | 401 | 9 to 33 | Held |
+| `three` | 401 | 3 to 12 | Held, though P8 was not exercised |

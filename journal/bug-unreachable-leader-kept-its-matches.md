@@ -20,7 +20,10 @@ no longer mends the link.
 At first such a host took no replicas either. One gateway that had once had a player, and reached only one host of three,
 then kept every match from being created. An independent review found that. An unreached host now takes replicas,
 but only if no reached host is as well placed, since a further review found groups with no follower that could take over. That review also
-found that an unreached leader kept its groups if every disk was slow. It now hands them over whatever the disks do.
+found that an unreached leader kept its groups if every disk was slow. It now hands them over, which can take 3.6 s on such disks.
+
+One case is open: the leader stays if every reached follower is degraded, since only a healthy host is chosen to succeed it.
+`a_leader_that_the_gateway_cannot_reach_hands_over_to_a_degraded_follower` shows that, and is expected to fail.
 
 ## Test
 

@@ -89,17 +89,28 @@ fn groups_are_founded_on_hosts_that_the_gateway_reaches_while_there_are_enough()
     }
 }
 
-#[test]
-fn a_leader_that_the_gateway_cannot_reach_hands_over_though_every_disk_is_slow() {
+fn assert_unreached_leader_hands_over(sync_ms: u64, within_s: u32) {
     let mut cell = Cell::new(3);
     ping_for(&mut cell, &HOSTS, 3);
     let (id, _) = create_match(&mut cell);
-    cell.sync_time = Duration::from_millis(120);
+    cell.sync_time = Duration::from_millis(sync_ms);
     ping_for(&mut cell, &HOSTS, 30);
     assert_eq!(cell.raft_leaders(id), [HOSTS[0]]);
-    ping_for(&mut cell, &HOSTS[1..], 4);
+    ping_for(&mut cell, &HOSTS[1..], within_s);
     let leaders = cell.raft_leaders(id);
     assert!(leaders.len() == 1 && leaders != [HOSTS[0]], "led by {leaders:?}");
+}
+
+#[test]
+fn a_leader_that_the_gateway_cannot_reach_hands_over_though_every_disk_is_slow() {
+    assert_unreached_leader_hands_over(120, 4);
+}
+
+/// A known bug: see `journal/bug-unreachable-leader-kept-its-matches.md`.
+#[test]
+#[should_panic(expected = "led by [NodeId(1)]")]
+fn a_leader_that_the_gateway_cannot_reach_hands_over_to_a_degraded_follower() {
+    assert_unreached_leader_hands_over(500, 60);
 }
 
 /// A known bug: see `journal/bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md`.
