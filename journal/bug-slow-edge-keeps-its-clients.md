@@ -1,6 +1,6 @@
-# An edge behind an unsteady link keeps its clients
+# An edge behind an unsteady link kept its clients
 
-**State:** open. **Found by:** an independent review (K11).
+**State:** fixed. **Found by:** an independent review (K11).
 
 ## How it showed
 
@@ -8,16 +8,22 @@ Behind a link whose delay swung between 10 and 380 ms, a player's turns were up 
 
 ## Cause
 
-An edge looks at how slow its hosts are only when a client asks to return to it.
+An edge looked at how slow its hosts were only when a client asked to return to it.
 
 ## Fix
 
-None yet. An edge whose pings to all other hosts are slow should ask its clients to move.
+A ping is late if it takes 250 ms longer than the best on its connection. An edge that has had one says `Late` to that host, and the
+host answers with the edges that say so too and those that do not. After three late pings over at least 4 s, and if most other edges are
+prompt, the edge sends `Move` once to each client of that host's matches, and lists the prompt edges. It refuses `Return` until 15 s after the last late ping.
+
+The host is the judge because an edge alone cannot tell its own slow link from a slow host, or from a network that is slow everywhere.
+Gossip would not do, since gateways do not hear from each other.
 
 ## Test
 
-`audit/known-issues/run K11` is expected to fail.
+`clients_leave_an_edge_behind_an_unsteady_link_and_are_late_no_more` and
+`no_client_is_moved_when_the_other_edges_are_as_late_or_the_stall_passes`, in the simulator. They replace a case on real processes.
 
 ## Cost
 
-None yet.
+Two new messages between edges and hosts, which are sent only within 15 s of a late ping.

@@ -140,6 +140,9 @@ pub enum ToHost<'a> {
     Heartbeat,
     /// Asks whether the feed has missed a withdrawal of a snapshot, and is answered by `Confirmed`.
     Confirm { feed: FeedId },
+    /// Some of this edge's recent pings were answered late. It goes with each ping for as long as that
+    /// is so, and is answered by `Paths`.
+    Late,
 }
 
 /// A message from a host to an edge.
@@ -209,6 +212,9 @@ pub enum ToEdge<'a> {
     Confirmed { feed: FeedId },
     /// The first `reports` reports and vouches since this connection's `Attach` are saved.
     Receipt { feed: FeedId, seat: Seat, conn: u64, reports: u64 },
+    /// The answer to `Late`: the nodes of the host's cell whose edges ping it and do not say `Late`,
+    /// and those whose edges do.
+    Paths { prompt: Vec<NodeId>, late: Vec<NodeId> },
 }
 
 /// Why a host closed a feed.

@@ -21,7 +21,7 @@ const GONE_AFTER: Duration = Duration::from_secs(60);
 const SERVING_MIN: usize = 2;
 
 /// How many clients are asked to move in each sweep, which makes 200 a second.
-const MOVES_PER_SWEEP: usize = 10;
+pub const MOVES_PER_SWEEP: usize = 10;
 
 /// The most edges that a `Move` lists. The SDKs keep no more.
 const LISTED_MAX: usize = 16;
@@ -36,6 +36,8 @@ pub struct OtherEdge {
 
 #[derive(Default)]
 pub struct Alternatives {
+    /// All the other edges, whether or not they are known to serve.
+    pub members: Vec<OtherEdge>,
     /// When each other edge last served, unless it has gone.
     served_at: BTreeMap<NodeId, Time>,
     /// The edges that have gone since clients were last told.
@@ -53,6 +55,7 @@ impl Edge {
         let is_member = |node| edges.iter().any(|edge| edge.address.node == node);
         let has_gone = |&node: &NodeId, at: &mut Time| !is_member(node) || now - *at >= GONE_AFTER;
         it.gone.extend(it.served_at.extract_if(.., has_gone).map(|(node, _)| node));
+        it.members.clone_from(&edges);
         edges.retain(|edge| edge.is_serving);
         for edge in &edges {
             it.served_at.insert(edge.address.node, now);
@@ -79,11 +82,7 @@ impl Edge {
             match conn.client().filter(|client| client.claim.serial == serial).map(|it| it.cursor) {
                 Some(Cursor::Turn(_)) => {
                     serving.rotate_left(1);
-                    // As in a pass, gateways come first.
-                    let mut best: Vec<_> = serving.iter().collect();
-                    best.sort_by_key(|edge| !edge.is_gateway);
-                    let edges = best.iter().take(LISTED_MAX).map(|it| it.address.clone()).collect();
-                    conn.notify(&ServerMessage::Move { edges });
+                    conn.notify(&move_to(serving, 0));
                     self.scheduler.push(Class::Spectator, Work::Write(id), now);
                 }
                 // A move would begin its snapshot again.
@@ -92,4 +91,14 @@ impl Edge {
             }
         }
     }
+}
+
+/// Makes a `Move` that lists `edges` in a circle, from the one at `first` on.
+pub fn move_to(edges: &[OtherEdge], first: usize) -> ServerMessage<'static> {
+    let (before, rest) = edges.split_at(first % edges.len());
+    let mut best: Vec<_> = rest.iter().chain(before).collect();
+    // As in a pass, gateways come first.
+    best.sort_by_key(|edge| !edge.is_gateway);
+    let edges = best.iter().take(LISTED_MAX).map(|it| it.address.clone()).collect();
+    ServerMessage::Move { edges }
 }

@@ -50,6 +50,10 @@ impl Edge {
                 self.upstreams.entry(host).and_modify(|upstream| upstream.pong(now, connected));
                 return Ok(());
             }
+            ToEdge::Paths { prompt, late } => {
+                self.on_paths(host, &prompt, &late);
+                return Ok(());
+            }
             // A follower that relays a feed's turns tells of its revocations too.
             ToEdge::Revoked { feed, seat, below } => {
                 if let Some(key) = self.feeds.of_id(feed) {
@@ -148,6 +152,7 @@ impl Edge {
             | ToEdge::Disbanded { .. }
             | ToEdge::Suspects { .. }
             | ToEdge::Pong { .. }
+            | ToEdge::Paths { .. }
             | ToEdge::Revoked { .. }
             | ToEdge::Relayed { .. } => {
                 unreachable!("these are about no feed of this host's")

@@ -34,6 +34,7 @@ mod ring;
 mod routing;
 mod scheduler;
 mod second_path;
+mod slow_path;
 mod snapshot_lookups;
 mod snapshots;
 mod standby;

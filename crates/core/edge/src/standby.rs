@@ -154,8 +154,9 @@ impl Edge {
             return Err((CloseReason::Overloaded, "this edge is not keeping up"));
         }
         let leader = self.leaders.get(&(match_id.cell(), match_id.group()));
-        let slow_since = leader.and_then(|leader| self.upstreams[&leader.host].slow_since(now));
-        if slow_since.is_some_and(|since| now - since >= patience) {
+        let Some(upstream) = leader.map(|it| &self.upstreams[&it.host]) else { return Ok(()) };
+        let is_slow = upstream.slow_since(now).is_some_and(|since| now - since >= patience);
+        if is_slow || upstream.path.is_worse_than_most() {
             return Err((CloseReason::Overloaded, "this edge is far from the match's leader"));
         }
         Ok(())

@@ -71,6 +71,8 @@ pub struct Sweep {
     started_at: Time,
     next_conn: usize,
     next_feed: usize,
+    /// How many clients it has asked to move off a slow path.
+    pub moves: usize,
 }
 
 impl Edge {
@@ -97,7 +99,7 @@ impl Edge {
         if elapsed == SWEEP {
             let took = now - self.sweep.started_at;
             self.strain.note_sweep(took, self.scheduler.turn_writes, self.is_cell_reachable);
-            self.sweep = Sweep { started_at: now, next_conn: 0, next_feed: 0 };
+            self.sweep = Sweep { started_at: now, ..Sweep::default() };
             self.expire(now);
             self.ask_about_leaderless_groups(now);
             self.tell_of_alternatives(now);
@@ -209,6 +211,7 @@ impl Edge {
             Some(_) => {}
             None => self.schedule(now, id),
         }
+        self.move_off_slow_path(now, id);
         self.check_progress(now, id)
     }
 

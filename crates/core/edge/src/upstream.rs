@@ -2,6 +2,7 @@
 //! host to learn whether it still answers.
 
 use crate::fetch_queue::FetchQueue;
+use crate::slow_path::Path;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{EDGE_HEARTBEAT_INTERVAL, ToHost};
 use ironfield_protocol::{CellId, MatchId, Time, frame};
@@ -27,7 +28,7 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(500);
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A round trip of this length is slow. It is all the lateness that P10 (keeps the rate) allows.
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(250);
+pub const SLOW_ROUND_TRIP: Duration = Duration::from_millis(250);
 
 /// A connection is crowded when the host may have this much left to read, which is about thirty full
 /// windows of reports. One for every seat could overflow the connection, which would then be dialled
@@ -39,6 +40,7 @@ pub struct Upstream {
     /// The format that both ends speak, which decides what can be sent and how it is encoded.
     pub format: Format,
     pub fetches: FetchQueue,
+    pub path: Path,
     pub heard_at: Time,
     /// When it was last seen to carry a feed, if its host is in another cell.
     pub fed_at: Time,
@@ -64,6 +66,7 @@ impl Upstream {
             cell,
             format,
             fetches: FetchQueue::default(),
+            path: Path::default(),
             heard_at: now,
             fed_at: now,
             out: Vec::new(),
@@ -116,6 +119,9 @@ impl Upstream {
             (self.pinged_at, self.awaits_pong) = (now, true);
             self.bytes_before_ping = self.unread_bytes + self.out.len();
             self.send(&ToHost::Ping);
+            if self.cell == home && self.path.has_been_late() {
+                self.send(&ToHost::Late);
+            }
         }
     }
 
@@ -134,6 +140,7 @@ impl Upstream {
 
     pub fn pong(&mut self, now: Time, connected: bool) {
         self.slow_since = self.slow_since(now).filter(|_| self.is_pong_late(now));
+        self.path.note_pong(now, now - self.pinged_at);
         self.awaits_pong = false;
         self.unread_bytes =
             self.unread_bytes.saturating_sub(std::mem::take(&mut self.bytes_before_ping));

@@ -9,7 +9,9 @@ use crate::machine::{Process, ProcessEvent, machine_of, node};
 use crate::net::{Owner, Packet, Socket};
 use crate::sim::World;
 use backlog::Backlog;
-use ironfield_core_edge::{ConnId, Edge, Job, Settings, SocketKind, Source, Task, UpstreamEffect};
+use ironfield_core_edge::{
+    ConnId, Edge, Job, OtherEdge, Settings, SocketKind, Source, Task, UpstreamEffect,
+};
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, EdgeAddress, Time};
 use ironfield_transport_udp::Caller;
@@ -74,6 +76,13 @@ impl EdgeDriver {
     pub fn start(process: Process, world: &mut World) -> EdgeDriver {
         let mut core = Edge::new(Settings::default(), ticket_keys(), world.events.rng.u32(..));
         core.set_unix_s(UNIX_S);
+        let others = world.scenario.edges.iter().filter(|&&machine| machine != process.machine);
+        let other = |&machine: &usize| OtherEdge {
+            address: address(machine),
+            is_serving: true,
+            is_gateway: machine >= world.scenario.hosts,
+        };
+        core.set_other_edges(Time::ZERO, others.map(other).collect());
         process.schedule(Duration::ZERO, ProcessEvent::TickEdge, world);
         EdgeDriver {
             process,

@@ -3,8 +3,11 @@
 //! Such a host goes on leading, since its peers hear it, while its matches stand still for every
 //! client. So each host tells the others which edges ping it. An edge pings again only once it has been
 //! answered, so a ping shows that the path works both ways.
+//!
+//! A host also tells an edge whose pings are late whether those of the other edges are too.
 
 use crate::ids::EdgeId;
+use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,11 +19,15 @@ const FRESH_FOR: Duration = Duration::from_millis(400);
 /// shorter stall.
 const UNREACHED_FOR: Duration = Duration::from_millis(1100);
 
+/// An edge's word that its pings are late counts for this long, which outlasts the latest ping.
+const LATE_FOR: Duration = Duration::from_secs(4);
+
 #[derive(Default)]
 pub struct Reach {
     /// The connections of this cell's own edges.
     nodes: BTreeMap<EdgeId, NodeId>,
     pinged: BTreeMap<NodeId, Time>,
+    said_late: BTreeMap<NodeId, Time>,
     /// The nodes that are known to take clients. An edge may be given none, so it counts only once it
     /// has had players.
     take_clients: BTreeSet<NodeId>,
@@ -40,6 +47,15 @@ impl Reach {
 
     pub fn on_ping(&mut self, edge: EdgeId, now: Time) {
         self.pinged.extend(self.nodes.get(&edge).map(|&node| (node, now)));
+    }
+
+    /// Notes that an edge's pings are late, and returns the answer.
+    pub fn on_late(&mut self, edge: EdgeId, now: Time) -> ToEdge<'static> {
+        self.said_late.extend(self.nodes.get(&edge).map(|&node| (node, now)));
+        self.said_late.retain(|_, at| now - *at <= LATE_FOR);
+        let pinging = self.pinged.iter().filter(|&(_, &at)| now - at <= FRESH_FOR);
+        let prompt = pinging.map(|(&node, _)| node).filter(|it| !self.said_late.contains_key(it));
+        ToEdge::Paths { prompt: prompt.collect(), late: self.said_late.keys().copied().collect() }
     }
 
     pub fn on_players(&mut self, edge: EdgeId) {

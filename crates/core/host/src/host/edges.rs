@@ -47,6 +47,7 @@ impl Host {
                 cx.reach.on_ping(edge, cx.now);
                 cx.out.edge(edge, &ToEdge::Pong { connected: cx.cell.is_connected(cx.now) });
             }
+            Ok(ToHost::Late) => cx.out.edge(edge, &cx.reach.on_late(edge, cx.now)),
             Ok(ToHost::Heartbeat) => {
                 if let Some(node) = cx.feeds.node_of(edge) {
                     cx.failure_detector.on_edge_heartbeat(node, cx.now);

@@ -153,6 +153,7 @@ impl Leading<'_> {
             | ToHost::Outcome { .. }
             | ToHost::Open { .. }
             | ToHost::Ping
+            | ToHost::Late
             | ToHost::Heartbeat
             | ToHost::Relay { .. }
             | ToHost::CheckGroup { .. } => {}

@@ -91,6 +91,7 @@ impl Pace {
         tally: &mut Tally,
     ) -> Verdict {
         let late = self.unexcused(from, to).saturating_sub(period);
+        tally.add("turns that were over 250 ms late", u64::from(late > QUIET));
         if self.fault_mode == FaultMode::Overlapping || late <= ms(50) {
             return Ok(());
         }

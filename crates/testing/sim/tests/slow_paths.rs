@@ -1,0 +1,46 @@
+//! Paths between edges and a leader whose delay swings, which makes turns late again and again.
+
+mod script;
+
+use ironfield_sim::{Behaviour, Fault, MatchPlan, Tally, Target, run};
+use script::*;
+
+const GATEWAYS: [usize; 3] = [3, 4, 5];
+
+/// The `slow` machines' links take 380 ms for two seconds in every three, `swings` times.
+fn play(edges: &[usize], slow: &[Target], swings: u64, standbys: bool) -> Tally {
+    let mut cell = small_cell(3, 0);
+    (cell.edges, cell.standbys) = (edges.to_vec(), standbys);
+    let mut plan = MatchPlan { players: vec![Behaviour::Honest; 8], ..duel(10) };
+    (plan.spec.seats, plan.spectators_at) = (8, vec![ms(1500); 4]);
+    cell.matches = vec![plan];
+    let swing = |at, target| fault(3000 + 3000 * at, Fault::SlowLink(ms(380)), target, 2000);
+    cell.faults = (0..swings).flat_map(|at| slow.iter().map(move |&it| swing(at, it))).collect();
+    cell.heal_at = ms(3000 + 3000 * swings);
+    run(&cell).unwrap_or_else(|violation| panic!("{violation}"))
+}
+
+#[test]
+fn clients_leave_an_edge_behind_an_unsteady_link_and_are_late_no_more() {
+    for (edges, slow) in [(&GATEWAYS[..], 3), (&GATEWAYS[..2], 3), (&[0, 1, 2], 2)] {
+        for standbys in [false, true] {
+            let [soon, later] =
+                [3, 25].map(|it| play(edges, &[Target::Machine(slow)], it, standbys));
+            let late = |tally: &Tally| tally.get("turns that were over 250 ms late");
+            assert!(standbys || late(&soon) > 0, "{edges:?}: no turn was late");
+            assert_eq!(late(&later), late(&soon), "{edges:?}: turns stayed late");
+            assert_eq!(later.get("connections of one client at most"), 2, "{edges:?}");
+        }
+    }
+}
+
+#[test]
+fn no_client_is_moved_when_the_other_edges_are_as_late_or_the_stall_passes() {
+    cov_mark::check_count!(client_moved_off_a_slow_path, 0);
+    let gateways = GATEWAYS.map(Target::Machine);
+    play(&GATEWAYS, &gateways, 10, false);
+    play(&GATEWAYS[..1], &gateways[..1], 10, false);
+    play(&[0, 1, 2], &[FOUNDER], 1, false);
+    play(&GATEWAYS, &[0, 1, 2].map(Target::Machine), 10, false);
+    play(&GATEWAYS, &gateways[..1], 1, false);
+}
