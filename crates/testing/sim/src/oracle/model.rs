@@ -121,6 +121,12 @@ impl MatchModel {
         self.turns.get(turn as usize).map_or(Time::NEVER, |saved| saved.closed)
     }
 
+    /// Whether the match stood still after this turn, as far as has been seen.
+    pub fn is_paused_by(&self, turn: TurnNumber) -> bool {
+        let turn = self.turns.get(turn as usize).and_then(|saved| Turn::parse(&saved.bytes).ok());
+        turn.is_some_and(|turn| turn.events().any(|event| event == Event::Paused))
+    }
+
     /// Checks a turn that has left the server, and returns its number.
     pub fn read(&mut self, bytes: &[u8], disks: &Disks) -> Result<TurnNumber, Violation> {
         let malformed = |_| Violation { promise: "P2", what: "a turn is malformed".into() };

@@ -76,7 +76,7 @@ impl Pace {
         }
         *behind = (*behind + self.unexcused(from, to)).saturating_sub(period * 21 / 20);
         tally.peak("ms behind at most, with no fault", behind.as_millis() as u64);
-        require("P10", *behind <= QUIET, || format!("a steady player fell {behind:?} behind"))
+        require("P10", *behind <= QUIET, || format!("a steady client fell {behind:?} behind"))
     }
 
     fn disruptions_near(&self, from: Time, to: Time) -> impl Iterator<Item = &(Time, bool)> {
@@ -103,6 +103,6 @@ impl Pace {
             disruptions => ("P8", FAILOVER * disruptions, tally::LATE_IN_A_RETURN),
         };
         tally.peak(peak, late.as_millis() as u64);
-        require(promise, late <= limit, || format!("a steady player's turn was {late:?} late"))
+        require(promise, late <= limit, || format!("a steady client's turn was {late:?} late"))
     }
 }
