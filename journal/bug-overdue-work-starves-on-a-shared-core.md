@@ -1,6 +1,6 @@
-# On a shared core, overdue spectators and handshakes starve
+# On a shared core, overdue spectators and handshakes starved
 
-**State:** open. **Found by:** an independent review (B4).
+**State:** fixed. **Found by:** an independent review (B4).
 
 ## How it showed
 
@@ -8,16 +8,16 @@ A thread that ran for 3 ms in every 9 never served an overdue handshake.
 
 ## Cause
 
-A time slice is measured by the wall clock, so a thread that loses its core in the first half never has the second.
+A time slice is measured by the wall clock, so a thread that lost its core in the first half never had the second.
 
 ## Fix
 
-None yet. A lost second half should be made up. That takes time from turns, so it must be measured.
+A slice whose last task seems to have taken 3 ms or more goes on after the next poll, with what was left of its second half. That happens once for each slice.
 
 ## Test
 
-`a_thread_that_shares_its_core_still_serves_overdue_work` is expected to fail.
+`a_thread_that_shares_its_core_still_serves_overdue_work` requires a third of the thread for overdue work, wherever in the slice the core is lost.
 
 ## Cost
 
-None yet.
+On a contended core, turns that are not overdue get half of a full thread, as on a core of its own, and no longer all of it.
