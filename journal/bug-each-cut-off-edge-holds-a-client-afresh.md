@@ -1,6 +1,6 @@
-# Each edge that is cut off from a leader holds a client for another 1.2 s
+# Each edge that was cut off from a leader held a client for another 1.2 s
 
-**State:** open. **Found by:** an independent review (N4).
+**State:** fixed. **Found by:** an independent review (N4).
 
 ## How it showed
 
@@ -8,17 +8,18 @@ A leader lost its links to three hosts, but kept its majority. A player tried th
 
 ## Cause
 
-An edge counts the time for which a client may wait for a leader from when that client came, however long the edge itself has been cut off.
-It says `Alive` meanwhile, so the client tries no other.
+An edge counted the time for which a client may wait for a leader from when that client came, however long the edge itself had been cut off.
+It said `Alive` meanwhile, so the client tried no other.
 
 ## Fix
 
-None yet. An edge whose path to the leader has already failed for that long could refuse a newcomer at once.
+An edge whose path to the leader has failed for about a second refuses a `Hello` at once. It does so only once for each pass. Otherwise the clients
+of a group that has no leader at all would dial without a pause, and be backing off when one is elected.
 
 ## Test
 
-`audit/known-issues/run N4` is expected to fail.
+`an_edge_that_has_long_been_cut_off_from_a_leader_turns_a_newcomer_away_at_once_but_only_once`, and `audit/promises/run cut-edges` on real processes.
 
 ## Cost
 
-None yet.
+While a group has no leader, each of its clients makes up to one more handshake at each edge thread.

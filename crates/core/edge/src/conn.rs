@@ -9,6 +9,7 @@ use crate::standby::Standby;
 use crate::unsaved::Unsaved;
 use crate::{ConnId, SocketKind};
 use ironfield_protocol::client::{ServerMessage, Start};
+use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::upstream::{Epoch, Urgency};
 use ironfield_protocol::{PackedDigest, Seat, Time, TurnNumber, frame};
 
@@ -185,6 +186,13 @@ impl Role {
         match self {
             Role::Player(player) => Some(player),
             Role::Spectator { .. } => None,
+        }
+    }
+
+    pub fn grant(&self) -> Grant {
+        match self {
+            Role::Player(player) => Grant::Seat(player.seat),
+            &Role::Spectator { view, .. } => Grant::View { serial: view },
         }
     }
 

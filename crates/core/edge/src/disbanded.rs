@@ -38,6 +38,7 @@ impl Edge {
 
     pub(crate) fn on_disbanded(&mut self, now: Time, cell: CellId, group: GroupId) {
         self.leaders.remove(&(cell, group));
+        self.cut_off.lost_at.remove(&group);
         for key in self.feeds.of_group(cell, group) {
             cov_mark::hit!(feed_of_a_disbanded_group_refused);
             self.close_feed(now, key);

@@ -230,6 +230,7 @@ impl Edge {
         {
             self.check_generation(now, key, seat, ticket.generation)?;
         }
+        self.check_is_not_cut_off(now, ticket.match_id, ticket.grant)?;
         self.displace_holder(now, ticket)?;
         let kind =
             if matches!(ticket.grant, Grant::Seat(_)) { Kind::Player } else { Kind::Spectator };

@@ -18,6 +18,7 @@
 mod alternatives;
 mod capacity;
 mod conn;
+mod cut_off;
 mod debts;
 mod disbanded;
 mod feed;
@@ -91,6 +92,7 @@ pub struct Edge {
     /// The groups that clients are waiting for and that have had no leader for a while. The hosts
     /// are asked about them at the end of the sweep.
     leaderless: BTreeSet<(CellId, GroupId)>,
+    cut_off: cut_off::CutOff,
     /// For each group, the follower that has relayed a turn ahead of the leader since the last
     /// tick.
     followers_ahead: BTreeMap<(CellId, GroupId), NodeId>,
@@ -136,6 +138,7 @@ impl Edge {
             upstreams: BTreeMap::new(),
             leaders: BTreeMap::new(),
             leaderless: BTreeSet::new(),
+            cut_off: cut_off::CutOff::default(),
             followers_ahead: BTreeMap::new(),
             foreign_cells: BTreeMap::new(),
             awaited_cells: BTreeSet::new(),

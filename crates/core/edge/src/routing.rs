@@ -26,10 +26,16 @@ impl Edge {
 
     pub fn upstream_closed(&mut self, now: Time, host: NodeId) {
         let Some(upstream) = self.upstreams.remove(&host) else { return };
-        self.leaders.retain(|_, leader| leader.host != host);
+        let failed_at = upstream.failing_since(now).unwrap_or(now);
+        for ((cell, group), _) in self.leaders.extract_if(.., |_, leader| leader.host == host) {
+            // A connection to another cell is closed on purpose when it is no longer needed.
+            if cell == self.settings.cell {
+                self.cut_off.lost_at.insert(group, failed_at);
+            }
+        }
         for key in self.feeds.of_host(host) {
             self.feeds.unroute(now, key, FeedState::Unrouted { retry_at: now });
-            self.feeds[key].state_since = upstream.failing_since(now).unwrap_or(now);
+            self.feeds[key].state_since = failed_at;
         }
     }
 
@@ -66,6 +72,7 @@ impl Edge {
         if known > Some(term) {
             return;
         }
+        self.cut_off.lost_at.remove(&group);
         self.leaders
             .insert((cell, group), Leader { host, term, relay_request: RelayRequest::Nothing });
         for key in self.feeds.of_group(cell, group) {

@@ -6,6 +6,7 @@
 //! most.
 
 use crate::conn::{ConnState, Cursor, Role};
+use crate::cut_off::NO_LEADER;
 use crate::feed::{FeedKey, FeedState};
 use crate::from_client::Disconnect;
 use crate::scheduler::{Class, TURN_WAIT_MAX, Work};
@@ -39,7 +40,7 @@ const WAITING_FOR_MAX: Duration = Duration::from_millis(4500);
 /// How long a client is kept while its match has no leader that this edge hears. It outlasts the
 /// slowest failover that is not stuck, and leaves the client time to move within P8 (failover
 /// within 2 s).
-const LEADERLESS_FOR_MAX: Duration = ELECTION_TIMEOUT.saturating_mul(3);
+pub const LEADERLESS_FOR_MAX: Duration = ELECTION_TIMEOUT.saturating_mul(3);
 
 /// The same limit while a follower is relaying the match's turns. The client still gets its turns
 /// then, but its inputs are stuck, and P7 (refusals only in failover) gives them 2 s. This is those
@@ -109,6 +110,7 @@ impl Edge {
     fn expire(&mut self, now: Time) {
         self.gate.sweep();
         self.debts.expire(now);
+        self.cut_off.expire(now);
         self.pages.expire(now);
         self.snapshots.expire(now);
         self.foreign_cells.retain(|_, &mut wanted| now - wanted < UNWANTED_CELL_KEPT_FOR);
@@ -194,10 +196,8 @@ impl Edge {
             }
             let timeout = if feed.is_relayed(now) { RELAYED_FOR_MAX } else { LEADERLESS_FOR_MAX };
             if now - since.max(client.since) >= timeout {
-                return Err((
-                    CloseReason::Unreachable,
-                    "this edge hears from no leader of the match",
-                ));
+                self.cut_off.sent_away_at.insert((feed.match_id, client.role.grant()), now);
+                return Err(NO_LEADER);
             }
         }
         let is_player = matches!(client.role, Role::Player(_));

@@ -201,6 +201,29 @@ fn clients_are_sent_elsewhere_when_no_leader_comes() {
     assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
 }
 
+/// The client has probably waited at another edge already. If it comes back, none was better.
+#[test]
+fn an_edge_that_has_long_been_cut_off_from_a_leader_turns_a_newcomer_away_at_once_but_only_once() {
+    // The connection to the leader is given up after 3 s.
+    for (cut_off_ms, is_turned_away) in [(800, false), (1200, true), (10_000, true)] {
+        let mut rig = Rig::new();
+        rig.wait_ms(200);
+        rig.hosts[0].silent = true;
+        rig.wait_ms(cut_off_ms);
+        let first = rig.player(0, 0);
+        rig.wait_ms(5);
+        let bye = rig.clients[first].bye();
+        assert_eq!(bye, is_turned_away.then_some(CloseReason::Unreachable), "{cut_off_ms} ms");
+        let again = rig.player(0, 0);
+        rig.wait_ms(1000);
+        rig.elect(1);
+        let other = rig.player(1, 0);
+        rig.wait_ms(20);
+        rig.play(3);
+        assert_eq!([again, other].map(|it| rig.clients[it].turns()), [run(0..3), run(0..3)]);
+    }
+}
+
 #[test]
 fn hearing_of_a_leader_that_cannot_hear_the_edge_buys_no_time() {
     let (mut rig, player) = playing();
