@@ -1,6 +1,6 @@
-# A crowd with no standbys multiplies its own handshakes
+# A crowd with no standbys multiplied its own handshakes
 
-**State:** open. **Found by:** an independent review (B2).
+**State:** fixed. **Found by:** an independent review (B2).
 
 ## How it showed
 
@@ -8,16 +8,19 @@ After a host died, full-size runs over TLS had 4,100 extra dials and 560 displac
 
 ## Cause
 
-A client dials another edge after 250 ms. In a burst every edge is slow, so it joins every queue, and the loser's `Hello` takes its seat.
+A client dialled another edge after 250 ms. In a burst every edge is slow, so it joined every queue, and the loser's `Hello` took its seat.
+The TypeScript SDK also closed a standby that had not answered its `Hello` in 900 ms.
 
 ## Fix
 
-None yet. Both SDKs and the protocol should race later, and never against an edge that has answered.
+Both SDKs and the protocol race only once a turn is 1.4 s late, or sooner on a long path, so that P8 (failover within 2 s) still holds if the
+next edge is dead too. An edge that has answered is left alone for another second. Once a turn is 2 s late, an attempt that connects gets 2 s.
 
 ## Test
 
-`a_cold_crowd_does_not_multiply_its_own_handshakes` is expected to fail. `audit/known-issues/run B2` needs a quiet machine, and is only reported.
+`a_cold_crowd_does_not_multiply_its_own_handshakes`, `a_cold_crowd_is_in_time_though_its_next_edge_is_dead_or_frozen`,
+`frozen_edges_are_raced_only_at_the_last_moment` and the tests after it, and their twins in `client.test.ts`.
 
 ## Cost
 
-None yet.
+If the next edge is dead or frozen too, a failover takes about 1.5 s and not 0.8. Clients that were written to the old rule still work, and still race early.

@@ -106,7 +106,7 @@ test("silence starts a race of the other edges, and a false alarm costs no turn"
   const first = newest().open().welcome();
   wait(SILENCE_MS);
   assert.equal(dialed.length, 1);
-  wait(400);
+  wait(1020);
   assert.equal(dialed.map(({ url }) => url).join(""), "abc");
   first.turns(log.add());
   play();
@@ -114,6 +114,33 @@ test("silence starts a race of the other edges, and a false alarm costs no turn"
   const third = newest().open().welcome({ head: 1 });
   assert.equal(third.heard()[0], framed(from(1))[0]);
   assert.deepEqual([client.edge, ...dialed.map(({ closed }) => closed)], [3, true, true, false]);
+});
+
+for (const [roundTripMs, raceMs] of [
+  [0, 1500],
+  [200, 1100],
+] as const) {
+  test(`at a round trip of ${roundTripMs} ms, silent edges are raced at the last moment`, (t) => {
+    const { dialed, log, newest, wait } = scripted(t);
+    newest().open();
+    wait(roundTripMs);
+    newest().welcome().turns(log.add());
+    const dialsAfter = (ms: number) => (wait(ms), dialed.map(({ url }) => url).join(""));
+    assert.deepEqual([raceMs - 20, 20, 260].map(dialsAfter), ["ab", "abc", "abca"]);
+  });
+}
+
+test("an edge that answers is raced only once it falls silent, and later in an outage", (t) => {
+  const { dialed, log, newest, wait } = scripted(t);
+  newest().open().welcome().turns(log.add()).reset();
+  wait(800);
+  newest().open();
+  const dialsAfter = (ms: number) => (wait(ms), dialed.length);
+  assert.equal(dialsAfter(980), 2);
+  newest().alive();
+  assert.deepEqual([980, 20, 980].map(dialsAfter), [2, 3, 3]);
+  newest().open();
+  assert.deepEqual([1980, 20].map(dialsAfter), [3, 4]);
 });
 
 test("a turn off the chain never reaches the game, and fails the client in the end", (t) => {
@@ -309,14 +336,14 @@ test("a client that keeps displacing itself stops racing", (t) => {
   for (let displacements = 0; displacements < 2; displacements++) {
     wait(20);
     newest().open();
-    wait(280);
+    wait(1400);
     newest().open().welcome().bye(DISPLACED);
   }
   const displaced = newest();
   wait(20);
   const alone = newest();
   assert.deepEqual([alone.url, alone.closed], [displaced.url, false]);
-  wait(800);
+  wait(1460);
   assert.equal(newest(), alone);
 });
 

@@ -112,9 +112,11 @@ test("a standby that is dead too is given up, and the game is told", (t) => {
   const { dialed, first, play, standby, wait } = withStandby(t);
   wait(800);
   assert.deepEqual(tagged(standby.heard(), HELLO), framed(hello(first)));
-  assert.deepEqual([dialed[2]?.url, play("interrupted")], ["c", []]);
-  wait(700);
-  assert.deepEqual([standby.closed, play("interrupted")], [true, [{ kind: "interrupted" }]]);
+  assert.deepEqual([dialed.length, play("interrupted")], [2, []]);
+  wait(720);
+  assert.deepEqual([dialed[2]?.url, play("interrupted")], ["c", [{ kind: "interrupted" }]]);
+  dialed[2]!.open().welcome({ head: first });
+  assert.equal(standby.closed, true);
 });
 
 test("pushed turns need no fetch, and one that is too far ahead is ignored", (t) => {

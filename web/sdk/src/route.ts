@@ -1,35 +1,55 @@
 // Chooses the edge to connect to, and decides when to fail over to another.
 //
 // A dead machine sends no reset, and a frozen one even accepts connections. So the route treats
-// silence as failure, and then tries the pass's edges in a staggered race. It keeps the old
-// connection until a new one is welcomed, so a false alarm costs no turn.
+// silence as failure, and then tries the pass's next edge. It races others only at the last moment,
+// since a crowd that has lost its edge makes every edge slow. It keeps the old connection until a new
+// one is welcomed, so a false alarm costs no turn.
 
 import { Connection, type Dial, type Listener } from "./connection.js";
 import { isTemporary, VERSION } from "./messages.js";
 import type { EdgeAddress, CloseReason, ServerMessage, Start } from "./messages.js";
 import { Failure, type Notify } from "./notice.js";
 
-/** How long one attempt runs alone before the next edge is tried as well. */
+/** The least time for which an attempt runs alone before the next edge is tried as well. */
 const STAGGER_MS = 250;
 /**
- * The same for a session's first attempt. Nobody is missing a turn yet, and thousands of clients
+ * No second attempt begins until a turn is this late. A dead edge's whole crowd is queueing for
+ * handshakes, and each client that joined a second queue would only make them all longer.
+ */
+const RACE_WHEN_LATE_MS = 1400;
+/**
+ * On a long path it begins sooner, so that it can still keep P8 (failover within 2 s): it is given
+ * `ATTEMPT_ROUND_TRIPS` before the turn is this late.
+ */
+const WELCOME_WHEN_LATE_MS = 1800;
+const ATTEMPT_ROUND_TRIPS = 4;
+/**
+ * How long a session's first attempt runs alone. Nobody is missing a turn yet, and thousands of clients
  * may be joining at once, so an edge that is slow to answer is more likely busy than dead.
  */
 const FIRST_STAGGER_MS = 900;
 /** An edge that says it is overloaded is left alone for one to three times this. */
 const OVERLOADED_MS = 500;
 /**
- * How long to hold off other attempts while an edge answers but cannot welcome the client yet. Such
- * an edge is waiting for a leader election, and any other edge would have to wait too.
+ * How long an attempt runs alone after each answer from its edge. That edge is working through
+ * handshakes or waiting for a leader election, and any other edge would be too.
  */
-const ELECTION_MS = 1500;
+const ANSWERED_STAGGER_MS = 1000;
+/**
+ * Once a turn is this late, P8 cannot be kept, and the cell is probably overloaded. An attempt that
+ * has been answered then runs alone for as long again. Any other gets half of that, since a
+ * WebSocket does not show whether its edge is busy or dead.
+ */
+const OUTAGE_MS = 2000;
+/** How long an attempt runs alone at an edge that has reported a second displacement. */
+const DISPLACED_STAGGER_MS = 1500;
 /**
  * How long a silent attempt is kept. This allows for the TCP, TLS and WebSocket handshakes on a
  * slow path, and other edges are tried in the meantime.
  */
 const ATTEMPT_TIMEOUT_MS = 4000;
-/** How long a standby has to answer its `hello`, which needs no handshake. */
-const PROMOTION_TIMEOUT_MS = 900;
+/** How long a standby may leave its `hello` unanswered before the game is told of an interruption. */
+const PROMOTION_MS = 900;
 const BACKOFF_MS_MIN = 50;
 const BACKOFF_MS_MAX = 750;
 /**
@@ -111,8 +131,11 @@ export class Route {
   private edges: Candidate[] = [];
   private nextEdge = 0;
   private wasDisplaced = false;
-  /** How long the next attempt will run alone. */
-  private staggerMs = FIRST_STAGGER_MS;
+  /** When the next turn is due. While none is expected, it is when the edge was last heard. */
+  private turnDue = performance.now();
+  private expectsTurn = false;
+  /** Until when an attempt runs alone, however long that is. */
+  private raceFrom = performance.now() + FIRST_STAGGER_MS;
   private nextDial = 0;
   /**
    * The times at which attempts were abandoned after sending `hello`. Each of those messages may
@@ -145,8 +168,8 @@ export class Route {
   promote(standby: OpenConnection, now: number): void {
     const conn = this.begin(standby, now);
     standby.connection.listener = this.listener(() => conn);
+    conn.wasStandby = true;
     this.sendHello(conn);
-    [conn.wasStandby, conn.expires] = [true, now + PROMOTION_TIMEOUT_MS];
   }
 
   /** Puts `addresses` ahead of the edges already known, and clears every backoff and rejection. */
@@ -166,11 +189,16 @@ export class Route {
     for (const edge of this.edges) edge.rejected = false;
     [this.current, this.silenceMs] = [conn, silenceMs];
     [this.firstRejection, this.interrupted] = [null, false];
+    if (!this.expectsTurn) this.countFrom(performance.now());
   }
 
-  /** Resets the backoff, because a live turn has shown that the connection works. */
-  progressed(jitterMs: number): void {
-    this.jitterMs = jitterMs;
+  /**
+   * Resets the backoff, because a live turn has shown that the connection works. `nextDue` is
+   * `null` if that turn began a pause.
+   */
+  progressed(now: number, nextDue: number | null, jitterMs: number): void {
+    [this.jitterMs, this.expectsTurn] = [jitterMs, nextDue !== null];
+    this.countFrom(nextDue ?? now);
     for (const edge of this.edges) edge.backoffMs = BACKOFF_MS_MIN;
   }
 
@@ -218,6 +246,8 @@ export class Route {
     if (silent) {
       if (!this.interrupted) this.lastError = new Error(`${current.url}: the edge went silent`);
       this.interrupt();
+    } else if (!current && this.attempts.some((conn) => conn.wasStandby)) {
+      this.interrupt();
     } else if (current && this.interrupted && this.attempts.length === 0) {
       this.interrupted = false;
       this.owner.notify({ kind: "connected", node: current.node, again: true });
@@ -253,14 +283,34 @@ export class Route {
       wasStandby: false,
     };
     this.attempts.push(conn);
-    [this.nextDial, this.staggerMs] = [now + this.staggerMs, STAGGER_MS];
+    const staggerMs = this.isOutage(now) ? OUTAGE_MS / 2 : STAGGER_MS;
+    this.nextDial = Math.max(this.raceFrom, now + staggerMs);
     return conn;
+  }
+
+  /** Sets the time from which a failover's delay is counted. */
+  private countFrom(turnDue: number): void {
+    const inTime = WELCOME_WHEN_LATE_MS - ATTEMPT_ROUND_TRIPS * (this.current?.roundTripMs ?? 0);
+    [this.turnDue, this.raceFrom] = [turnDue, turnDue + Math.min(RACE_WHEN_LATE_MS, inTime)];
+  }
+
+  private isOutage(now: number): boolean {
+    return now >= this.turnDue + OUTAGE_MS;
+  }
+
+  /** Notes that an attempt's edge is alive, so that no other edge is dialled for a while. */
+  private holdOff(now: number): void {
+    const staggerMs = this.isOutage(now) ? OUTAGE_MS : ANSWERED_STAGGER_MS;
+    this.nextDial = Math.max(this.nextDial, now + staggerMs);
   }
 
   /** `conn` is a function because a connection is given its listener before it is an attempt. */
   private listener(conn: () => EdgeConnection): Listener {
     return {
-      opened: () => this.sendHello(conn()),
+      opened: () => {
+        this.sendHello(conn());
+        this.holdOff(performance.now());
+      },
       heard: () => this.heard(conn()),
       message: (message) => this.owner.message(conn(), message),
       lost: (why) => this.drop(conn(), why),
@@ -278,11 +328,13 @@ export class Route {
   private heard(conn: EdgeConnection): void {
     const now = (conn.heard = performance.now());
     conn.respiteMs = 0;
-    if (conn === this.current) return;
-    conn.expires = now + ATTEMPT_TIMEOUT_MS;
-    conn.roundTripMs ??= now - conn.helloSent;
-    const wait = Math.min(now + 2 * STAGGER_MS, conn.dialed + ELECTION_MS);
-    this.nextDial = Math.max(this.nextDial, wait);
+    if (conn !== this.current) {
+      conn.expires = now + ATTEMPT_TIMEOUT_MS;
+      conn.roundTripMs ??= now - conn.helloSent;
+      this.holdOff(now);
+    } else if (!this.expectsTurn) {
+      this.countFrom(now);
+    }
   }
 
   private drop(conn: EdgeConnection, why: string): void {
@@ -317,7 +369,8 @@ export class Route {
   private returnTo(node: number): void {
     const edge = this.edges.find((edge) => edge.node === node);
     if (!edge) return;
-    [this.nextEdge, edge.notBefore, this.staggerMs] = [this.edges.indexOf(edge), 0, ELECTION_MS];
+    [this.nextEdge, edge.notBefore] = [this.edges.indexOf(edge), 0];
+    this.raceFrom = performance.now() + DISPLACED_STAGGER_MS;
   }
 
   /**
@@ -335,7 +388,8 @@ export class Route {
 
   private interrupt(): void {
     // A game is not told of an interruption while its standby is taking over.
-    if (this.attempts.some((conn) => conn.wasStandby)) return;
+    const now = performance.now();
+    if (this.attempts.some((conn) => conn.wasStandby && now < conn.heard + PROMOTION_MS)) return;
     if (!this.interrupted) this.owner.notify({ kind: "interrupted" });
     this.interrupted = true;
   }

@@ -337,7 +337,8 @@ export class Session {
     if (live) {
       const even = this.jitter.release(now, periodMs(spec));
       if (this.settings.jitterBuffer) release = even;
-      this.route.progressed(this.jitter.meanMs);
+      const nextDue = this.hedge.isPaused ? null : now + periodMs(spec);
+      this.route.progressed(now, nextDue, this.jitter.meanMs);
       this.hedge.newTurn(now, periodMs(spec));
     }
     this.stream.playback.push(turn, release);

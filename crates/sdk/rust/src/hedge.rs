@@ -45,6 +45,10 @@ impl Hedge {
         self.is_paused = is_paused;
     }
 
+    pub fn turn_due(&self) -> Option<Time> {
+        self.turn_due
+    }
+
     /// A live turn has arrived for the first time, on either connection.
     pub fn new_turn(&mut self, now: Time, period: Duration) {
         self.turn_due = (!self.is_paused).then_some(now + period);

@@ -1,8 +1,9 @@
 //! Chooses the edge to connect to, and decides when to fail over to another.
 //!
 //! A dead machine sends no reset, and a frozen one even accepts connections. So the route treats
-//! silence as failure, and then tries the pass's edges in a staggered race. It keeps the old
-//! connection until a new one is welcomed, so a false alarm costs no turn.
+//! silence as failure, and then tries the pass's next edge. It races others only at the last moment,
+//! since a crowd that has lost its edge makes every edge slow. It keeps the old connection until a new
+//! one is welcomed, so a false alarm costs no turn.
 
 use crate::Notice;
 use crate::output::{ConnId, Effect, Output};
@@ -17,14 +18,26 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-/// How long one attempt runs alone before the next edge is tried as well.
+/// The least time for which an attempt runs alone before the next edge is tried as well.
 const STAGGER: Duration = ms(250);
-/// The same for a session's first attempt. Nobody is missing a turn yet, and thousands of clients
+/// No second attempt begins until a turn is this late. A dead edge's whole crowd is queueing for
+/// handshakes, and each client that joined a second queue would only make them all longer.
+const RACE_WHEN_LATE: Duration = ms(1400);
+/// On a long path it begins sooner, so that it can still keep P8 (failover within 2 s): it is given
+/// `ATTEMPT_ROUND_TRIPS` before the turn is this late.
+const WELCOME_WHEN_LATE: Duration = ms(1800);
+const ATTEMPT_ROUND_TRIPS: u32 = 4;
+/// How long a session's first attempt runs alone. Nobody is missing a turn yet, and thousands of clients
 /// may be joining at once, so an edge that is slow to answer is more likely busy than dead.
 const FIRST_STAGGER: Duration = ms(900);
-/// How long to hold off other attempts while an edge answers but cannot welcome the client yet.
-/// Such an edge is waiting for a leader election, and any other edge would have to wait too.
-const ELECTION: Duration = ms(1500);
+/// How long an attempt runs alone after each answer from its edge. That edge is working through
+/// handshakes or waiting for a leader election, and any other edge would be too.
+const ANSWERED_STAGGER: Duration = ms(1000);
+/// Once a turn is this late, P8 cannot be kept, and the cell is probably overloaded. An attempt
+/// that has connected then runs alone for as long again.
+const OUTAGE: Duration = ms(2000);
+/// How long an attempt runs alone at an edge that has reported a second displacement.
+const DISPLACED_STAGGER: Duration = ms(1500);
 /// How long an attempt may take to connect. A new attempt notices a repaired network sooner than
 /// TCP's own retries do, which come after 1, 3 and 7 s.
 const CONNECT_TIMEOUT: Duration = ms(900);
@@ -86,8 +99,11 @@ pub(crate) struct Route {
     next_edge: usize,
     /// Whether a working connection has ever been displaced.
     was_displaced: bool,
-    /// How long the next attempt will run alone.
-    stagger: Duration,
+    /// When the next turn is due. While none is expected, it is when the edge was last heard.
+    turn_due: Time,
+    expects_turn: bool,
+    /// Until when an attempt runs alone, however long that is.
+    race_from: Time,
     next_dial: Time,
     /// The connection that was welcomed last.
     current: Option<Conn>,
@@ -116,7 +132,9 @@ impl Route {
             edges: Vec::new(),
             next_edge: 0,
             was_displaced: false,
-            stagger: FIRST_STAGGER,
+            turn_due: now,
+            expects_turn: false,
+            race_from: now + FIRST_STAGGER,
             next_dial: now,
             current: None,
             attempts: Vec::new(),
@@ -185,8 +203,14 @@ impl Route {
             let sample = now - conn.dialed;
             self.measured(id, sample);
             // The edge gets the `Hello` only now, so its time to answer starts now.
-            self.next_dial = self.next_dial.max(now + STAGGER);
+            self.hold_off(now, STAGGER);
         }
+    }
+
+    /// Begins no other attempt for `stagger`, or for longer in an outage.
+    fn hold_off(&mut self, now: Time, stagger: Duration) {
+        let stagger = if now >= self.turn_due + OUTAGE { OUTAGE } else { stagger };
+        self.next_dial = self.next_dial.max(now + stagger);
     }
 
     pub fn heard(&mut self, now: Time, id: ConnId) {
@@ -200,6 +224,8 @@ impl Route {
                 self.measured(id, waited);
             }
             self.answered(now, id);
+        } else if !self.expects_turn {
+            self.count_from(now);
         }
     }
 
@@ -207,7 +233,7 @@ impl Route {
     pub fn answered(&mut self, now: Time, id: ConnId) {
         if let Some(conn) = self.attempts.iter_mut().find(|conn| conn.id == id) {
             conn.expires = now + ANSWER_TIMEOUT;
-            self.next_dial = self.next_dial.max((now + 2 * STAGGER).min(conn.dialed + ELECTION));
+            self.hold_off(now, ANSWERED_STAGGER);
         }
     }
 
@@ -215,11 +241,12 @@ impl Route {
     pub fn reset_silence_timer(&mut self, now: Time) {
         if let Some(conn) = &mut self.current {
             conn.heard = now;
+            self.count_from(now);
         }
     }
 
     /// Makes an attempt that has been welcomed the current connection, and closes all others.
-    pub fn adopt(&mut self, id: ConnId, silence: Duration, out: &mut Output) {
+    pub fn adopt(&mut self, now: Time, id: ConnId, silence: Duration, out: &mut Output) {
         let Some(at) = self.attempts.iter().position(|conn| conn.id == id) else { return };
         let winner = self.attempts.swap_remove(at);
         self.close_all(out);
@@ -229,11 +256,22 @@ impl Route {
         self.edges.iter_mut().for_each(|edge| edge.rejected = false);
         (self.current, self.silence) = (Some(winner), silence);
         (self.first_rejection, self.interrupted, self.next_dial) = (None, false, Time::ZERO);
+        if !self.expects_turn {
+            self.count_from(now);
+        }
     }
 
-    /// Resets the backoff, because a live turn has shown that the connection works.
-    pub fn progressed(&mut self, jitter: Duration) {
-        self.jitter = jitter;
+    /// Sets the time from which a failover's delay is counted.
+    fn count_from(&mut self, turn_due: Time) {
+        let in_time = WELCOME_WHEN_LATE.saturating_sub(ATTEMPT_ROUND_TRIPS * self.round_trip());
+        (self.turn_due, self.race_from) = (turn_due, turn_due + RACE_WHEN_LATE.min(in_time));
+    }
+
+    /// Resets the backoff, because a live turn has shown that the connection works. `next_due` is
+    /// `None` if that turn began a pause.
+    pub fn progressed(&mut self, now: Time, next_due: Option<Time>, jitter: Duration) {
+        (self.jitter, self.expects_turn) = (jitter, next_due.is_some());
+        self.count_from(next_due.unwrap_or(now));
         if std::mem::take(&mut self.backed_off) {
             self.edges.iter_mut().for_each(|edge| edge.backoff = BACKOFF_MIN);
         }
@@ -268,7 +306,7 @@ impl Route {
                 return false;
             }
             if std::mem::replace(&mut self.was_displaced, true) {
-                self.return_to(node);
+                self.return_to(now, node);
             }
             return !self.may_have_displaced_itself(now);
         }
@@ -285,11 +323,11 @@ impl Route {
     /// Makes the next attempt go to the edge that has just reported a displacement, and run alone.
     /// When those repeat, the leader is far away, and each `Hello` that loses a race causes
     /// another.
-    fn return_to(&mut self, node: NodeId) {
+    fn return_to(&mut self, now: Time, node: NodeId) {
         if let Some(at) = self.edges.iter().position(|edge| edge.address.node == node) {
             cov_mark::hit!(displaced_client_returns_to_its_edge);
             (self.next_edge, self.edges[at].not_before) = (at, Time::ZERO);
-            self.stagger = ELECTION;
+            self.race_from = now + DISPLACED_STAGGER;
         }
     }
 
@@ -357,6 +395,11 @@ impl Route {
 
     pub fn is_silent(&self, now: Time) -> bool {
         self.current.as_ref().is_some_and(|conn| now >= self.due(conn))
+    }
+
+    /// Whether the attempts so far have run alone for long enough.
+    pub fn is_time_to_race(&self, now: Time) -> bool {
+        !self.attempts.is_empty() && now >= self.next_dial && self.wants_another(now)
     }
 
     /// When another connection will be wanted.
@@ -469,7 +512,7 @@ impl Route {
         if now >= std::mem::replace(&mut self.abandoned_hellos_until, now + ABANDONED_HELLO_LIFE) {
             self.abandoned_hellos = 0;
         }
-        self.next_dial = now + std::mem::replace(&mut self.stagger, STAGGER);
+        self.next_dial = self.race_from.max(now + STAGGER);
     }
 }
 

@@ -226,9 +226,9 @@ impl Session {
         self.route.patience = if is_congested { CONGESTED_PATIENCE } else { Duration::ZERO };
     }
 
-    /// Whether the next `tick` will ask the standby for a turn, or take the edge for dead.
+    /// Whether the next `tick` will ask the standby for a turn, or take an edge for dead.
     pub(crate) fn is_about_to_raise_an_alarm(&self, now: Time) -> bool {
-        self.route.is_silent(now) || now >= self.hedge_deadline()
+        self.route.is_silent(now) || self.route.is_time_to_race(now) || now >= self.hedge_deadline()
     }
 
     /// Runs the timers. Call it at `deadline`, after passing in whatever has been received.

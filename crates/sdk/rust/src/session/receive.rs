@@ -148,7 +148,7 @@ impl Session {
         {
             return Err(ProtocolViolation);
         }
-        self.route.adopt(conn, Duration::from_millis(silence_ms.into()), &mut self.out);
+        self.route.adopt(now, conn, Duration::from_millis(silence_ms.into()), &mut self.out);
         if self.config.standby {
             self.standby.welcomed(now, node, &mut self.out);
         }
@@ -294,8 +294,8 @@ impl Session {
         if let Some(spec) = self.spec.as_ref().filter(|_| live) {
             let even = self.jitter.release(now, spec.period());
             release = if self.config.jitter_buffer { even } else { now };
-            self.route.progressed(self.jitter.mean);
             self.hedge.new_turn(now, spec.period());
+            self.route.progressed(now, self.hedge.turn_due(), self.jitter.mean);
         }
         self.playback.push(turn, has_events, release);
         if last {

@@ -95,8 +95,9 @@ fn a_false_alarm_costs_no_turn_and_plays_none_twice() {
 fn a_frozen_edge_is_raced_and_its_late_hello_is_not_fatal() {
     let mut rig = Rig::playing(400);
     rig.hang_up(0);
-    rig.wait(260);
-    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 250);
+    rig.session.connected(rig.now, rig.conns[1].id);
+    rig.wait(1510);
+    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 1500);
     rig.welcome(2);
     assert!(!rig.conns[1].open);
 
@@ -118,50 +119,86 @@ fn a_client_that_keeps_displacing_itself_stops_racing() {
     let mut rig = Rig::playing(5);
     rig.hang_up(0);
     for _ in 0..2 {
-        rig.wait(260);
+        rig.session.connected(rig.now, rig.conns[rig.newest()].id);
+        rig.wait(1510);
         rig.welcome(rig.newest());
         rig.live(rig.newest(), 10);
         rig.bye(rig.newest(), CloseReason::Displaced);
     }
     let alone = rig.newest();
     assert_eq!(rig.conns[alone].node, rig.conns[alone - 1].node);
-    rig.wait(800);
+    rig.session.connected(rig.now, rig.conns[alone].id);
+    rig.wait(1490);
     assert_eq!(rig.newest(), alone);
 }
 
+/// A busy edge looks just like these two, so they are given as long as P8 (failover within 2 s) allows.
 #[test]
-fn an_edge_that_has_answered_the_handshake_is_given_twice_as_long() {
-    let mut rig = Rig::playing(5);
-    rig.hang_up(0);
-    rig.wait(100);
-    rig.session.answered(rig.now, rig.conns[1].id);
-    rig.wait(520);
-    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 600);
+fn frozen_edges_are_raced_only_at_the_last_moment() {
+    for (round_trip_ms, race_ms) in [(0, 1500), (200, 1100)] {
+        let mut rig = Rig::new(Some(SEAT));
+        rig.wait(round_trip_ms);
+        rig.welcome(0);
+        rig.live(0, 5);
+        let died_ms = rig.now_ms();
+        rig.wait(800);
+        rig.session.connected(rig.now, rig.conns[1].id);
+        rig.wait(1000);
+        let raced = rig.conns[2..].iter().map(|conn| (conn.node, conn.dialed_ms - died_ms));
+        assert_eq!(raced.collect::<Vec<_>>(), [(3, race_ms), (1, race_ms + 250)]);
+    }
 }
 
 #[test]
-fn the_next_edge_is_dialled_a_stagger_after_the_hello_could_leave() {
+fn a_pause_is_not_taken_for_an_outage() {
     let mut rig = Rig::playing(5);
+    rig.turn(0, &[], &[Event::Paused]);
+    for _ in 0..50 {
+        rig.wait(200);
+        rig.say(0, ServerMessage::Alive);
+    }
     rig.hang_up(0);
-    rig.wait(200);
     rig.session.connected(rig.now, rig.conns[1].id);
-    rig.wait(270);
-    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 450);
+    rig.wait(1500);
+    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 1400);
 }
 
 #[test]
-fn an_edge_that_is_waiting_out_an_election_is_not_raced_at_once() {
+fn an_edge_that_has_answered_the_handshake_is_given_another_second() {
     let mut rig = Rig::playing(5);
     rig.hang_up(0);
-    let mut conns_after = |alives| {
-        for _ in 0..alives {
-            rig.wait(200);
-            rig.say(1, ServerMessage::Alive);
-        }
-        rig.conns.len()
-    };
-    assert_eq!(conns_after(6), 2);
-    assert_eq!(conns_after(2), 3);
+    rig.wait(800);
+    rig.session.answered(rig.now, rig.conns[1].id);
+    rig.wait(1020);
+    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 1800);
+}
+
+#[test]
+fn the_next_edge_is_dialled_a_stagger_after_the_hello_could_leave_and_later_in_an_outage() {
+    let mut rig = Rig::playing(5);
+    rig.hang_up(0);
+    for (conn, wait_ms) in [(1, 0), (2, 1700), (3, 450)] {
+        rig.wait(wait_ms);
+        rig.session.connected(rig.now, rig.conns[conn].id);
+    }
+    assert_eq!(rig.conns[3].dialed_ms - rig.conns[2].dialed_ms, 450);
+    rig.hang_up(1);
+    rig.wait(1990);
+    assert_eq!(rig.conns.len(), 4);
+    rig.wait(20);
+    assert_eq!(rig.conns.len(), 5);
+}
+
+#[test]
+fn an_edge_that_is_waiting_out_an_election_is_raced_only_once_it_falls_silent() {
+    let mut rig = Rig::playing(5);
+    rig.hang_up(0);
+    for _ in 0..8 {
+        rig.wait(200);
+        rig.say(1, ServerMessage::Alive);
+    }
+    rig.wait(1010);
+    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 2600);
 }
 
 #[test]

@@ -115,9 +115,10 @@ fn the_standby_carries_turns_and_inputs_and_then_takes_the_seat_with_no_interrup
 fn a_standby_that_is_slow_to_welcome_is_kept_while_other_edges_are_tried() {
     let mut rig = with_standby();
     rig.wait(1200);
-    assert_eq!((rig.conns[2].node, &rig.notices[..]), (3, &[][..]));
-    rig.wait(2000);
-    assert_eq!(rig.notices, [Notice::Interrupted]);
+    assert_eq!((rig.conns.len(), &rig.notices[..]), (2, &[][..]));
+    rig.wait(300);
+    assert_eq!((rig.conns[2].node, &rig.notices[..]), (3, &[Notice::Interrupted][..]));
+    rig.wait(1700);
     assert!(rig.conns[STANDBY].open);
 }
 
