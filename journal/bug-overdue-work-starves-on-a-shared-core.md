@@ -13,10 +13,11 @@ A time slice is measured by the wall clock, so a thread that lost its core in th
 ## Fix
 
 A slice whose last task seems to have taken 3 ms or more goes on after the next poll, from where that task began. Making up only the second half was tried first, and starved turns instead.
+A slice that its first handshake ended is over, since that may really be so long. Going on then broke P12 in the simulator.
 
 ## Test
 
-`a_thread_that_shares_its_core_still_serves_overdue_work` requires about half of the thread for overdue work, wherever in the slice the core is lost.
+`a_thread_that_shares_its_core_still_serves_overdue_work` requires a third of the thread or more for overdue work, with the core lost at five different points of the slice.
 
 ## Cost
 
