@@ -164,7 +164,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A cell admits more than it can fail over within 2 s](bug-cell-admits-more-than-it-can-fail-over.md) | open | L4 |
 | [A client that can never join does not say why](bug-last-error-stays-empty.md) | open | C7 |
 | [A client that sends no `Loaded` can keep a forged world after the forgers are removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | open | K2 |
-| [A crowd with no standbys multiplies its own handshakes](bug-cold-crowd-multiplies-its-handshakes.md) | open | B2 |
 | [A group goes back to a host that an edge cannot hear](bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md) | open | N5 |
 | [A joiner who needs a lost segment is never told why it gets no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | open |  |
 | [A lagging replica gives up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | open |  |
@@ -190,6 +189,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A burst of lies about the past was not flagged within 40 turns](bug-a-burst-of-lies-was-flagged-late.md) | fixed | M13 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
+| [A crowd with no standbys multiplied its own handshakes](bug-cold-crowd-multiplies-its-handshakes.md) | fixed | B2 |
 | [A dead host was never replaced if the first spare turned out to be slow](bug-slow-spare-was-never-exchanged.md) | fixed | K3, T4 |
 | [A few colluding matches took all of a host's room for uploads](bug-colluders-took-all-room-for-uploads.md) | fixed | M8 |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
