@@ -22,15 +22,17 @@ then kept every match from being created. An independent review found that. An u
 but only if no reached host is as well placed, since a further review found groups with no follower that could take over. That review also
 found that an unreached leader kept its groups if every disk was slow. It now hands them over, which can take 3.6 s on such disks.
 
-One case is open: the leader stays if every reached follower is degraded, since only a healthy host is chosen to succeed it.
-`a_leader_that_the_gateway_cannot_reach_hands_over_to_a_degraded_follower` shows that, and is expected to fail.
+It also stayed if every reached follower was degraded, since only a healthy host was chosen or would accept. A degraded follower now takes over
+from an unreached leader if no better one can, provided that it keeps up and answers within 2 s. One that does not counts as failed.
 
 ## Test
 
 `a_leader_that_the_only_edge_cannot_reach_hands_its_matches_over`,
 `hosts_that_a_gateway_cannot_reach_take_replicas_but_do_not_lead`,
-`groups_are_founded_on_hosts_that_the_gateway_reaches_while_there_are_enough` and
-`a_leader_that_the_gateway_cannot_reach_hands_over_though_every_disk_is_slow`.
+`groups_are_founded_on_hosts_that_the_gateway_reaches_while_there_are_enough`,
+`a_leader_that_the_gateway_cannot_reach_hands_over_though_every_disk_is_slow`,
+`a_leader_that_the_gateway_cannot_reach_hands_over_to_a_degraded_follower` and
+`a_degraded_host_keeps_the_group_until_the_gateway_reaches_a_better_one`.
 
 ## Cost
 

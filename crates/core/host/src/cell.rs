@@ -222,8 +222,11 @@ impl Cell {
 
     /// Whether that host is up, and edges can reach it.
     pub fn can_lead(&self, now: Time, host: NodeId) -> bool {
-        self.health(now, host) == Health::Up
-            && self.get(host).is_some_and(|peer| !peer.status.unreached)
+        self.health(now, host) == Health::Up && !self.is_unreached(host)
+    }
+
+    pub fn is_unreached(&self, host: NodeId) -> bool {
+        self.get(host).is_some_and(|peer| peer.status.unreached)
     }
 
     pub fn avoids_leading(&self, host: NodeId) -> bool {

@@ -234,4 +234,11 @@ impl Context {
         let mut marks = self.degraded.iter().chain(&self.unreached);
         self.is_leaving() || marks.any(|&(since, _)| self.now - since >= HAND_OVER_AFTER)
     }
+
+    /// Whether this host accepts a group that `leader` hands over. Slow turns are better than none,
+    /// so a degraded host accepts one from a leader that no edge reaches.
+    pub fn may_take_over_from(&self, leader: NodeId) -> bool {
+        !self.should_not_lead()
+            || self.cell.is_unreached(leader) && !self.is_unreached() && !self.is_leaving()
+    }
 }

@@ -11,6 +11,7 @@
 //! - The leader waits for as long as that host should need.
 //! - Attempts back off, and the backoff outlives the term.
 
+use crate::api::call::Health;
 use crate::cell::{Cell, SETTLED_AFTER};
 use crate::context::SLOW_SYNC;
 use crate::leader::state::{Handover, Leading};
@@ -23,6 +24,9 @@ const NEGLIGIBLE: Duration = Duration::from_millis(50);
 /// A group is not returned to a host whose syncs take longer. A write can wait for two syncs, so
 /// that host would soon find itself degraded, and hand the group back.
 const HOME_SYNC_MAX: Duration = SLOW_SYNC.checked_div(3).unwrap();
+
+/// A slower host may have a disk that has hung, and a handover to it would hold the group for long.
+const LAST_RESORT_RESPONSE_MAX: Duration = Duration::from_secs(2);
 
 /// After a handover, a host waits this long for each room in it before it starts the next. Edges
 /// must reopen every room's feed, and should not have to do so for all groups at once.
@@ -112,8 +116,20 @@ impl Leading<'_> {
         };
         let able = members.voters.iter().copied().filter(is_ready).filter(is_any_help);
         // Among equally good hosts the first is chosen, which keeps the order of succession.
-        able.filter(|&host| cell.can_lead(now, host))
-            .min_by_key(|&host| (is_slow(host), cell.avoids_leading(host)))
+        able.filter(|&host| cell.can_lead(now, host) || self.is_last_resort(host)).min_by_key(
+            |&host| (!cell.can_lead(now, host), is_slow(host), cell.avoids_leading(host)),
+        )
+    }
+
+    /// Whether that host should lead though it is degraded, because this one's players get no turns.
+    fn is_last_resort(&self, host: NodeId) -> bool {
+        let cell = &self.cx.cell;
+        self.cx.is_unreached()
+            && self.leader.live_rooms > 0
+            && cell.health(self.cx.now, host) == Health::Degraded
+            && !cell.is_unreached(host)
+            && !cell.refuses_writes(host)
+            && cell.response_time(host) <= LAST_RESORT_RESPONSE_MAX
     }
 }
 

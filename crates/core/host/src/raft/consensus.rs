@@ -282,7 +282,7 @@ impl Consensus {
                 true
             }
             Kind::AskPreVote => !self.is_leader() && !self.sticks_to_another(cx),
-            Kind::TakeOver => !cx.should_not_lead(),
+            Kind::TakeOver => cx.may_take_over_from(from),
             Kind::HeartbeatHeard | Kind::PreVote | Kind::AskVote | Kind::Vote => true,
         }
     }

@@ -46,6 +46,8 @@ pub struct Cell {
     pub now: Time,
     /// How long every disk takes to sync a batch.
     pub sync_time: Duration,
+    /// These hosts' disks take this long instead.
+    pub slow_disks: BTreeMap<NodeId, Duration>,
     syncing: Vec<(Time, NodeId, BatchNumber)>,
     /// What the wall clock showed at the start.
     pub unix_s: u64,
@@ -373,10 +375,11 @@ impl Cell {
                 disk.summaries.insert(batch, summary);
                 disk.marker = Some(Marker { run: self.runs[&from], batch });
                 disk.batches.push((batch, bytes));
-                if self.sync_time.is_zero() {
+                let sync_time = *self.slow_disks.get(&from).unwrap_or(&self.sync_time);
+                if sync_time.is_zero() {
                     self.give(from, Input::Logged(batch));
                 } else {
-                    self.syncing.push((self.now + self.sync_time, from, batch));
+                    self.syncing.push((self.now + sync_time, from, batch));
                 }
             }
             Effect::Trim { before } => disk.batches.retain(|batch| batch.0 >= before),

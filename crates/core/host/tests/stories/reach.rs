@@ -106,11 +106,25 @@ fn a_leader_that_the_gateway_cannot_reach_hands_over_though_every_disk_is_slow()
     assert_unreached_leader_hands_over(120, 4);
 }
 
-/// A known bug: see `journal/bug-unreachable-leader-kept-its-matches.md`.
 #[test]
-#[should_panic(expected = "led by [NodeId(1)]")]
 fn a_leader_that_the_gateway_cannot_reach_hands_over_to_a_degraded_follower() {
     assert_unreached_leader_hands_over(500, 60);
+}
+
+#[test]
+fn a_degraded_host_keeps_the_group_until_the_gateway_reaches_a_better_one() {
+    let mut cell = Cell::new(3);
+    ping_for(&mut cell, &HOSTS, 3);
+    let (id, _) = create_match(&mut cell);
+    cell.slow_disks.insert(HOSTS[2], Duration::from_millis(500));
+    ping_for(&mut cell, &HOSTS, 5);
+    ping_for(&mut cell, &HOSTS[2..], 6);
+    for _ in 0..20 {
+        assert_eq!(cell.raft_leaders(id), [HOSTS[2]]);
+        ping_for(&mut cell, &HOSTS[2..], 1);
+    }
+    ping_for(&mut cell, &HOSTS, 10);
+    assert_eq!(cell.raft_leaders(id), [HOSTS[0]]);
 }
 
 /// A known bug: see `journal/bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md`.
