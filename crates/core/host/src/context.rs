@@ -186,7 +186,8 @@ impl Context {
         if self.reach.is_unreached(self.now, &edges) {
             cov_mark::hit!(host_found_that_no_edge_reaches_it);
             self.unreached = self.renewed(self.unreached);
-        } else if !edges.is_empty() {
+        }
+        if !edges.with_players.is_empty() || !edges.just_heard.is_empty() {
             self.cell.broadcast(&mut self.out, &PeerMessage::Edges(edges));
         }
     }

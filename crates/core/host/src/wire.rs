@@ -3,6 +3,7 @@
 use crate::cell::ages::Age;
 use crate::cell::contact::Probe;
 use crate::cell::incarnation::Incarnation;
+use crate::cell::reach::Edges;
 use crate::cell::register::Register;
 use crate::cell::status::{Status, Support};
 use crate::ids::SegmentId;
@@ -70,8 +71,8 @@ pub enum PeerMessage<'a> {
         room: MatchId,
         result: ScanResult,
     },
-    /// The edges of these nodes take clients, and reach the sender.
-    Edges(Vec<NodeId>),
+    /// The edges that reach the sender.
+    Edges(Edges),
 }
 
 /// A message between two replicas of one group.

@@ -63,6 +63,7 @@ impl Host {
                 } else {
                     FeedCloseReason::NotLeader { hint }
                 };
+                cx.reach.on_feed_opened(edge);
                 self.replicas.wake(room.group());
                 match self.replicas.leading(room.group(), cx) {
                     Some(mut leading) => leading.open_feed(edge, feed, room, from, urgency),

@@ -104,6 +104,10 @@ impl Leading<'_> {
                 cov_mark::hit!(home_is_too_slow_to_lead);
                 return None;
             }
+            if self.cx.reach.would_lose_an_edge(home) {
+                cov_mark::hit!(an_edge_cannot_hear_the_home);
+                return None;
+            }
             let has_stalled = detector.was_suspected_within(home, SETTLED_AFTER, now);
             let is_catching_up = self.cx.catch_up.get(&home).is_some_and(|it| it.is_in_use(now));
             return (cell.is_settled(now, home) && !has_stalled && !is_catching_up).then_some(home);
@@ -117,7 +121,10 @@ impl Leading<'_> {
         let able = members.voters.iter().copied().filter(is_ready).filter(is_any_help);
         // Among equally good hosts the first is chosen, which keeps the order of succession.
         able.filter(|&host| cell.can_lead(now, host) || self.is_last_resort(host)).min_by_key(
-            |&host| (!cell.can_lead(now, host), is_slow(host), cell.avoids_leading(host)),
+            |&host| {
+                let loses_an_edge = self.cx.reach.would_lose_an_edge(host);
+                (!cell.can_lead(now, host), is_slow(host), loses_an_edge, cell.avoids_leading(host))
+            },
         )
     }
 

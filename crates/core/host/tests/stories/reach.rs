@@ -127,9 +127,7 @@ fn a_degraded_host_keeps_the_group_until_the_gateway_reaches_a_better_one() {
     assert_eq!(cell.raft_leaders(id), [HOSTS[0]]);
 }
 
-/// A known bug: see `journal/bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md`.
 #[test]
-#[should_panic(expected = "handed back to a host that the gateway cannot hear")]
 fn a_group_is_not_handed_back_to_a_host_that_one_of_two_edges_cannot_hear() {
     let mut cell = Cell::new(3);
     ping_for(&mut cell, &HOSTS, 3);
@@ -155,4 +153,57 @@ fn a_group_is_not_handed_back_to_a_host_that_one_of_two_edges_cannot_hear() {
         let is_back = cell.raft_leaders(id) == [HOSTS[0]];
         assert!(!is_back, "handed back to a host that the gateway cannot hear");
     }
+}
+
+/// Lets `seconds` pass, in which host 2's edge, which has players, pings every host. A gateway that has
+/// never had a player pings only `reached`.
+fn ping_beside_another_edge(cell: &mut Cell, reached: &[NodeId], seconds: u32) {
+    let (edge, format, mut frames) = (EdgeId(102), Format::NEWEST, [Vec::new(), Vec::new()]);
+    format.scope(|| frame::put_value(&mut frames[0], &ToHost::Ping));
+    format.scope(|| frame::put_value(&mut frames[1], &ToHost::Heartbeat));
+    for host in HOSTS {
+        cell.give(host, Input::EdgeOpened { edge, node: HOSTS[1], format, foreign: false });
+    }
+    for _ in 0..seconds * 10 {
+        for host in HOSTS {
+            frames.iter().for_each(|frame| cell.give(host, Input::Edge { from: edge, frame }));
+        }
+        reached.iter().for_each(|&host| cell.tell(host, &ToHost::Ping));
+        cell.run_ms(100);
+    }
+}
+
+#[test]
+fn a_group_goes_home_once_its_spectators_edge_hears_the_home() {
+    let mut cell = Cell::new(3);
+    let (id, _) = cell.play();
+    cell.stop(HOSTS[0]);
+    ping_beside_another_edge(&mut cell, &HOSTS[1..], 2);
+    cell.start(HOSTS[0]);
+    cov_mark::check!(an_edge_cannot_hear_the_home);
+    ping_beside_another_edge(&mut cell, &HOSTS[1..], 20);
+    assert_ne!(cell.raft_leaders(id), [HOSTS[0]]);
+    ping_beside_another_edge(&mut cell, &HOSTS, 2);
+    assert_eq!(cell.raft_leaders(id), [HOSTS[0]]);
+}
+
+#[test]
+fn an_edge_that_never_had_a_client_keeps_no_group_from_its_home() {
+    let mut cell = Cell::new(3);
+    let (id, _) = create_match(&mut cell);
+    cell.stop(HOSTS[0]);
+    ping_beside_another_edge(&mut cell, &HOSTS[1..], 2);
+    cell.start(HOSTS[0]);
+    ping_beside_another_edge(&mut cell, &HOSTS[1..], 10);
+    assert_eq!(cell.raft_leaders(id), [HOSTS[0]]);
+}
+
+#[test]
+fn a_degraded_leader_hands_over_to_the_follower_that_every_edge_hears() {
+    let mut cell = Cell::new(3);
+    let (id, [leader, _, last]) = cell.play();
+    ping_beside_another_edge(&mut cell, &[leader, last], 3);
+    cell.slow_disks.insert(leader, Duration::from_millis(500));
+    ping_beside_another_edge(&mut cell, &[leader, last], 5);
+    assert_eq!(cell.raft_leaders(id), [last]);
 }
