@@ -15,11 +15,17 @@ could wait for as long as the lies went on.
 
 A turn holds up to 500 flags. Recent turns go first, and the rest in the order in which they were found. When 8,192 flags are owed, or
 may be once late reports are compared, the room takes reports more slowly than it flags them. Each seat keeps a share, so ordinary
-reports do not wait, in a pause either. A scan begins early when half that many turns wait for one, so an honest burst is not slowed.
+reports do not wait. A scan begins early when half that many turns wait for one, so an honest burst is not slowed.
+
+No flag goes out in a pause. At first each seat's share there was 2,048 reports, so seven liars could pile up over 40 turns of flags, and
+a returning seat with more reports than that could not end the pause. Now a pause that owes 8,192 flags takes only reports about the last
+few turns, and takes those ahead of the seat's older ones.
 
 ## Test
 
-`a_burst_of_lies_is_flagged_within_forty_turns_of_being_saved`.
+`a_burst_of_lies_is_flagged_within_forty_turns_of_being_saved`,
+`lies_that_many_seats_tell_in_a_pause_are_flagged_within_forty_turns_of_being_saved` and
+`lies_in_a_pause_do_not_keep_a_seat_with_many_reports_from_ending_it`.
 
 ## Cost
 

@@ -25,10 +25,6 @@ use std::collections::{BTreeSet, VecDeque};
 /// 20 turns apart, a state that went wrong is then flagged within 32 turns.
 const FLAG_WAIT_TURNS: TurnNumber = 12;
 
-/// The most reports that are taken from a seat between two turns, while too many flags are owed. No flag
-/// goes out in a pause, but the pause may be waiting for a seat's reports.
-const SHARED_BETWEEN_TURNS_MAX: usize = 2048;
-
 /// How many of a seat's reports about turns that do not exist yet are held until their turn comes.
 /// Such a report can only be a guess.
 const EARLY_MAX: usize = 8;
@@ -86,8 +82,6 @@ struct Reporter {
     /// Whether a copy from the seat's standby has found the queue full. No later copy is taken, of an
     /// input either, until the seat has a new connection.
     has_lost_a_copy: bool,
-    /// How many reports it has had taken since the last turn, while too many flags were owed.
-    shared: usize,
     /// How many late reports the seat has had saved. A late report cannot always be told from a
     /// repeat, so a seat may have only one for each turn of the match, plus a full queue. Otherwise
     /// it could fill the disk.
@@ -191,19 +185,22 @@ impl DivergenceDetector {
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
             // A repeat takes no space in the record, so it is not counted.
             let before = self.appended;
-            if has_turns {
-                self.reporters[seat.index()].shared = 0;
-            }
             loop {
                 let recorded = (self.appended - before) as usize;
                 let is_rationed = self.flags_ahead() >= FLAGS_AHEAD_MAX;
-                let reporter = &mut self.reporters[seat.index()];
-                let has_share = recorded < share && reporter.shared < SHARED_BETWEEN_TURNS_MAX;
-                if recorded >= self.reports_per_turn || (is_rationed && !has_share) {
+                if recorded >= self.reports_per_turn || (is_rationed && recorded >= share) {
                     break;
                 }
-                let Some((turn, hash)) = reporter.queued.pop_front() else { break };
-                reporter.shared += usize::from(is_rationed);
+                let queued = &mut self.reporters[seat.index()].queued;
+                // No flag goes out in a pause, but it may be waiting for a seat to catch up. So reports
+                // about the last few turns are still taken, which can add only a few flags.
+                let next = if is_rationed && !has_turns {
+                    let at = queued.iter().position(|(turn, _)| turns - turn <= self.window);
+                    at.and_then(|at| queued.remove(at))
+                } else {
+                    queued.pop_front()
+                };
+                let Some((turn, hash)) = next else { break };
                 self.record_report(seat, turn, hash, record);
             }
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];

@@ -448,3 +448,53 @@ fn a_burst_of_lies_in_a_pause_keeps_no_other_seats_report_from_being_saved() {
     table.run(2);
     assert_eq!(table.room.status().paused_by, None);
 }
+
+/// Eight seats have played `turns` turns, and the match has paused for the first, which has gone.
+fn paused_for_one_of_eight(turns: u32) -> Table {
+    let spec = MatchSpec { hash_every_turns: 1, ..spec(8) };
+    let mut table =
+        Table::registered(spec, Policy { disconnect_pause_s: 300, ..Policy::default() });
+    table.seat_everyone();
+    table.reporting = seats(&[0, 1, 2, 3, 4, 5, 6, 7]);
+    table.run(turns);
+    table.vanish(0);
+    while table.room.status().paused_by.is_none() {
+        table.run(1);
+    }
+    table
+}
+
+#[test]
+fn lies_that_many_seats_tell_in_a_pause_are_flagged_within_forty_turns_of_being_saved() {
+    let mut table = paused_for_one_of_eight(45_000);
+    // Each liar has turns of its own, and no more reports than an edge would pass on.
+    for (turn, seat) in (0..45_000).step_by(2).zip((1..8).cycle()) {
+        table.report(seat, turn, WRONG);
+    }
+    table.run(600);
+    table.join(0);
+    table.report(0, table.room.turns() - 1, TRUE);
+    table.reporting.insert(Seat(0));
+    // Only what has been saved outlasts its leader.
+    table.run(1);
+    table.fail_over();
+    table.seat_everyone();
+    let resumed = table.room.turns();
+    table.run(200);
+    let flags = table.flags();
+    assert!(flags.len() >= 8192, "only {} flags", flags.len());
+    let last = flags.last().unwrap().0 - resumed;
+    assert!(last <= 40, "the last flag came after {last} turns");
+}
+
+#[test]
+fn lies_in_a_pause_do_not_keep_a_seat_with_many_reports_from_ending_it() {
+    let mut table = paused_for_one_of_eight(20_000);
+    (0..20_000).step_by(2).for_each(|turn| table.report(1 + (turn % 3) as u8, turn, WRONG));
+    table.run(40);
+    table.join(0);
+    let turns = table.room.turns();
+    (turns - 5000..turns).for_each(|turn| table.report(0, turn, TRUE));
+    table.run(20);
+    assert_eq!(table.room.status().paused_by, None);
+}
