@@ -4,7 +4,7 @@
 use ironfield_core_host::*;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{FeedId, ToEdge, ToHost, Urgency};
-use ironfield_protocol::{CellId, InputSeq, MatchId, MatchSpec, NodeId, Time, frame};
+use ironfield_protocol::{CellId, InputSeq, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -100,6 +100,8 @@ pub struct Cell {
     pub displaced: Vec<FeedId>,
     /// The feeds that were told of a revoked pass, once for each time.
     pub revoked: Vec<FeedId>,
+    /// The seats that were asked to upload a snapshot, in order.
+    pub asked_to_upload: Vec<Seat>,
     hosts: BTreeMap<NodeId, Host>,
     runs: BTreeMap<NodeId, u64>,
     /// The segments that hosts have exported. An index into this stands for a file's bytes, which
@@ -416,6 +418,7 @@ impl Cell {
                 self.first_seqs.push(first_seq);
             }
             ToEdge::Receipt { reports, .. } => self.receipts.push(reports),
+            ToEdge::UploadWanted { seat, .. } => self.asked_to_upload.push(seat),
             ToEdge::Confirmed { .. } => self.confirmations += 1,
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
             ToEdge::Revoked { feed: FeedId(0), .. } => {

@@ -20,6 +20,7 @@ mod revival;
 mod slow_apply;
 mod slow_copies;
 mod unanimity;
+mod uploads;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply};
