@@ -47,6 +47,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     groups::replicas_are_on_different_machines,
     groups::leaders_last,
     places::seats_fit_without_any_host,
+    places::rooms_fit_without_any_host,
     storage::segments_are_sound,
     storage::archive_has_its_copies,
 ];

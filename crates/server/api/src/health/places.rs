@@ -1,10 +1,28 @@
-//! The check that every seat would still find a place at an edge.
+//! The checks that every seat would still find a place at an edge, and every replica one on a host.
 
 use super::{Evidence, NodeReport};
-use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::NodeState;
-use ironfield_server_membership::Load;
+use ironfield_protocol::{NodeId, NodeInfo};
+use ironfield_server_membership::{GroupLoad, Load};
 use std::collections::{BTreeMap, BTreeSet};
+
+/// Each room has this many replicas.
+const REPLICAS: usize = 3;
+
+/// What the cell's groups hold together. Their replicas report at different moments, so the fullest
+/// report of each is taken.
+fn held(evidence: &Evidence, count: fn(&GroupLoad) -> u32) -> u64 {
+    let mut groups = BTreeMap::new();
+    for (id, group) in evidence.reports.iter().flat_map(|it| &it.load.groups) {
+        let most = groups.entry(id).or_insert(0);
+        *most = u64::from(count(group)).max(*most);
+    }
+    groups.values().sum()
+}
+
+fn is_serving(report: &NodeReport) -> bool {
+    report.status.state == NodeState::Ready && !report.is_leaving
+}
 
 /// How many of the cell's seats would have no place without the nodes that are `gone`. It is `None` if
 /// all would have one, or if those nodes take no clients.
@@ -12,37 +30,63 @@ pub fn lacking_without(evidence: &Evidence, gone: impl Fn(&NodeInfo) -> bool) ->
     let sum = |which: &dyn Fn(&NodeReport) -> bool, count: fn(&Load) -> u64| -> u64 {
         evidence.reports.iter().filter(|it| which(it)).map(|it| count(&it.load)).sum()
     };
-    let mut seats = BTreeMap::new();
-    for (id, group) in evidence.reports.iter().flat_map(|it| &it.load.groups) {
-        let most = seats.entry(id).or_insert(0);
-        *most = u64::from(group.seats).max(*most);
-    }
-    let stays = |it: &NodeReport| {
-        it.status.state == NodeState::Ready && !it.is_leaving && !gone(&it.status.info)
-    };
+    let stays = |it: &NodeReport| is_serving(it) && !gone(&it.status.info);
     // As in admission, clients are taken to need sockets in the proportion that they do now.
     let connected = sum(&|_| true, |load| load.players + load.spectators);
     let by_sockets = (sum(&stays, |load| load.limits.socket_clients).saturating_mul(connected))
         .checked_div(sum(&|_| true, |load| load.socket_clients));
     let places = sum(&stays, |load| load.limits.clients).min(by_sockets.unwrap_or(u64::MAX));
     let takes_clients = sum(&|it| gone(&it.status.info), |load| load.limits.clients) > 0;
-    Some(seats.values().sum::<u64>().saturating_sub(places)).filter(|&it| it > 0 && takes_clients)
+    Some(held(evidence, |it| it.seats).saturating_sub(places)).filter(|&it| it > 0 && takes_clients)
 }
 
-/// A host may go with its whole machine, unless the cell has too few machines to survive that anyway.
-pub fn seats_fit_without_any_host(evidence: &Evidence) -> Vec<String> {
+/// How many replicas of rooms could not be made again without the nodes that are `gone`. It is `None`
+/// if all could, or if too few machines are left for any to be.
+fn replicas_lacking_without(evidence: &Evidence, gone: impl Fn(&NodeInfo) -> bool) -> Option<u64> {
+    let stays = |it: &&NodeReport| {
+        it.status.info.peer_address.is_some() && is_serving(it) && !gone(&it.status.info)
+    };
+    let staying = || evidence.reports.iter().filter(stays);
+    let machines = staying().map(|it| &it.status.info.machine).collect::<BTreeSet<_>>();
+    let places = staying().map(|it| it.load.limits.rooms).sum();
+    let lacking = (REPLICAS as u64 * held(evidence, |it| it.rooms)).saturating_sub(places);
+    (lacking > 0 && machines.len() >= REPLICAS).then_some(lacking)
+}
+
+/// The most that would lack a place without any one host, and that host. A host may go with its whole
+/// machine, unless the cell has too few machines to survive that anyway.
+fn worst_loss(
+    evidence: &Evidence,
+    lacking: impl Fn(&dyn Fn(&NodeInfo) -> bool) -> Option<u64>,
+) -> Option<(u64, NodeId)> {
     let nodes = evidence.reports.iter().map(|it| &it.status.info);
     let hosts: Vec<_> = nodes.filter(|node| node.peer_address.is_some()).collect();
-    let has_machines = hosts.iter().map(|host| &host.machine).collect::<BTreeSet<_>>().len() >= 3;
-    let lacking = hosts.iter().filter_map(|host| {
-        let goes =
-            |node: &NodeInfo| node.id == host.id || (has_machines && node.machine == host.machine);
-        Some((lacking_without(evidence, goes)?, host.id))
+    let machines = hosts.iter().map(|host| &host.machine).collect::<BTreeSet<_>>();
+    let losses = hosts.iter().filter_map(|host| {
+        let goes = |node: &NodeInfo| {
+            node.id == host.id || (machines.len() >= REPLICAS && node.machine == host.machine)
+        };
+        Some((lacking(&goes)?, host.id))
     });
+    losses.max()
+}
+
+pub fn seats_fit_without_any_host(evidence: &Evidence) -> Vec<String> {
     let problem = |(seats, id)| {
         format!(
             "Seats that would find no place without host {id}: {seats}. Add a host or a gateway."
         )
     };
-    lacking.max().map(problem).into_iter().collect()
+    worst_loss(evidence, |goes| lacking_without(evidence, goes)).map(problem).into_iter().collect()
+}
+
+pub fn rooms_fit_without_any_host(evidence: &Evidence) -> Vec<String> {
+    let problem = |(replicas, id)| {
+        format!(
+            "Replicas of rooms that would find no place without host {id}: {replicas}. Add a host, \
+             or raise `rooms_max`."
+        )
+    };
+    let worst = worst_loss(evidence, |goes| replicas_lacking_without(evidence, goes));
+    worst.map(problem).into_iter().collect()
 }

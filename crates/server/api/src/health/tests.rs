@@ -158,6 +158,27 @@ fn the_seats_must_fit_without_any_one_host() {
     assert_reported("no place without host 2: 10", |cell| *cell = cell_with_places([50, 60, 40]));
 }
 
+/// A sound cell with 100 rooms, whose hosts each have a machine, and places for this many.
+fn cell_with_places_for_rooms(places: &[u64]) -> Evidence {
+    let mut cell = sound_cell();
+    cell.reports.resize(places.len(), cell.reports[2].clone());
+    for ((report, &places), id) in cell.reports.iter_mut().zip(places).zip(1..) {
+        (report.status.info.id, report.status.info.machine) = (NodeId(id), id.to_string());
+        report.load.limits.rooms = places;
+        report.load.groups.insert(GroupId([7; 6]), GroupLoad { rooms: 100, seats: 0 });
+    }
+    cell
+}
+
+#[test]
+fn the_replicas_must_fit_without_any_one_host_if_three_would_be_left() {
+    let problems = |places| places::rooms_fit_without_any_host(&cell_with_places_for_rooms(places));
+    assert_eq!([problems(&[100; 4]), problems(&[75; 5]), problems(&[99; 3])].concat(), [""; 0]);
+    assert_reported("no place without host 2: 60", |cell| {
+        *cell = cell_with_places_for_rooms(&[80, 90, 80, 80]);
+    });
+}
+
 #[test]
 fn a_node_is_not_drained_if_the_others_may_not_keep_a_majority_or_hold_the_seats() {
     let objection_after = |change: fn(&mut Evidence)| {
