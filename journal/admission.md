@@ -101,3 +101,6 @@ The breaches that we read were at turn 0, in matches that were admitted late and
 Packets count only while a pacer is short of them, which it learns by losing some. So the first overload of a network is not prevented.
 An independent review then found three ways to make a healthy cell refuse matches, and all are mended. Junk packets counted as the cost of matches. One
 limited thread stood for its whole node. And a low limit from before a fault went on binding a cell that had gone idle.
+
+A later review found that this [still admitted too much](bug-cell-admits-more-than-it-can-fail-over.md). A cell now also keeps time for a dead machine's
+handshakes, and charges a fixed cost for the seats that it has not measured.

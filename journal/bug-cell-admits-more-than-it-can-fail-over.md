@@ -1,23 +1,40 @@
-# A cell admits more than it can fail over within 2 s
+# A cell admitted more than it could fail over within 2 s
 
-**State:** open. **Found by:** an independent review (L4).
+**State:** fixed. **Found by:** an independent review (L4).
 
 ## How it showed
 
-A cell that had been filled until it refused failed over in 1.8 s on a quiet machine, and in 4.1 s on a busy one.
+Three hosts with a core each were filled until they refused. They took 14,780 to 17,000 players, and stood at 94% where they should have
+stopped at 80%. They failed over in 1.8 s on a quiet machine, and in 4.1 s on a busy one.
 
 ## Cause
 
-Admission overshoots its own 80%, and keeps nothing for a dead host's handshakes. Matches that are created quickly are charged nothing until they are measured.
+- The 20% that was kept had to pay for the dead host's handshakes, and for the threads that are not measured.
+- The cores' use, which is seconds old, was divided by the newest count of seats. So seats looked cheap while a cell filled.
+- A seat cost nothing until it had been measured.
+- Wall time on spectators and handshakes was taken from processor time, so on a shared core they hid what players cost.
 
 ## Fix
 
-None yet. It should leave slack, and charge each seat a default cost.
+- The largest machine's share of the work counts twice. A handshake takes about 250 µs, which is what a player costs in the 2 s of a failover.
+  That sum may fill the edge threads, and 80% of the cores.
+- Use and seats come from the same seconds.
+- A seat that has not been measured is charged 12 µs for each turn, at the cell's mean turn rate.
+- That wall time is scaled by how much of its busy time the thread really ran.
 
 ## Test
 
-`audit/known-issues/run L4` needs a quiet machine, and is only reported.
+`three_small_hosts_keep_two_fifths_of_their_cores_for_a_failover_however_they_are_filled`,
+`a_large_cell_keeps_less_for_reconnects_and_one_machine_keeps_nothing`, `the_cells_of_the_bursts_take_their_82_000_players` and
+`time_off_the_processor_is_not_counted`.
 
 ## Cost
 
-None yet.
+A cell takes fewer matches. These figures leave out the overshoot, which it has lost too.
+
+| Machines | 3 | 4 | 5 | 10 |
+|---|---|---|---|---|
+| Fewer, where cores are the limit | 25% | 20% | 17% | 9% |
+| Fewer, where edge threads are | 6% | 0 | 0 | 0 |
+
+Seats whose players stay away are charged all the same. Each node's load in gossip has one more number.

@@ -224,9 +224,14 @@ impl Host {
     /// The size of each group that this host has a working replica of. It visits every room.
     pub fn group_sizes(&self) -> Vec<GroupSize> {
         let sizes = self.replicas.active().map(|group| {
-            let live = group.state.rooms().filter(|(_, hosted)| !hosted.room.is_ended());
-            let seats = live.map(|(_, hosted)| u32::from(hosted.room.spec().seats)).sum();
-            GroupSize { id: group.consensus.group, rooms: group.state.len() as u32, seats }
+            let (mut seats, mut seat_turns_per_s) = (0, 0);
+            for (_, hosted) in group.state.rooms().filter(|(_, hosted)| !hosted.room.is_ended()) {
+                let spec = hosted.room.spec();
+                seats += u32::from(spec.seats);
+                seat_turns_per_s += u32::from(spec.seats) * u32::from(spec.turn_hz);
+            }
+            let (id, rooms) = (group.consensus.group, group.state.len() as u32);
+            GroupSize { id, rooms, seats, seat_turns_per_s }
         });
         sizes.collect()
     }

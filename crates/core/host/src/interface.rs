@@ -333,4 +333,6 @@ pub struct GroupSize {
     pub rooms: u32,
     /// The seats of its matches that have not ended.
     pub seats: u32,
+    /// The turns that all those seats are sent in a second.
+    pub seat_turns_per_s: u32,
 }

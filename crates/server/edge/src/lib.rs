@@ -14,6 +14,7 @@ mod egress;
 mod handle;
 mod listeners;
 mod pass_shares;
+mod sheddable;
 mod telemetry;
 mod transport;
 mod unsent;

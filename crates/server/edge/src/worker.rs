@@ -12,6 +12,7 @@ use crate::egress::Egress;
 use crate::handle::{Command, Shared};
 use crate::listeners::Listener;
 use crate::pass_shares::NodeShares;
+use crate::sheddable::SheddableTime;
 use crate::upstream_ids::UpstreamIds;
 use crate::{Config, Tuning};
 use ironfield_core_edge::{Edge, Job, SWEEP, Stats, Task, UpstreamEffect};
@@ -55,6 +56,7 @@ pub struct Worker {
     upstream_ids: UpstreamIds,
     out: Vec<u8>,
     egress: Egress,
+    sheddable: SheddableTime,
     /// When the thread last had nothing left to do.
     caught_up_at: Time,
     maintenance_due: Time,
@@ -102,6 +104,7 @@ impl Worker {
             out: Vec::new(),
             egress: Egress::default(),
             caught_up_at: clock::now(),
+            sheddable: SheddableTime::default(),
             maintenance_due: Time::ZERO,
             other_edges_due: Time::ZERO,
             config,
@@ -130,7 +133,9 @@ impl Worker {
             let turns_before = self.edge.stats().turns_received;
             let has_unread = self.report_what_is_ready(began, &events);
             self.perform_tasks(began);
-            self.shared.note_slice(clock::now() - began);
+            let took = clock::now() - began;
+            self.shared.note_slice(took);
+            self.sheddable.note_slice(took);
             if !has_unread && !self.edge.has_backlog() && self.upstreams.deadline() > began {
                 self.sleep(began, self.edge.stats().turns_received > turns_before);
                 self.caught_up_at = clock::now();
@@ -284,6 +289,7 @@ impl Worker {
             }
             udp.publish(&mut stats);
         }
+        stats.sheddable_us = self.sheddable.read(stats.sheddable_us, processor_us);
         self.egress.publish(now, self.clients.take_wire_bytes(), self.edge.stats().player_turns);
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());

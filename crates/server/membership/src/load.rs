@@ -28,6 +28,8 @@ pub struct Load {
     /// The groups that it has a replica of. Followers report them too, so a group is still counted
     /// while its leader is dead, out of reach or changing.
     pub groups: BTreeMap<GroupId, GroupLoad>,
+    /// The turns that all the seats of those groups are sent in a second.
+    pub seat_turns_per_s: u64,
 }
 
 /// The most that one node takes.

@@ -1,7 +1,7 @@
 //! Adds up the loads of a cell's nodes, and works out how much the cell may take.
 
 use super::Demand;
-use super::headroom::Headroom;
+use super::headroom::{Headroom, unmeasured_seats_max};
 use ironfield_server_edge::NON_PLAYERS_STOP_AT_PERCENT;
 use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
 use std::collections::BTreeMap;
@@ -38,6 +38,7 @@ pub struct Capacity {
     /// This is `None` if no host has reported its limit.
     pub rooms_max: Option<u64>,
     pub headroom: Headroom,
+    unmeasured_seats_max: Option<(u64, &'static str)>,
 }
 
 impl Capacity {
@@ -75,7 +76,13 @@ impl Capacity {
         let replicas = Supply::of(nodes, |limits| limits.rooms);
         let copies = REPLICAS.min(replicas.machines.saturating_sub(1)).max(1);
         let rooms_max = replicas.usable().map(|max| max / copies);
-        Some(Capacity { used, clients_max, rooms_max, headroom: Headroom::of(nodes, used.seats) })
+        Some(Capacity {
+            used,
+            clients_max,
+            rooms_max,
+            headroom: Headroom::of(nodes, used.seats),
+            unmeasured_seats_max: unmeasured_seats_max(nodes),
+        })
     }
 
     /// Says in words why `demand` does not fit, if it does not fit beside what is `promised`.
@@ -101,7 +108,8 @@ impl Capacity {
             _ => Ok(()),
         };
         fits(in_the_way, more.clients(), clients_max, "connections")?;
-        if let Some((seats_max, resource)) = self.headroom.seats_max {
+        let seats_max = self.headroom.seats_max.into_iter().chain(self.unmeasured_seats_max).min();
+        if let Some((seats_max, resource)) = seats_max {
             fits(promised.seats, more.seats, Some(seats_max), &format!("seats on its {resource}"))?;
         }
         fits(promised.rooms, more.rooms, self.rooms_max, "rooms")
@@ -166,5 +174,15 @@ impl Supply {
         // If no node seems to serve, it is this host that is starting or has been cut off.
         let serving = if self.serving > 0 { self.serving } else { self.total };
         (self.total > 0).then(|| serving.min(self.total - kept_back))
+    }
+
+    /// The part of `amount` that steady work may take, if the largest machine's share of that work must
+    /// fit a second time.
+    pub fn less_reconnects(&self, amount: u64) -> u64 {
+        if self.machines > 1 {
+            amount * self.total / (self.total + self.on_largest_machine)
+        } else {
+            amount
+        }
     }
 }

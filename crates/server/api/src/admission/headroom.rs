@@ -4,12 +4,19 @@ use super::capacity::Supply;
 use ironfield_server_membership::{Load, NodeLoad};
 use std::time::{Duration, Instant};
 
-/// Matches stop when this share of a resource would be in use with one machine gone. The rest is
-/// for the failover itself.
+/// Matches stop when this share of a resource would be in use with one machine gone.
 const STOP_AT_PERCENT: u64 = 80;
 
-/// Below this share, fixed costs hide what one more seat would cost, so no limit is drawn.
+/// Below this share, fixed costs hide what one more seat would cost, so no limit is drawn from them.
 const MEASURABLE_FROM_PERCENT: u64 = 25;
+
+/// What a seat's turn is taken to cost the edges and the replicas until its player has been measured,
+/// in microseconds. These are the lowest figures of `docs/performance.md`.
+const ASSUMED_EDGE_US: u64 = 10;
+const ASSUMED_HOST_US: u64 = 2;
+
+/// The turn rate that is assumed of a cell with no match yet.
+const ASSUMED_TURN_HZ: u64 = 10;
 
 /// How long after a node's return the clients and groups have moved back to it.
 const SETTLES_WITHIN: Duration = Duration::from_secs(30);
@@ -18,10 +25,12 @@ const SETTLES_WITHIN: Duration = Duration::from_secs(30);
 struct Resource {
     name: &'static str,
     used: u64,
-    /// How much there is with one machine gone.
+    /// How much there is with one machine gone, besides what that machine's clients need to reconnect.
     usable: Option<u64>,
     /// The seats that account for `used`.
     seats: u64,
+    /// What a turn of a seat that has not been measured is charged.
+    assumed_us: u64,
 }
 
 /// How near a cell is to the first resource that it would run short of.
@@ -36,35 +45,7 @@ pub struct Headroom {
 impl Headroom {
     /// `seats` is the number of seats in the cell's live matches.
     pub fn of(nodes: &[NodeLoad], seats: u64) -> Headroom {
-        let loads = || nodes.iter().filter_map(|node| node.load.as_deref());
-        let sum = |count: fn(&Load) -> u64| loads().map(count).sum::<u64>();
-        let (edge, host) = (sum(|it| it.effort.edge), sum(|it| it.effort.host));
-        let resources = [
-            Resource {
-                name: "edge threads",
-                used: edge,
-                usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads).usable(),
-                seats: sum(|it| it.effort.players),
-            },
-            Resource {
-                name: "network",
-                used: sum(|it| it.effort.link),
-                usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads.min(1)).usable(),
-                seats: sum(|it| it.effort.players),
-            },
-            Resource {
-                name: "replica threads",
-                used: host,
-                usable: Supply::of(nodes, |limits| 1000 * limits.rooms.min(1)).usable(),
-                seats,
-            },
-            Resource {
-                name: "processors",
-                used: edge + host,
-                usable: Supply::shared(nodes, |limits| 1000 * limits.cores).usable(),
-                seats,
-            },
-        ];
+        let resources = Resource::all(nodes, seats);
         Headroom {
             used_percent: resources.iter().filter_map(Resource::used_percent).max().unwrap_or(0),
             seats_max: resources.iter().filter_map(|it| Some((it.seats_max()?, it.name))).min(),
@@ -72,7 +53,73 @@ impl Headroom {
     }
 }
 
+/// The seats at which matches stop for the present, and what stops them. A match costs nothing that can
+/// be measured until its players have played for some seconds, so its seats are charged a fixed cost.
+pub fn unmeasured_seats_max(nodes: &[NodeLoad]) -> Option<(u64, &'static str)> {
+    let held = sum(nodes, |it| it.groups.values().map(|group| u64::from(group.seats)).sum());
+    let turn_hz = sum(nodes, |it| it.seat_turns_per_s).checked_div(held).filter(|&hz| hz > 0);
+    let measured = sum(nodes, |it| it.effort.players);
+    let limit = |it: &Resource| {
+        let spare = (it.usable? * STOP_AT_PERCENT / 100).saturating_sub(it.used);
+        let more =
+            (1000 * spare).checked_div(it.assumed_us * turn_hz.unwrap_or(ASSUMED_TURN_HZ))?;
+        Some((measured + more, it.name))
+    };
+    Resource::all(nodes, measured).iter().filter_map(limit).min()
+}
+
+fn sum(nodes: &[NodeLoad], count: fn(&Load) -> u64) -> u64 {
+    nodes.iter().filter_map(|node| node.load.as_deref()).map(count).sum()
+}
+
 impl Resource {
+    fn all(nodes: &[NodeLoad], seats: u64) -> [Resource; 4] {
+        let (edge, host) = (sum(nodes, |it| it.effort.edge), sum(nodes, |it| it.effort.host));
+        let (players, players_now) =
+            (sum(nodes, |it| it.effort.players), sum(nodes, |it| it.players));
+        // The effort is some seconds old, and the seats have since grown as the players have.
+        let seats = if players < players_now { seats * players / players_now } else { seats };
+
+        // A client costs about as much to take in as to serve for the 2 s of a failover, so a dead
+        // machine's clients count twice. An edge thread may be full meanwhile. A machine's cores may
+        // not, since they also run the log, the API and whatever the measurements leave out.
+        let threads = Supply::of(nodes, |limits| 1000 * limits.edge_threads);
+        let of_threads = threads
+            .usable()
+            .map(|usable| usable.min(threads.less_reconnects(usable * 100 / STOP_AT_PERCENT)));
+        let cores = Supply::shared(nodes, |limits| 1000 * limits.cores);
+        [
+            Resource {
+                name: "edge threads",
+                used: edge,
+                usable: of_threads,
+                seats: players,
+                assumed_us: ASSUMED_EDGE_US,
+            },
+            Resource {
+                name: "network",
+                used: sum(nodes, |it| it.effort.link),
+                usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads.min(1)).usable(),
+                seats: players,
+                assumed_us: 0,
+            },
+            Resource {
+                name: "replica threads",
+                used: host,
+                usable: Supply::of(nodes, |limits| 1000 * limits.rooms.min(1)).usable(),
+                seats,
+                assumed_us: ASSUMED_HOST_US,
+            },
+            Resource {
+                name: "processors",
+                used: edge + host,
+                usable: cores.usable().map(|usable| threads.less_reconnects(usable)),
+                seats,
+                assumed_us: ASSUMED_EDGE_US + ASSUMED_HOST_US,
+            },
+        ]
+    }
+
     fn used_percent(&self) -> Option<u64> {
         (100 * self.used).checked_div(self.usable?)
     }

@@ -176,7 +176,7 @@ impl Node {
     pub(crate) fn own_load(&self) -> Load {
         let (edge, (clients, socket_clients)) = (self.edge.stats(), self.edge.client_limits());
         let core = self.host.as_ref().map(|host| &host.core);
-        let groups = core.into_iter().flat_map(|core| core.group_sizes());
+        let groups: Vec<_> = core.into_iter().flat_map(|core| core.group_sizes()).collect();
         let threads_short_of_packets =
             if edge.packet_limit > 0 { edge.congested_threads } else { 0 };
         let reading = Reading {
@@ -198,7 +198,9 @@ impl Node {
             players: edge.players as u64,
             spectators: edge.spectators as u64,
             socket_clients: edge.socket_clients as u64,
+            seat_turns_per_s: groups.iter().map(|it| u64::from(it.seat_turns_per_s)).sum(),
             groups: groups
+                .iter()
                 .map(|it| (it.id, GroupLoad { rooms: it.rooms, seats: it.seats }))
                 .collect(),
         }

@@ -93,12 +93,12 @@ fn busy_cell(gateways_each: usize, edge: u64, host: u64) -> Capacity {
 }
 
 #[test]
-fn seats_stop_where_the_scarcest_resource_would_be_four_fifths_used_with_a_machine_gone() {
+fn seats_stop_where_the_scarcest_resource_could_just_carry_a_failover() {
     let seats_max = |gateways, edge, host| busy_cell(gateways, edge, host).headroom.seats_max;
     assert_eq!(seats_max(0, 300, 100), None);
-    assert_eq!(seats_max(0, 800, 100), Some((4000, "edge threads")));
+    assert_eq!(seats_max(0, 800, 100), Some((3750, "edge threads")));
     assert_eq!(seats_max(0, 300, 400), Some((4000, "replica threads")));
-    assert_eq!(seats_max(3, 400, 0), Some((4000, "processors")));
+    assert_eq!(seats_max(3, 400, 0), Some((3000, "processors")));
 }
 
 #[test]
@@ -127,7 +127,7 @@ fn the_limit_does_not_rise_until_a_fault_has_been_over_for_a_while() {
         ratchet.apply(start + Duration::from_secs(s), &nodes, &mut headroom);
         headroom.seats_max.unwrap().0
     });
-    assert_eq!(limits, [4000, 4000, 4000, 8000]);
+    assert_eq!(limits, [3750, 3750, 3750, 7500]);
 }
 
 #[test]
@@ -212,6 +212,7 @@ fn admits(nodes: &[NodeLoad], (matches, seats): (u32, u8), spectators: u32) -> b
 
 #[test]
 fn four_machines_take_84_000_players_but_three_hosts_do_not_take_41_000_clients() {
+    let cell = |machines, gateways_each| with_cores(cell(machines, gateways_each), 8, 16);
     let mut nodes = cell(4, 1);
     assert!(admits(&nodes, (12_000, 7), 3000));
     [0, 4].into_iter().for_each(|at| nodes[at].serving = false);
@@ -226,4 +227,75 @@ fn spectators_take_no_room_from_a_match_since_they_make_way_for_its_players() {
     nodes.iter_mut().for_each(|node| load(node).spectators = SOCKETS * 85 / 100);
     assert!(admits(&nodes, (1000, 8), 0));
     assert!(!admits(&nodes, (0, 0), 1));
+}
+
+fn with_cores(mut nodes: Vec<NodeLoad>, edge_threads: u64, cores: u64) -> Vec<NodeLoad> {
+    for limits in nodes.iter_mut().map(|node| &mut load(node).limits) {
+        (limits.edge_threads, limits.cores) = (edge_threads, cores);
+    }
+    nodes
+}
+
+/// Offers a cell this many five-seat matches a second for five minutes, and returns the seats that it took.
+/// A seat's turn costs the edges `edge_us` and the replicas a fifth as much, once its player has come.
+fn fill(mut nodes: Vec<NodeLoad>, per_s: u64, come_after_s: usize, hz: u64, edge_us: u64) -> u64 {
+    let (mut reservations, start) = (Reservations::default(), Instant::now());
+    let (mut taken, count) = (vec![0], nodes.len() as u64);
+    let hosts = nodes.iter().filter(|node| node.info.peer_address.is_some()).count() as u64;
+    for second in 0..300 {
+        let ago = |s: usize| taken[taken.len().saturating_sub(1 + s)];
+        // Gossip takes a second, and effort is the least of five more.
+        let (seats, players, measured) = (ago(1), ago(1 + come_after_s), ago(6 + come_after_s));
+        let millicores = measured * hz * edge_us / 1000;
+        for load in nodes.iter_mut().map(load) {
+            let host = millicores / 5 / hosts * load.limits.rooms.min(1);
+            load.effort =
+                Effort { edge: millicores / count, host, link: 0, players: measured / count };
+            load.players = players / count;
+        }
+        let first = load(&mut nodes[0]);
+        first.groups.insert(GroupId([1; 6]), GroupLoad { rooms: 0, seats: seats as u32 });
+        first.seat_turns_per_s = seats * hz;
+        let (capacity, now) = (Capacity::of(&nodes).unwrap(), start + Duration::from_secs(second));
+        let demand = Demand::Match { seats: 5 };
+        let is_admitted =
+            |_: &u64| reservations.reserve(now, &capacity, demand, RequestId(0)).is_ok();
+        taken.push(ago(0) + 5 * (0..per_s).take_while(is_admitted).count() as u64);
+    }
+    taken[300]
+}
+
+/// The share of two cores that these seats would take, at the costs of [`fill`].
+fn percent_of_two_cores(seats: u64, hz: u64, edge_us: u64) -> u64 {
+    seats * hz * edge_us * 6 / 5 / 20_000
+}
+
+#[test]
+fn three_small_hosts_keep_two_fifths_of_their_cores_for_a_failover_however_they_are_filled() {
+    let ways =
+        [(10, 0, 10, 12), (57, 0, 10, 12), (57, 0, 10, 36), (1000, 0, 10, 10), (57, 60, 10, 10)];
+    let other_rates = [(57, 60, 60, 10), (1000, 0, 2, 10)];
+    for way @ (per_s, come_after_s, hz, edge_us) in ways.into_iter().chain(other_rates) {
+        let mut nodes = with_cores(cell(3, 0), 1, 1);
+        nodes.iter_mut().for_each(|node| load(node).limits.clients = 200_000);
+        let used = percent_of_two_cores(fill(nodes, per_s, come_after_s, hz, edge_us), hz, edge_us);
+        assert!((57..=62).contains(&used), "{used}% used, when filled by {way:?}");
+    }
+}
+
+#[test]
+fn a_large_cell_keeps_less_for_reconnects_and_one_machine_keeps_nothing() {
+    let seats = |nodes| fill(with_cores(nodes, 1, 1), 1000, 0, 10, 10);
+    assert!((53_000..55_000).contains(&seats(cell(10, 0))));
+    assert!((6500..6800).contains(&seats(cell(1, 0))));
+}
+
+/// The shapes of `burst-udp.toml` and `burst-tls.toml`, whose matches come at a thousand a second.
+#[test]
+fn the_cells_of_the_bursts_take_their_82_000_players() {
+    for gateways_each in [1, 2] {
+        let mut nodes = with_cores(cell(4, gateways_each), 4 - gateways_each as u64, 16);
+        nodes[..4].iter_mut().for_each(|host| load(host).limits.edge_threads -= 1);
+        assert!(fill(nodes, 1400, 0, 10, 14) >= 82_000);
+    }
 }
