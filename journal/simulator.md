@@ -8,6 +8,7 @@ for [a fault that lasts](#faults-that-never-heal). Then turns must flow and the 
     cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000
     cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000 --stalls
     cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000 --damage
+    cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000 --hangs
     cargo run --profile sim -p ironfield-sim -- --first 46898 --count 1 --verbose
 
 `cargo test` runs seeds 0 to 299, and fails if they stop reaching any of a list of named situations.

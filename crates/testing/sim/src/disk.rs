@@ -2,6 +2,7 @@
 //! its records, and its summary. A segment file is intact, missing, or damaged in some of its
 //! blocks. The real files have checksums, so the core can see nothing else.
 
+use crate::hangs::Hang;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_core_host::inspect::{Ages, Past};
@@ -113,6 +114,7 @@ pub struct Disk {
     /// How long a sync takes, if the disk is slow.
     pub slow: Option<Duration>,
     pub stalls_segments: bool,
+    pub hang: Option<Hang>,
     pub full: bool,
 }
 
