@@ -68,6 +68,8 @@ pub(crate) struct Officials {
     pub pause_orders: u32,
     /// The limit that the last of those gave, if it was to pause.
     pub last_limit_s: Option<u32>,
+    /// How many there had been before the orders that were all the same as the last.
+    pub orders_before_last_run: u32,
     pass_generations: [PassGeneration; SEATS],
     /// For each seat, the token of its last reissue.
     pub reissue_tokens: [u64; SEATS],

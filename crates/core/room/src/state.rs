@@ -147,6 +147,9 @@ impl MatchState {
                 results.outcomes.insert(seat, GivenOutcome { outcome, turns: self.turns });
             }
             LeagueNote::PauseOrdered { limit_s } => {
+                if limit_s != officials.last_limit_s {
+                    officials.orders_before_last_run = officials.pause_orders;
+                }
                 officials.pause_orders = officials.pause_orders.wrapping_add(1);
                 officials.last_limit_s = limit_s;
             }

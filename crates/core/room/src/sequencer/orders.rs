@@ -70,8 +70,9 @@ impl Sequencer {
             Order::Reissue { player: Some(id), .. } => check_player_id(id)?,
             _ => {}
         }
+        // A caller's retry at another node counts as one more order, and overtakes nothing.
         let is_last = |after: u32, limit_s| {
-            after.checked_add(1) == Some(officials.pause_orders)
+            (officials.orders_before_last_run..officials.pause_orders).contains(&after)
                 && limit_s == officials.last_limit_s
         };
         let (is_repeat, is_meant_for_now) = match *order {

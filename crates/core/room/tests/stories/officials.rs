@@ -262,6 +262,22 @@ fn a_late_copy_of_an_order_to_pause_or_resume_undoes_no_later_order() {
     assert!((50..=61).contains(&ticks_until(&mut table, false)), "a repeat begins no new pause");
 }
 
+/// A caller that gets no answer asks another node, which reads the count that the first try has raised.
+#[test]
+fn an_order_that_was_carried_out_is_not_called_overtaken_by_its_own_retry() {
+    let mut table = duel(0);
+    let pause = |after| Order::Pause { limit_s: 10, after };
+    (0..3).for_each(|after| table.order(pause(after)).unwrap());
+    table.fail_over();
+    assert_eq!(table.order(pause(0)), Ok(()));
+    for after in [3, 4, 3] {
+        table.order(Order::Resume { after }).unwrap();
+    }
+    assert_eq!(table.order(Order::Resume { after: 2 }), Err(OrderError::Overtaken));
+    assert_eq!(table.order(pause(2)), Err(OrderError::Overtaken));
+    assert_eq!(table.room.status().pause_orders, 5);
+}
+
 #[test]
 fn a_late_order_to_remove_a_player_does_not_remove_its_substitute() {
     let mut table = duel(0);
