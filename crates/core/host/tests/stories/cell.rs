@@ -4,7 +4,7 @@
 use ironfield_core_host::*;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{FeedId, ToEdge, ToHost, Urgency};
-use ironfield_protocol::{CellId, InputSeq, MatchId, MatchSpec, NodeId, Time, frame};
+use ironfield_protocol::{CellId, InputSeq, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -46,6 +46,8 @@ pub struct Cell {
     pub now: Time,
     /// How long every disk takes to sync a batch.
     pub sync_time: Duration,
+    /// These hosts' disks take this long instead.
+    pub slow_disks: BTreeMap<NodeId, Duration>,
     syncing: Vec<(Time, NodeId, BatchNumber)>,
     /// What the wall clock showed at the start.
     pub unix_s: u64,
@@ -98,6 +100,8 @@ pub struct Cell {
     pub displaced: Vec<FeedId>,
     /// The feeds that were told of a revoked pass, once for each time.
     pub revoked: Vec<FeedId>,
+    /// The seats that were asked to upload a snapshot, in order.
+    pub asked_to_upload: Vec<Seat>,
     hosts: BTreeMap<NodeId, Host>,
     runs: BTreeMap<NodeId, u64>,
     /// The segments that hosts have exported. An index into this stands for a file's bytes, which
@@ -373,10 +377,11 @@ impl Cell {
                 disk.summaries.insert(batch, summary);
                 disk.marker = Some(Marker { run: self.runs[&from], batch });
                 disk.batches.push((batch, bytes));
-                if self.sync_time.is_zero() {
+                let sync_time = *self.slow_disks.get(&from).unwrap_or(&self.sync_time);
+                if sync_time.is_zero() {
                     self.give(from, Input::Logged(batch));
                 } else {
-                    self.syncing.push((self.now + self.sync_time, from, batch));
+                    self.syncing.push((self.now + sync_time, from, batch));
                 }
             }
             Effect::Trim { before } => disk.batches.retain(|batch| batch.0 >= before),
@@ -413,6 +418,7 @@ impl Cell {
                 self.first_seqs.push(first_seq);
             }
             ToEdge::Receipt { reports, .. } => self.receipts.push(reports),
+            ToEdge::UploadWanted { seat, .. } => self.asked_to_upload.push(seat),
             ToEdge::Confirmed { .. } => self.confirmations += 1,
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
             ToEdge::Revoked { feed: FeedId(0), .. } => {
