@@ -8,7 +8,7 @@ import type { ClientMessage } from "../sdk/src/messages.js";
 import { framed, items, scripted, type Edge } from "./support/script.js";
 
 const PERIOD_MS = 100;
-const [DISPLACED, MALFORMED] = [4, 5];
+const [OVERLOADED, DISPLACED, MALFORMED] = [2, 4, 5];
 const CONNECTION_NOTICES = ["connected", "interrupted", "failed"] as const;
 
 const input = (seq: number): ClientMessage => ({ kind: "input", seq, payload: Uint8Array.of(7) });
@@ -106,6 +106,26 @@ test("the standby carries turns and inputs, and then takes the seat with no inte
     { kind: "connected", node: 2, again: true },
   ]);
   assert.deepEqual([client.playedTurns, dialed.length, primary.closed], [first + 5, 2, true]);
+});
+
+test("an edge that has just been slow is given longer before the standby takes the seat", (t) => {
+  const { live, primary, standby, wait } = withStandby(t);
+  wait(260);
+  live(primary, 10);
+  wait(950);
+  assert.equal(tagged(standby.heard(), HELLO).length, 0);
+  wait(400);
+  assert.equal(tagged(standby.heard(), HELLO).length, 1);
+});
+
+test("a standby that is crowded out is not replaced for four times the usual wait", (t) => {
+  const { dialed, live, primary, standby } = withStandby(t);
+  t.mock.method(Math, "random", () => 0);
+  standby.bye(OVERLOADED);
+  live(primary, 38);
+  assert.equal(dialed.length, 2);
+  live(primary, 4);
+  assert.equal(dialed.length, 3);
 });
 
 test("a standby that is dead too is given up, and the game is told", (t) => {

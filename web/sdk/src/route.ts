@@ -73,6 +73,14 @@ export const EDGES_MAX = 16;
  * machine's whole crowd would otherwise move in one period, and delay everybody else.
  */
 const RESPITE_MS_MAX = 300;
+/** An edge that speaks with less than this left of the silence that it announced is slow. */
+const SLOW_WITHIN_MS = 100;
+/**
+ * For a while after that, an edge may be silent for this much longer. It is probably overloaded,
+ * and so are the others. Moving would only add to their work.
+ */
+const SLOW_PATIENCE_MS = 600;
+const SLOW_FOR_MS = 10_000;
 const SLACK_MS_MIN = 50;
 const SLACK_PART_MS_MAX = 300;
 
@@ -145,6 +153,8 @@ export class Route {
   private reloadGraceUntil = performance.now() + RELOAD_GRACE_MS;
   private firstRejection: number | null = null;
   private silenceMs = 0;
+  /** Until when edges count as slow. */
+  private slowUntil = -Infinity;
   private jitterMs = 0;
   private interrupted = false;
 
@@ -326,8 +336,10 @@ export class Route {
   }
 
   private heard(conn: EdgeConnection): void {
-    const now = (conn.heard = performance.now());
-    conn.respiteMs = 0;
+    const now = performance.now();
+    if (this.silenceMs > 0 && now - conn.heard + SLOW_WITHIN_MS > this.silenceMs)
+      this.slowUntil = now + SLOW_FOR_MS;
+    [conn.heard, conn.respiteMs] = [now, 0];
     if (conn !== this.current) {
       conn.expires = now + ATTEMPT_TIMEOUT_MS;
       conn.roundTripMs ??= now - conn.helloSent;
@@ -404,6 +416,9 @@ export class Route {
     const path = Math.min(conn.roundTripMs ?? 0, SLACK_PART_MS_MAX);
     const jitter = Math.min(4 * this.jitterMs, SLACK_PART_MS_MAX);
     const patience = conn.respiteMs + this.downloadPatienceMs;
-    return conn.heard + this.silenceMs + patience + SLACK_MS_MIN + path + jitter;
+    const usual = conn.heard + this.silenceMs + patience + SLACK_MS_MIN + path + jitter;
+    const ifSlow = conn.heard < this.slowUntil ? SLOW_PATIENCE_MS : 0;
+    // That patience ends while there is still time for an attempt within P8.
+    return Math.max(usual, Math.min(usual + ifSlow, this.raceFrom));
   }
 }

@@ -176,6 +176,7 @@ export class Standby {
   private read(conn: StandbyConnection, message: ServerMessage): void {
     if (message.kind === "turn") this.owner.turn(message.bytes);
     else if (message.kind === "alive" || message.kind === "pong") this.answered(conn);
+    else if (message.kind === "bye" && message.why === "overloaded") this.crowdedOut(conn);
     // A `bye` here is never final: the edge may be full, or too old to know of standbys.
     else this.drop(conn);
   }
@@ -205,6 +206,16 @@ export class Standby {
     if (conn === this.attempt) this.attempt = null;
     else [this.ready, this.returnHomeAt] = [null, Infinity];
     this.leaveAlone(now, conn.node);
+  }
+
+  /**
+   * Gives up a connection that its edge has no room for. The others are probably as full, and each
+   * would learn that this is only a standby after it had paid for the handshake.
+   */
+  private crowdedOut(conn: StandbyConnection): void {
+    this.drop(conn);
+    if (!this.isHome(conn.node))
+      this.nextDial = performance.now() + between(...DIAL_AFTER_MS) * 2 ** DIAL_DOUBLINGS_MAX;
   }
 
   private leaveAlone(now: number, node: number | null): void {

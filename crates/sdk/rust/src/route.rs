@@ -62,6 +62,12 @@ pub(crate) const EDGES_MAX: usize = 16;
 /// How much longer a client may stay with a silent edge while its standby is pushing turns. That
 /// machine's whole crowd would otherwise move in one period, and delay everybody else.
 const RESPITE_MS: Range<u64> = 0..300;
+/// An edge that speaks with less than this left of the silence that it announced is slow.
+const SLOW_WITHIN: Duration = ms(100);
+/// For a while after that, an edge may be silent for this much longer. It is probably overloaded, and
+/// so are the others, and a stream has no flag to say so. Moving would only add to their work.
+const SLOW_PATIENCE: Duration = ms(600);
+const SLOW_FOR: Duration = ms(10_000);
 const SLACK_MIN: Duration = ms(50);
 const SLACK_PART_MAX: Duration = ms(300);
 
@@ -120,6 +126,8 @@ pub(crate) struct Route {
     pub patience: Duration,
     /// The same, because it may be sending a snapshot, which a move would begin again.
     pub download_patience: Duration,
+    /// Until when edges count as slow.
+    slow_until: Time,
     interrupted: bool,
     backed_off: bool,
     jitter: Duration,
@@ -145,6 +153,7 @@ impl Route {
             silence: Duration::ZERO,
             patience: Duration::ZERO,
             download_patience: Duration::ZERO,
+            slow_until: Time::ZERO,
             interrupted: true,
             backed_off: false,
             jitter: Duration::ZERO,
@@ -216,11 +225,15 @@ impl Route {
     pub fn heard(&mut self, now: Time, id: ConnId) {
         let is_attempt = !self.is_current(id);
         let Some(conn) = self.conn(id) else { return };
+        let (silent_for, waited, was_standby) =
+            (now - conn.heard, now - conn.dialed, conn.was_standby);
         (conn.heard, conn.respite) = (now, Duration::ZERO);
+        if !self.silence.is_zero() && silent_for + SLOW_WITHIN > self.silence {
+            self.slow_until = now + SLOW_FOR;
+        }
         if is_attempt {
             // What comes on a former standby may have been asked for before its `Hello`.
-            if !conn.was_standby {
-                let waited = now - conn.dialed;
+            if !was_standby {
                 self.measured(id, waited);
             }
             self.answered(now, id);
@@ -383,7 +396,10 @@ impl Route {
     fn due(&self, conn: &Conn) -> Time {
         let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
         let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
-        conn.heard + self.silence + self.patience + self.download_patience + conn.respite + slack
+        let usual = conn.heard + self.silence + self.download_patience + conn.respite + slack;
+        let if_slow = if conn.heard < self.slow_until { SLOW_PATIENCE } else { Duration::ZERO };
+        // That patience ends while there is still time for an attempt within P8.
+        (usual + self.patience).max((usual + if_slow).min(self.race_from))
     }
 
     /// The standby has begun to push turns, so there is no hurry to leave a silent edge.

@@ -211,6 +211,16 @@ impl Standby {
         self.leave_alone(now, node);
     }
 
+    /// Gives up a connection that its edge has no room for. The others are probably as full, and each
+    /// would learn that this is only a standby after it had paid for the handshake.
+    pub fn crowded_out(&mut self, now: Time, id: ConnId, out: &mut Output) {
+        let node = self.connection(id).map(|connection| connection.node);
+        self.drop_connection(now, id, out);
+        if node.is_some_and(|node| !self.is_home(node)) {
+            self.next_dial = now + self.some_ms(DIAL_AFTER_MS) * (1 << DIAL_DOUBLINGS_MAX);
+        }
+    }
+
     fn leave_alone(&mut self, now: Time, node: NodeId) {
         if let Some(edge) = self.edges.iter_mut().find(|edge| edge.address.node == node) {
             edge.not_before = now + self.leave_alone_for;

@@ -4,7 +4,7 @@ use super::receive::ProtocolViolation;
 use super::{Position, Session};
 use crate::output::ConnId;
 use ironfield_protocol::Time;
-use ironfield_protocol::client::{ClientMessage, ServerMessage, Start};
+use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::turn::Turn;
 use std::cmp::Ordering;
 
@@ -79,6 +79,9 @@ impl Session {
             }
             ServerMessage::Alive | ServerMessage::Pong { .. } => {
                 self.standby.answered(now, conn, &mut self.out);
+            }
+            ServerMessage::Bye { why: CloseReason::Overloaded, .. } => {
+                self.standby.crowded_out(now, conn, &mut self.out);
             }
             // A `Bye` here is never final: the edge may be full, or too old to know of standbys.
             _ => self.standby.drop_connection(now, conn, &mut self.out),

@@ -89,6 +89,34 @@ fn a_congested_edge_is_given_longer_before_the_standby_is_asked_or_takes_the_sea
 }
 
 #[test]
+fn an_edge_that_has_just_been_slow_is_given_longer_before_the_standby_takes_the_seat() {
+    for (calm, is_patient) in [(10, true), (110, false)] {
+        let mut rig = with_standby();
+        rig.wait(130);
+        stall(&mut rig, calm);
+        let is_hello = |message: &ClientMessage| matches!(message, ClientMessage::Hello { .. });
+        let has_moved = |rig: &Rig| rig.conns[STANDBY].messages().iter().any(is_hello);
+        rig.wait(950);
+        assert_eq!(has_moved(&rig), !is_patient);
+        rig.wait(400);
+        assert!(has_moved(&rig));
+    }
+}
+
+#[test]
+fn a_standby_that_is_crowded_out_is_not_replaced_for_four_times_the_usual_wait() {
+    let waits = (0..20).map(|seed| {
+        let mut rig = opening_a_standby(Rig::seeded(Some(SEAT), true, seed));
+        rig.bye(STANDBY, CloseReason::Overloaded);
+        let before = rig.log.len();
+        next_dial(&mut rig, PRIMARY);
+        rig.log.len() - before
+    });
+    let periods = Vec::from_iter(waits);
+    assert!(periods.iter().all(|it| (40..=401).contains(it)), "{periods:?}");
+}
+
+#[test]
 fn the_standby_carries_turns_and_inputs_and_then_takes_the_seat_with_no_interruption() {
     let mut rig = with_standby();
     let (first, seq) = (rig.log.len(), rig.send(b"move"));
