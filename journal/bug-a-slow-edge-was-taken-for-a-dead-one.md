@@ -11,19 +11,22 @@ theirs at twice the edges' capacity, and there were 207, 392 and 536 moves.
 
 A UDP packet can say that its edge is congested, and the client then waits 600 ms longer. A stream has no such flag, so an edge that took 450 ms
 to get round its clients lost them all. Each move costs a `Hello` and a new standby's handshake, at edges that are as busy.
+For the same reason, each turn that was 140 ms late made its player ask the standby for it too, which added to the overload.
 
 ## Fix
 
 Both SDKs infer it. For 10 s after an edge has used all but 100 ms of its announced silence, they wait 600 ms longer, but never past the time at
 which a new attempt can still keep P8 (failover within 2 s). The same three runs then had 158, 125 and 115 moves.
+After four late turns in a row they also wait 600 ms longer before they ask the standby, which took those runs from 1,029 to 1,518 fetches to 371 to 540.
 
 An edge that goes from punctual to silent in one step still loses its clients once, since that is just how a death looks.
 
 ## Test
 
 `the_clients_of_slow_edges_do_not_take_them_for_dead`, `an_edge_that_has_just_been_slow_is_given_longer_before_the_standby_takes_the_seat`,
-and its twin in `web/test/standby.test.ts`.
+`an_edge_that_is_overloaded_is_given_longer_before_the_standby_is_asked`, and their twins in `web/test/standby.test.ts`.
 
 ## Cost
 
 If an edge dies within 10 s of a stall, of its own or of the client's path, a client without a standby is up to 600 ms later.
+For 10 s after four late turns in a row, a standby hides no stall of the player's own path.

@@ -161,6 +161,17 @@ test("the standby carries every turn of a lossy path, but not of an overloaded e
   assert.equal(asked(), 0);
 });
 
+test("an edge that is overloaded is given longer before the standby is asked", (t) => {
+  const { stall, standby, wait } = withStandby(t);
+  for (let count = 0; count < 25; count++) {
+    if (count >= 5) wait(150);
+    stall(1);
+  }
+  assert.deepEqual(tagged(standby.heard(), FETCH), []);
+  wait(900);
+  assert.equal(tagged(standby.heard(), FETCH).length, 1);
+});
+
 test("an unanswered fetch is not repeated", (t) => {
   const { first, primary, standby, wait } = withStandby(t);
   for (let count = 0; count < 15; count++) {

@@ -9,6 +9,11 @@ import { Stalls } from "./stalls.js";
 
 /** A turn is late after this, which is longer than an overloaded edge or an election holds it. */
 const MARGIN_MS = 140;
+/**
+ * An edge whose turns are late again and again is given this much longer. Otherwise all its players
+ * would ask another edge, which is as busy, for every turn.
+ */
+const OVERLOADED_PATIENCE_MS = 600;
 /** An alarm asks only for the turns of this span, because it may be a false one. */
 const ALARM_SPAN_MS = 300;
 /**
@@ -66,6 +71,8 @@ export class Hedge {
   isDue(now: number, inputDue: number): boolean {
     if (this.turnDue === null || this.hasFetched) return false;
     const alarmAt = Math.min(this.turnDue, inputDue + MARGIN_MS) + MARGIN_MS;
+    if (!this.isCarrying && this.stalls.isOverloaded(this.primaryDue))
+      return now >= alarmAt + OVERLOADED_PATIENCE_MS;
     return now >= alarmAt || (this.isCarrying && now >= this.renewAt);
   }
 

@@ -56,6 +56,10 @@ export class Stalls {
     if (roundTripMs < ROUND_TRIP_MS_MIN) this.lossyUntil = now;
   }
 
+  isOverloaded(now: number): boolean {
+    return now < this.overloadedUntil;
+  }
+
   isLossy(now: number): boolean {
     return now < this.lossyUntil;
   }

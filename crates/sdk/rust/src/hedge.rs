@@ -12,6 +12,10 @@ use std::time::Duration;
 /// A turn is late after this, which is longer than an overloaded edge or an election holds it.
 const MARGIN: Duration = Duration::from_millis(140);
 
+/// An edge whose turns are late again and again is given this much longer, as one is that says it is
+/// congested. Otherwise all its players would ask another edge, which is as busy, for every turn.
+const OVERLOADED_PATIENCE: Duration = Duration::from_millis(600);
+
 /// An alarm asks only for the turns of this span, because it may be a false one.
 const ALARM_SPAN: Duration = Duration::from_millis(300);
 
@@ -84,6 +88,12 @@ impl Hedge {
         };
         let alarm_at = turn_due.min(input_due + MARGIN) + MARGIN;
         if self.is_carrying { alarm_at.min(self.renew_at) } else { alarm_at }
+    }
+
+    /// How much the deadline should be put off, because the first connection seems overloaded.
+    pub fn patience(&self) -> Duration {
+        let is_patient = !self.is_carrying && self.stalls.is_overloaded(self.primary_due);
+        if is_patient { OVERLOADED_PATIENCE } else { Duration::ZERO }
     }
 
     /// Notes that a `Fetch` is being sent, and returns how many turns it should ask for.

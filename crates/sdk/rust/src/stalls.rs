@@ -67,6 +67,10 @@ impl Stalls {
         }
     }
 
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        now < self.overloaded_until
+    }
+
     pub fn is_lossy(&self, now: Time) -> bool {
         now < self.lossy_until
     }

@@ -32,6 +32,7 @@ fn the_clients_of_slow_edges_do_not_take_them_for_dead() {
         let overload = scenario.load.overload.as_mut().unwrap();
         (overload.during, overload.peak, overload.usual) = (ms(10_000)..ms(16_000), 2.0, 0.6);
         let tally = run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
+        assert!(tally.get("fetches from standbys") < 800, "{tally}");
         assert!(tally.get("reconnections") < 200, "{tally}");
     }
 }

@@ -39,7 +39,8 @@ impl Session {
             return Time::NEVER;
         };
         let sent_at = self.outbox.oldest_unhedged_sent_at().unwrap_or(Time::NEVER);
-        self.hedge.deadline(sent_at + self.route.round_trip() + spec.period()) + self.route.patience
+        let patience = self.route.patience.max(self.hedge.patience());
+        self.hedge.deadline(sent_at + self.route.round_trip() + spec.period()) + patience
     }
 
     /// Sends the standby a copy of each input that is on its way, if a hedge is under way.

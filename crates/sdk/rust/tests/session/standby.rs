@@ -191,6 +191,19 @@ fn turns_that_are_late_again_and_again_are_never_asked_for() {
 }
 
 #[test]
+fn an_edge_that_is_overloaded_is_given_longer_before_the_standby_is_asked() {
+    let mut rig = with_standby();
+    (0..5).for_each(|_| stall(&mut rig, 1));
+    for _ in 0..20 {
+        rig.wait(150);
+        stall(&mut rig, 1);
+    }
+    assert_eq!(fetches(&rig, 0), []);
+    rig.wait(900);
+    assert_eq!(fetches(&rig, 0).len(), 1);
+}
+
+#[test]
 fn an_election_is_not_taken_for_a_lost_packet() {
     let mut rig = with_standby();
     rig.wait(130);
