@@ -60,6 +60,8 @@ class Client:
         # A Hello on an abandoned connection may arrive late, and displace this same client.
         self.abandoned_hellos = 0
         self.hashes, self.ending = {}, None
+        # The Loaded that names the snapshot from which the game came, if it came from one.
+        self.loaded = b""
 
     def run(self):
         while not self.over:
@@ -108,7 +110,7 @@ class Client:
         if not self.game and min(head, self.before) == 0:
             self.begin()
         again = [wire.input_(seq, payload) for seq, payload in self.unsaved] + self.reports
-        self.send(b"".join(again + [wire.READY] * self.ready))
+        self.send(b"".join([self.loaded] + again + [wire.READY] * self.ready))
         log("connected")
 
     def begin(self):
@@ -129,7 +131,15 @@ class Client:
         if state is None or blake3(state) != claim["digest"] or Game(state).hash() != claim["hash"]:
             self.fall_back()
         self.game, self.next, self.link = Game(state), claim["turn"] + 1, self.header["link"]
+        self.loaded = wire.loaded(claim["turn"])
+        self.send(self.loaded)
         log("restored", claim["turn"])
+
+    def on_Withdrawn(self, turn):
+        """Gives up a world whose snapshot has lost its backing, and reconnects to ask for another."""
+        self.game, self.loaded, self.hashes, self.before = None, b"", {}, self.next
+        log("withdrawn", turn)
+        raise Reconnect()
 
     def fall_back(self):
         """Rejects the current snapshot, and reconnects to ask for an older one."""

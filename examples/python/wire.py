@@ -117,7 +117,8 @@ MESSAGE = tagged(
     row("Pong", token=v32),
     row("Move", edges=list_of(EDGE)),
     row("Bye", why=one_of("Ended Unreachable Overloaded TimedOut Displaced Malformed BadVersion "
-                          "BadTicket ExpiredTicket NoSuchMatch"), detail=text))
+                          "BadTicket ExpiredTicket NoSuchMatch"), detail=text),
+    row("Withdrawn", turn=v32))
 
 ITEM = tagged(
     row("Input", seat=u8, seq=v32, payload=blob),
@@ -204,6 +205,10 @@ def cannot_upload(turn):
 
 
 READY, FINISH, LEAVE = frame(1, 5), frame(1, 7), frame(1, 8)
+
+
+def loaded(turn):
+    return frame(8, varint(turn))
 
 
 def want_pause(pause):

@@ -23,6 +23,7 @@ mod size;
 mod snapshot;
 mod snapshot_vote;
 mod state;
+mod vote_hashes;
 mod withdrawals;
 
 pub use endings::{END_RULES, EndRule, EndWait};

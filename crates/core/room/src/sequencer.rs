@@ -320,7 +320,7 @@ impl Sequencer {
     }
 
     fn flag_withdrawn_snapshots(&mut self) {
-        let owed = self.record.state.snapshot_votes.owed_flags();
+        let owed = self.record.state.snapshot_votes.withdrawals.owed_flags();
         for flag in Vec::from_iter(owed.take(WITHDRAWAL_FLAGS_PER_TURN_MAX)) {
             self.record.event(Event::Diverged(flag));
         }

@@ -9,9 +9,9 @@
 //! lost, to a backer that changes its word or is revoked, or to a seat that was not in play. The
 //! snapshot is then *withdrawn* for good, and whoever has loaded it is told.
 
-use crate::withdrawals::{Backing, Withdrawals};
+use crate::vote_hashes::{VoteHashes, count, everyone, holders};
+use crate::withdrawals::{Backing, Standing, Win, Withdrawals};
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -50,10 +50,7 @@ pub(crate) struct SnapshotVote {
     stage: Stage,
     /// Each seat's first claim, grouped by value.
     claims: Vec<(SnapshotClaim, SeatSet)>,
-    /// Each seat's first hash, grouped by value. It may have come in a claim or in a plain report.
-    hashes: Vec<(StateHash, SeatSet)>,
-    /// The second hash of one seat that gave two, so that a flag can show the difference.
-    second_hash: Option<(Seat, StateHash)>,
+    hashes: VoteHashes,
     /// The seats that said two different things. They count against every claim.
     equivocating: SeatSet,
     /// The seats that can back no claim, because no player of its own stands behind their word.
@@ -69,12 +66,8 @@ enum Stage {
     /// No claim has won yet.
     Closed,
     Won,
-    /// The winner, which had this hash, has lost its backing. The last flag since then showed so many
-    /// hashes.
-    Withdrawn {
-        hash: StateHash,
-        hashes_flagged: usize,
-    },
+    /// The winner has lost its backing.
+    Withdrawn,
 }
 
 impl SnapshotVote {
@@ -91,7 +84,7 @@ impl SnapshotVote {
     /// with another hash, which is flagged. Otherwise one cheat could make others start again unseen.
     pub fn is_new(&self, seat: Seat, claim: SnapshotClaim) -> bool {
         let has_said_it = match self.stage {
-            Stage::Won => holders(&self.hashes, claim.hash),
+            Stage::Won => self.hashes.holders(claim.hash),
             _ => holders(&self.claims, claim),
         };
         !self.voters().contains(seat) || !(self.equivocating | has_said_it).contains(seat)
@@ -117,68 +110,20 @@ impl SnapshotVote {
     fn backing(&self, seats: SeatSet) -> Backing {
         Backing {
             backers: seats - self.equivocating - self.barred,
-            against: ((self.playing | everyone(&self.hashes)) - seats) | self.equivocating,
+            against: ((self.playing | self.hashes.reporters()) - seats) | self.equivocating,
         }
     }
 
     fn count_hash(&mut self, seat: Seat, hash: StateHash) {
-        if count(&mut self.hashes, seat, hash) {
+        if self.hashes.count(seat, hash) {
             self.equivocating.insert(seat);
-            self.second_hash.get_or_insert((seat, hash));
         }
     }
 
-    /// The flag that tells the clients of a withdrawn snapshot what the seats have said of its turn,
-    /// unless they have been told, or no hashes differ.
-    fn owed_flag(&self) -> Option<Divergence> {
-        let Stage::Withdrawn { hash, hashes_flagged } = self.stage else { return None };
-        // Revoked backers must not make a majority for the snapshot, so the flag leaves them out. If
-        // no other seat has that hash, one of them stays to show the difference.
-        let (for_it, second) = (holders(&self.hashes, hash), self.second_hash);
-        let unsteady: SeatSet = second.iter().map(|&(seat, _)| seat).collect();
-        let revoked = (for_it & self.barred) - unsteady;
-        let omitted = revoked.iter().skip(usize::from(revoked == for_it)).collect();
-        let reporters = everyone(&self.hashes) - omitted;
-        let differs = self.hashes.len() > 1 || second.is_some();
-        if !differs || hashes_flagged == reporters.len() + unsteady.len() {
-            return None;
-        }
-        let camps = || self.hashes.iter().map(|&(hash, seats)| (hash, seats - omitted));
-        let firsts = camps().flat_map(|(hash, seats)| seats.iter().map(move |seat| (seat, hash)));
-        let mut hashes: Vec<_> = firsts.collect();
-        hashes.sort_by_key(|&(seat, _)| seat);
-        hashes.extend(second);
-        let majority =
-            camps().map(|(_, seats)| seats - unsteady).find(|it| 2 * it.len() > reporters.len());
-        let minority = majority.map_or(SeatSet::EMPTY, |seats| reporters - seats);
-        Some(Divergence { turn: self.turn, minority, hashes })
+    /// What must be kept of this vote, once the claim with `hash` has won it.
+    fn as_win(&self, hash: StateHash, standing: Standing) -> Win {
+        Win { turn: self.turn, hash, standing, hashes: self.hashes.clone(), barred: self.barred }
     }
-}
-
-/// The seats that have voted for any value.
-fn everyone<T>(tally: &[(T, SeatSet)]) -> SeatSet {
-    tally.iter().fold(SeatSet::EMPTY, |all, (_, seats)| all | *seats)
-}
-
-/// The seats that have voted for `value`.
-fn holders<T: PartialEq>(tally: &[(T, SeatSet)], value: T) -> SeatSet {
-    tally.iter().find(|(held, _)| *held == value).map_or(SeatSet::EMPTY, |(_, seats)| *seats)
-}
-
-/// Counts a seat's first value. Returns whether this is a second, different one.
-fn count<T: PartialEq>(tally: &mut Vec<(T, SeatSet)>, seat: Seat, value: T) -> bool {
-    let has_spoken = everyone(tally).contains(seat);
-    match tally.iter_mut().find(|(held, _)| *held == value) {
-        Some((_, seats)) if seats.contains(seat) => {}
-        _ if has_spoken => return true,
-        Some((_, seats)) => seats.insert(seat),
-        None => {
-            // There is nearly always one value only, and a `Vec` would otherwise grow to hold four.
-            tally.reserve_exact(1);
-            tally.push((value, SeatSet::from_iter([seat])));
-        }
-    }
-    false
 }
 
 /// The recent votes of one match.
@@ -205,21 +150,6 @@ impl SnapshotVotes {
         self.get(claim.turn).and_then(SnapshotVote::winner).is_some_and(|(won, _)| won == claim)
     }
 
-    /// The flags that are owed for withdrawn snapshots. A run of disagreement has only one flag
-    /// otherwise, which may be older than the snapshot, and so never reach those who loaded it.
-    pub fn owed_flags(&self) -> impl Iterator<Item = Divergence> {
-        let votes = if self.withdrawals.count == 0 { &[][..] } else { &self.all };
-        votes.iter().rev().filter_map(SnapshotVote::owed_flag)
-    }
-
-    pub fn flagged(&mut self, flag: &Divergence) {
-        self.change(flag.turn, |vote| {
-            if let Stage::Withdrawn { hashes_flagged, .. } = &mut vote.stage {
-                *hashes_flagged = flag.hashes.len();
-            }
-        });
-    }
-
     /// Changes the vote on `turn`, if it is still kept, and counts it again.
     fn change(&mut self, turn: TurnNumber, change: impl FnOnce(&mut SnapshotVote)) {
         let Some(vote) = self.position(turn).map(|at| &mut self.all[at]) else { return };
@@ -228,7 +158,8 @@ impl SnapshotVotes {
         match (won, vote.leading_claim()) {
             (None, Some(_)) if vote.stage == Stage::Closed => vote.stage = Stage::Won,
             (Some((claim, seats)), None) => {
-                vote.stage = Stage::Withdrawn { hash: claim.hash, hashes_flagged: 0 };
+                vote.stage = Stage::Withdrawn;
+                self.withdrawals.watch(vote.as_win(claim.hash, Standing::UNFLAGGED));
                 self.withdrawals.add(Withdrawal { turn, backers: vote.backing(seats).backers });
             }
             _ => {}
@@ -257,8 +188,7 @@ impl SnapshotVotes {
             link,
             stage: Stage::Open,
             claims: Vec::new(),
-            hashes: Vec::new(),
-            second_hash: None,
+            hashes: VoteHashes::default(),
             equivocating: SeatSet::EMPTY,
             barred,
             playing,
@@ -270,7 +200,7 @@ impl SnapshotVotes {
             let last_win = self.all[..old].iter().rposition(|vote| vote.winner().is_some());
             let vote = self.all.remove(usize::from(last_win == Some(0)));
             if let (Stage::Won, Some((claim, backing))) = (vote.stage, vote.leading_claim()) {
-                self.withdrawals.watch(vote.turn, claim.hash, backing);
+                self.withdrawals.watch(vote.as_win(claim.hash, Standing::Backed(backing)));
             }
             old = old.saturating_sub(1);
         }
@@ -285,7 +215,7 @@ impl SnapshotVotes {
             // A seat that returns and catches up reports old turns without vouching. If it agrees
             // with a winner, that is no reason to make anybody start again.
             if vote.winner().is_none_or(|(claim, _)| claim.hash != hash)
-                || (vote.playing | everyone(&vote.hashes)).contains(seat)
+                || (vote.playing | vote.hashes.reporters()).contains(seat)
             {
                 vote.count_hash(seat, hash);
             }

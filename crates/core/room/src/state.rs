@@ -227,7 +227,7 @@ impl MatchState {
             Event::Paused => (self.phase, self.pause_asked) = (Phase::Paused, SeatSet::EMPTY),
             Event::Resumed => self.phase = Phase::Playing,
             Event::SnapshotDue => self.snapshot_due = true,
-            Event::Diverged(ref flag) => self.snapshot_votes.flagged(flag),
+            Event::Diverged(ref flag) => self.snapshot_votes.withdrawals.flagged(flag),
             Event::Ending { reason } => {
                 (self.phase, self.ending) = (Phase::Ending, Some((self.turns, reason)));
             }

@@ -1,9 +1,11 @@
 //! The snapshots that have lost their backing, and the old ones that still may.
 //!
 //! A client plays on from its snapshot long after the room has forgotten that vote. So a few bytes are
-//! kept of each old win, which are enough to tell when it has lost its backing.
+//! kept of each old win, which are enough to tell when it has lost its backing, and to flag it then.
 
+use crate::vote_hashes::VoteHashes;
 use ironfield_protocol::limits::WITHDRAWALS_KEPT;
+use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -27,10 +29,34 @@ impl Backing {
     }
 }
 
+/// What is kept of a claim that once won its vote.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Win {
+    pub turn: TurnNumber,
+    pub hash: StateHash,
+    pub standing: Standing,
+    pub hashes: VoteHashes,
+    /// The seats that can no longer back it.
+    pub barred: SeatSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Backed(Backing),
+    /// The last flag since the withdrawal showed so many hashes.
+    Withdrawn {
+        hashes_flagged: usize,
+    },
+}
+
+impl Standing {
+    pub const UNFLAGGED: Standing = Standing::Withdrawn { hashes_flagged: 0 };
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Withdrawals {
-    /// The turn, the hash and the backing of each win whose vote is forgotten, in the order of turns.
-    old_wins: Vec<(TurnNumber, StateHash, Backing)>,
+    /// The wins that are withdrawn or whose vote is forgotten, in the order of turns.
+    old_wins: Vec<Win>,
     /// The last withdrawals, which a client that was away must be told of, and how many there ever were.
     recent: VecDeque<Withdrawal>,
     pub count: usize,
@@ -51,19 +77,25 @@ impl Withdrawals {
         self.count += 1;
     }
 
-    /// Goes on watching a win whose vote is being forgotten.
-    pub fn watch(&mut self, turn: TurnNumber, hash: StateHash, backing: Backing) {
-        if self.old_wins.len() == OLD_WINS_MAX {
+    /// Goes on watching a win that has been withdrawn, or whose vote is being forgotten.
+    pub fn watch(&mut self, win: Win) {
+        self.old_wins.insert(self.old_wins.partition_point(|it| it.turn < win.turn), win);
+        if self.old_wins.len() > OLD_WINS_MAX {
             self.old_wins.remove(0);
         }
-        self.old_wins.push((turn, hash, backing));
     }
 
-    /// Counts a report against an old win of its turn, if it has another hash.
+    fn old_win(&mut self, turn: TurnNumber) -> Option<&mut Win> {
+        let at = self.old_wins.binary_search_by_key(&turn, |win| win.turn).ok()?;
+        Some(&mut self.old_wins[at])
+    }
+
+    /// Counts a report about an old win's turn, and against that win if it has another hash.
     pub fn report(&mut self, turn: TurnNumber, seat: Seat, hash: StateHash) {
-        if let Ok(at) = self.old_wins.binary_search_by_key(&turn, |&(turn, ..)| turn)
-            && let (_, won, backing) = &mut self.old_wins[at]
-            && *won != hash
+        let Some(win) = self.old_win(turn) else { return };
+        win.hashes.count(seat, hash);
+        if let Standing::Backed(backing) = &mut win.standing
+            && win.hash != hash
         {
             backing.backers.remove(seat);
             backing.against.insert(seat);
@@ -73,14 +105,44 @@ impl Withdrawals {
 
     /// Takes the backing of `seat` out of the old wins.
     pub fn bar(&mut self, seat: Seat) {
-        self.old_wins.iter_mut().for_each(|(.., backing)| backing.backers.remove(seat));
+        for win in &mut self.old_wins {
+            win.barred.insert(seat);
+            if let Standing::Backed(backing) = &mut win.standing {
+                backing.backers.remove(seat);
+            }
+        }
         self.recount();
     }
 
     fn recount(&mut self) {
-        let lost: Vec<_> = self.old_wins.extract_if(.., |(.., backing)| !backing.wins()).collect();
-        for (turn, _, Backing { backers, .. }) in lost {
-            self.add(Withdrawal { turn, backers });
+        for at in 0..self.old_wins.len() {
+            let Win { turn, standing, .. } = &mut self.old_wins[at];
+            if let Standing::Backed(backing) = *standing
+                && !backing.wins()
+            {
+                *standing = Standing::UNFLAGGED;
+                let withdrawal = Withdrawal { turn: *turn, backers: backing.backers };
+                self.add(withdrawal);
+            }
+        }
+    }
+
+    /// The flags that are owed for withdrawn snapshots, newest first. They are all that tells a client
+    /// which sends no `Loaded`. A run of disagreement has only one flag otherwise, which may be older
+    /// than the snapshot, and so never reach those who loaded it.
+    pub fn owed_flags(&self) -> impl Iterator<Item = Divergence> {
+        let wins = if self.count == 0 { &[][..] } else { &self.old_wins };
+        wins.iter().rev().filter_map(|win| {
+            let Standing::Withdrawn { hashes_flagged } = win.standing else { return None };
+            win.hashes.flag(win.turn, win.hash, win.barred, hashes_flagged)
+        })
+    }
+
+    pub fn flagged(&mut self, flag: &Divergence) {
+        if let Some(Win { standing: Standing::Withdrawn { hashes_flagged }, .. }) =
+            self.old_win(flag.turn)
+        {
+            *hashes_flagged = flag.hashes.len();
         }
     }
 }

@@ -4,7 +4,9 @@ use ironfield_protocol::client::{Action, SnapshotHeader};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::upstream::Withdrawal;
-use ironfield_protocol::{Link, MatchSpec, PackedDigest, PassGeneration, Seat, TurnNumber};
+use ironfield_protocol::{
+    Link, MatchSpec, PackedDigest, PassGeneration, Seat, StateHash, TurnNumber,
+};
 
 const STATE: &[u8] = &[1; 40_000];
 const FORGED: &[u8] = &[2; 40_000];
@@ -576,16 +578,60 @@ fn an_upload_takes_room_only_as_it_arrives_and_a_full_host_gives_up_the_slowest(
     assert_eq!(slow.asked.len(), 2, "the other backer is asked");
 }
 
+/// What the flags for `turn` have shown since the first `skipped` of all: how many hashes were the
+/// forged one, and how many were not.
+fn shown_for(table: &Table, turn: u32, skipped: usize) -> Vec<(usize, usize)> {
+    let flags = table.flags().into_iter().skip(skipped).filter(|(_, flag)| flag.turn == turn);
+    let camps = |hashes: &[(Seat, StateHash)]| {
+        let forged = hashes.iter().filter(|&&(_, hash)| hash == 666.into()).count();
+        (forged, hashes.len() - forged)
+    };
+    flags.map(|(_, flag)| camps(&flag.hashes)).collect()
+}
+
 /// A flag is all that makes such a client start again.
 #[test]
-#[should_panic(expected = "no flag tells of the withdrawal")]
 fn a_client_that_sends_no_loaded_is_told_when_its_snapshots_backers_are_removed() {
     let mut table = long_forged();
     let told_before = table.flags().len();
     table.order(Order::Remove(Seat(0), PassGeneration(0))).unwrap();
+    table.fail_over();
+    table.run(40);
+    for turn in (600..=6000).step_by(600) {
+        assert_eq!(shown_for(&table, turn, told_before), [(1, 1)], "turn {turn}");
+    }
+}
+
+/// Two forgers of three have won ten votes while the third seat was silent, and one is then removed.
+fn forged_in_silence() -> Table {
+    let mut table = Table::playing(spec(3));
+    for turn in (600..=6000).step_by(600) {
+        table.run_through(turn);
+        vouch(&mut table, &[0, 1], 666, FORGED);
+        table.run(40);
+    }
+    table.order(Order::Remove(Seat(0), PassGeneration(0))).unwrap();
     table.run(40);
     assert!(table.withdrawn.contains(&1200));
-    assert!(table.flagged()[told_before..].contains(&1200), "no flag tells of the withdrawal");
+    table
+}
+
+#[test]
+fn a_withdrawn_snapshot_is_flagged_when_a_hash_differs_however_much_later() {
+    let mut table = forged_in_silence();
+    table.run_through(12_000);
+    for turn in [1200, 6000] {
+        table.report(2, turn, TRUE);
+        table.run(40);
+        assert!(shown_for(&table, turn, 0).contains(&(1, 1)), "turn {turn}");
+    }
+}
+
+/// P17 (divergence flagged) forbids a flag here, and such a client understands nothing else.
+#[test]
+#[should_panic(expected = "no flag tells of the withdrawal")]
+fn a_client_that_sends_no_loaded_is_told_though_no_seat_has_disputed_its_snapshot() {
+    assert!(forged_in_silence().flagged().contains(&1200), "no flag tells of the withdrawal");
 }
 
 #[test]
