@@ -419,3 +419,24 @@ test("a client that cannot get in says so, and why", (t) => {
   assert.deepEqual(play("interrupted"), []);
   assert.match(client.lastError!.message, /no answer came/);
 });
+
+test("a game may change the spec that it is given, and the memory that it has saved", (t) => {
+  const { client, log, newest, wait } = scripted(t);
+  newest().open().welcome();
+  const begin = client.nextRequest();
+  assert.equal(begin?.kind, "begin");
+  begin.spec.seed++;
+  client.spec!.turnHz++;
+  newest().turns(log.add(items.snapshotDue)).reset();
+  const world = Buffer.of(1, 2, 3);
+  client.save(0, 1n, world);
+  world.fill(9);
+  wait(20);
+  const edge = newest().open().welcome({ head: 1 });
+  assert.equal(edge.closed, false);
+  edge.heard();
+  edge.say(new Writer().u32(5).u32(0));
+  const bytes = pack(Uint8Array.of(1, 2, 3));
+  const upload = { kind: "upload", turn: 0, packedLen: bytes.length, offset: 0, bytes } as const;
+  assert.deepEqual(edge.heard(), framed(upload, { kind: "ping", token: 1 }));
+});

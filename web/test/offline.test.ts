@@ -103,6 +103,17 @@ test("the determinism check passes the reference game, and names each kind of bu
   assert.throws(() => check(unsaved), /is not saved/);
 });
 
+test("the determinism check passes a game that keeps its spec, and saves a view", () => {
+  const game: Game<{ memory: Uint8Array }> = {
+    begin: (spec) => ({ memory: Uint8Array.of(Number(spec.seed++ % 256n)) }),
+    step: ({ memory }) => void memory[0]!++,
+    hash: ({ memory }) => BigInt(memory[0]!),
+    save: ({ memory }) => memory,
+    load: (memory) => ({ memory }),
+  };
+  assert.equal(checkDeterminism(game, replay.spec, replay.turns), (7n + 800n) % 256n);
+});
+
 test("the determinism check gives the hash that players report at the end", () => {
   const short = new Log();
   for (const parts of [[], [items.ending], [], [items.ended]]) short.add(...parts);

@@ -150,8 +150,8 @@ export class Client {
   }
 
   /**
-   * Answers a `save` request with the world's hash and bytes. The client keeps `state` without
-   * copying it, in case the room asks for it, so do not change it afterwards.
+   * Answers a `save` request with the world's hash and bytes. The client keeps a copy of `state`,
+   * in case the room asks for it.
    */
   save(turn: number, hash: bigint, state: Uint8Array): void {
     checkU64(hash);
@@ -162,7 +162,7 @@ export class Client {
       return this.report(turn, hash);
     }
     this.playback.remember(turn, hash);
-    session.uploads.keep(turn, state, spec);
+    session.uploads.keep(turn, new Uint8Array(state), spec);
     session.outbox.pushReport({ kind: "vouch", claim: claimOf(turn, hash, state) }, 0);
     session.flush();
   }
@@ -230,7 +230,7 @@ export class Client {
 
   /** The match's settings, or `null` until the match has been joined. */
   get spec(): MatchSpec | null {
-    return this.session.spec;
+    return this.session.spec && { ...this.session.spec };
   }
 
   /** This client's seat, or `null` for a spectator. */
@@ -291,7 +291,7 @@ export class Client {
       reconnects: Math.max(welcomes - 1, 0),
       turnsWaiting: this.playback.turnsWaiting,
       inputsWaiting: outbox.inputsWaiting,
-      lagging: this.playback.lagging,
+      lagging: [...this.playback.lagging],
     };
   }
 

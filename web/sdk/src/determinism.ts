@@ -20,7 +20,7 @@ const RELOAD_EVERY_TURNS = 13;
  * That is the hash after the turn that holds `ending`, or after the last turn if none does.
  */
 export function checkDeterminism<World>(game: Game<World>, spec: MatchSpec, turns: Turn[]): bigint {
-  const [first, second] = [game.begin(spec), game.begin(spec)];
+  const [first, second] = [game.begin({ ...spec }), game.begin({ ...spec })];
   let joiner: World | null = null;
   let finalHash: bigint | null = null;
   for (const [index, turn] of turns.entries()) {
@@ -35,7 +35,8 @@ export function checkDeterminism<World>(game: Game<World>, spec: MatchSpec, turn
       throw fail("a loaded world differs: something that the game depends on is not saved");
     }
     if (index % RELOAD_EVERY_TURNS !== 0) continue;
-    const state = game.save(first);
+    // It may be a view of the world.
+    const state = new Uint8Array(game.save(first));
     if ([second, joiner ?? second].some((world) => !equalBytes(game.save(world), state))) {
       throw fail("equal worlds save different bytes, so no snapshot could win its vote");
     }

@@ -94,7 +94,7 @@ export class Playback {
   }
 
   begin(spec: MatchSpec): void {
-    [this.origin, this.request] = ["seed", { kind: "begin", spec }];
+    [this.origin, this.request] = ["seed", { kind: "begin", spec: { ...spec } }];
   }
 
   restore(claim: SnapshotClaim, state: Uint8Array): void {
@@ -148,7 +148,7 @@ export class Playback {
       this.request ??= { kind: "hash", turn };
       this.ending = turn;
     } else if (event.kind === "lagging") {
-      this.lagging = event.seats;
+      this.lagging = [...event.seats];
     } else if (event.kind === "diverged") {
       this.compare(event.turn, event.hashes, seat);
     } else if (event.kind === "ended") {
