@@ -1,6 +1,6 @@
-# A visible page never frees a match that it has closed
+# A visible page never freed a match that it had closed
 
-**State:** open. **Found by:** an independent review (C8).
+**State:** fixed. **Found by:** an independent review (C8).
 
 ## How it showed
 
@@ -8,16 +8,16 @@ After 20 matches, all 20 runners were still in memory.
 
 ## Cause
 
-A runner removes its hidden tick only at a later `advance`, which a game does not make after `close`.
+A runner removed its hidden tick only at a later `advance`, which a game does not make after `close` or after the end.
 
 ## Fix
 
-None yet. The session should stop that tick with its own.
+The session owns that tick, and stops it when it ends or fails. So a client that is renewed in a hidden page now plays on there too.
 
 ## Test
 
-`audit/known-issues/run C8` is expected to fail.
+`web/test/hidden.test.ts`.
 
 ## Cost
 
-None yet.
+None.

@@ -295,6 +295,11 @@ export class Client {
     };
   }
 
+  /** @internal Has `advance` called in a hidden page, whenever the client is not over. */
+  advanceWhileHidden(advance: () => void): void {
+    this.session.advance = advance;
+  }
+
   private get playback() {
     return this.session.stream.playback;
   }

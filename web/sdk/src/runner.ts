@@ -1,7 +1,6 @@
 // Carries out a client's requests for any game that implements the five functions of `Game`.
 
 import type { Client } from "./client.js";
-import { whileHidden } from "./hidden.js";
 import type { Request } from "./playback.js";
 import type { MatchSpec } from "./spec.js";
 import type { Turn } from "./turn.js";
@@ -32,14 +31,13 @@ export class Runner<World> {
    * The world, or `null` until the match has been joined. It is replaced if a snapshot was wrong.
    */
   world: World | null = null;
-  private stopHiddenTicks: (() => void) | null = null;
 
   /** The runner takes every request of `client`, so nothing else should call `nextRequest`. */
   constructor(
     private readonly client: Client,
     private readonly game: Game<World>,
   ) {
-    this.followClient();
+    client.advanceWhileHidden(() => this.advance(HIDDEN_BUDGET_MS));
   }
 
   /**
@@ -47,21 +45,10 @@ export class Runner<World> {
    * a game that is catching up can still draw.
    */
   advance(budgetMs = Infinity): void {
-    this.followClient();
     const until = performance.now() + budgetMs;
     for (let request; (request = this.client.nextRequest());) {
       this.perform(request);
       if (performance.now() >= until) return;
-    }
-  }
-
-  /** Takes hidden ticks for as long as the client is not over. `renew` can revive a failed one. */
-  private followClient(): void {
-    if (this.client.isOver) {
-      this.stopHiddenTicks?.();
-      this.stopHiddenTicks = null;
-    } else {
-      this.stopHiddenTicks ??= whileHidden(() => this.advance(HIDDEN_BUDGET_MS));
     }
   }
 

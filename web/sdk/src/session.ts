@@ -68,12 +68,15 @@ export class Session {
   readonly jitter = new Jitter();
   readonly route: Route;
   readonly standby: Standby;
+  /** What plays the game in a hidden page, which has no frames. */
+  advance = () => {};
   private readonly hedge = new Hedge();
   private ticket = "";
   private rejections = 0;
   private chainBreaks = 0;
   private lastSent = 0;
   private stopTicking = () => {};
+  private stopAdvancing = () => {};
 
   constructor(
     public seat: number | null,
@@ -111,6 +114,7 @@ export class Session {
     this.stopTicking();
     this.closeAll();
     if (stage === "complete") this.outbox.abandon();
+    else this.stopAdvancing();
   }
 
   flush(): void {
@@ -165,6 +169,7 @@ export class Session {
     };
     const timer = setInterval(tickUnlessLate, TICK_MS);
     const stopHiddenTicks = whileHidden(tickUnlessLate);
+    this.stopAdvancing = whileHidden(() => this.advance());
     this.stopTicking = () => {
       clearInterval(timer);
       stopHiddenTicks();
