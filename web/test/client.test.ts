@@ -291,7 +291,7 @@ test("inputs beyond the window wait their turn, and beyond the backlog are refus
   for (let sent = 0; sent < 1024; sent++) client.send(new Uint8Array());
   assert.throws(() => client.send(new Uint8Array()), new SendError("backlog"));
   client.leave();
-  assert.equal(edge.heard().length, 256);
+  assert.deepEqual(edge.heard().slice(255), framed(input(256), { kind: "want_departure" }));
   edge.turns(log.add(items.input(0, 1, [])));
   assert.deepEqual(edge.heard(), framed(input(257)));
 });
@@ -439,4 +439,27 @@ test("a game may change the spec that it is given, and the memory that it has sa
   const bytes = pack(Uint8Array.of(1, 2, 3));
   const upload = { kind: "upload", turn: 0, packedLen: bytes.length, offset: 0, bytes } as const;
   assert.deepEqual(edge.heard(), framed(upload, { kind: "ping", token: 1 }));
+});
+
+test("a seat that has left before watches, and then leaves at once", (t) => {
+  const { client, log, newest, play } = scripted(t);
+  newest()
+    .open()
+    .welcome({ head: 2 })
+    .turns(log.add(items.left(0)), log.add());
+  assert.deepEqual([play("ended"), client.playedTurns], [[], 2]);
+  assert.throws(() => client.send(Uint8Array.of(1)), new SendError("over"));
+  assert.throws(() => client.finishWith(Uint8Array.of(1)), new SendError("over"));
+  client.leave();
+  assert.deepEqual(play("ended"), [{ kind: "ended" }]);
+});
+
+test("leaving ends with no `left`, once the turns before its departure have come", (t) => {
+  const { client, log, newest, play } = scripted(t);
+  const edge = newest().open().welcome();
+  const seq = client.send(Uint8Array.of(1));
+  client.leave();
+  assert.deepEqual(edge.heard().slice(-2), framed({ kind: "want_departure" }, { kind: "leave" }));
+  edge.say(new Writer().u32(12).u32(1)).turns(log.add(items.paused, items.input(0, seq, [1])));
+  assert.deepEqual(play("input_saved", "ended"), [{ kind: "input_saved", seq }, { kind: "ended" }]);
 });

@@ -65,6 +65,8 @@ pub enum ClientMessage<'a> {
     },
     /// Asks for a `Receipt` whenever more of this player's reports and vouches are saved.
     WantReceipts,
+    /// Asks for a `Departure` once this player's seat has been given up, or if it has been.
+    WantDeparture,
 }
 
 /// Where a client's stream of turns should begin.
@@ -206,6 +208,12 @@ pub enum ServerMessage<'a> {
     Receipt {
         /// How many of the reports and vouches since this connection's `Hello` are saved.
         reports: u64,
+    },
+    /// Says that the seat is given up for good, though no turn may show that yet, or any more. It
+    /// comes only after `WantDeparture`.
+    Departure {
+        /// No turn from this one on holds an input of the seat.
+        turn: TurnNumber,
     },
 }
 

@@ -207,8 +207,9 @@ pub enum ToEdge<'a> {
     /// The answer to `Confirm`. The host has saved an entry since that came, so it was still the
     /// leader, and the feed has been told of every withdrawal until then.
     Confirmed { feed: FeedId },
-    /// The first `reports` reports and vouches since this connection's `Attach` are saved.
-    Receipt { feed: FeedId, seat: Seat, conn: u64, reports: u64 },
+    /// The first `reports` reports and vouches since this connection's `Attach` are saved. So is the
+    /// seat's `Leave` if there is a `departure`, which is a turn after all of its inputs.
+    Receipt { feed: FeedId, seat: Seat, conn: u64, reports: u64, departure: Option<TurnNumber> },
 }
 
 /// Why a host closed a feed.

@@ -203,7 +203,7 @@ export class Client {
   finishWith(outcome: Uint8Array): void {
     if (this.seat === null) throw new SendError("spectator");
     if (outcome.length > OUTCOME_BYTES_MAX) throw new SendError("too_large");
-    if (this.session.stage !== "receiving") throw new SendError("over");
+    if (this.session.hasNoSay) throw new SendError("over");
     this.session.outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) });
     this.finish();
   }
@@ -211,8 +211,9 @@ export class Client {
   /** Gives up the seat for good, or stops watching. The notice `ended` says when that is done. */
   leave(): void {
     const { session } = this;
+    session.outbox.setIntent({ kind: "want_departure" });
     session.outbox.setIntent({ kind: "leave" });
-    if (this.seat === null && session.stage === "receiving") session.stop("complete");
+    session.completeIfLeft();
     session.flush();
   }
 
@@ -257,8 +258,8 @@ export class Client {
    * Whether this is a player in a match that still takes inputs. It stays true during a failover.
    */
   get canSend(): boolean {
-    const { seat, spec, stage, outbox } = this.session;
-    return seat !== null && spec !== null && stage === "receiving" && !outbox.isLeaving;
+    const { seat, spec, hasNoSay, outbox } = this.session;
+    return seat !== null && spec !== null && !hasNoSay && !outbox.isLeaving;
   }
 
   /**

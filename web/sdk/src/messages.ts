@@ -45,6 +45,7 @@ export type ClientMessage =
   | { kind: "return"; version: number; ticket: string }
   | { kind: "loaded"; turn: number }
   | { kind: "want_receipts" }
+  | { kind: "want_departure" }
   | Action;
 
 export interface Welcome {
@@ -77,7 +78,7 @@ export type ServerMessage =
   | { kind: "welcome"; welcome: Welcome }
   | { kind: "snapshot"; header: SnapshotHeader }
   | { kind: "refused"; seq: number; why: Refusal }
-  | { kind: "upload_wanted" | "withdrawn"; turn: number }
+  | { kind: "upload_wanted" | "withdrawn" | "departure"; turn: number }
   | { kind: "receipt"; reports: number }
   | { kind: "alive" }
   | { kind: "pong"; token: number }
@@ -91,7 +92,7 @@ const ACTIONS = [
 ] as const;
 const SERVER_MESSAGES = [
   ...["turn", "welcome", "snapshot", "chunk", "refused"],
-  ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn", "receipt"],
+  ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn", "receipt", "departure"],
 ] as const;
 const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
 const CLOSE_REASONS = [
@@ -133,6 +134,8 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     to.u32(8).u32(message.turn);
   } else if (message.kind === "want_receipts") {
     to.u32(9);
+  } else if (message.kind === "want_departure") {
+    to.u32(10);
   } else {
     writeAction(to.u32(1), message);
   }
@@ -183,6 +186,7 @@ function readMessage(from: Reader): ServerMessage {
       return { kind, seq: from.u32(), why: from.oneOf(REFUSALS) };
     case "upload_wanted":
     case "withdrawn":
+    case "departure":
       return { kind, turn: from.u32() };
     case "receipt":
       return { kind, reports: Number(from.u64()) };

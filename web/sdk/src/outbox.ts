@@ -28,7 +28,7 @@ interface Pending {
 type Report = Action & { kind: "report" | "vouch" };
 
 /** A standing statement by the player, which is sent again on every new connection. */
-type Intent = "ready" | "want_pause" | "outcome" | "finish" | "leave";
+type Intent = "ready" | "want_pause" | "outcome" | "finish" | "want_departure" | "leave";
 
 export class Outbox {
   private nextSeq = 0;

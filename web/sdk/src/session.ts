@@ -71,6 +71,8 @@ export class Session {
   /** What plays the game in a hidden page, which has no frames. */
   advance = () => {};
   private readonly hedge = new Hedge();
+  /** Once the seat is known to be given up, a turn after all of its inputs. */
+  private departure: number | null = null;
   private ticket = "";
   private rejections = 0;
   private chainBreaks = 0;
@@ -117,6 +119,16 @@ export class Session {
     else this.stopAdvancing();
   }
 
+  get hasNoSay(): boolean {
+    return this.stage !== "receiving" || this.departure !== null;
+  }
+
+  /** Ends a session that is leaving, once it has no seat and no input of its own is still to come. */
+  completeIfLeft(): void {
+    const isGone = this.seat === null || this.stream.received >= (this.departure ?? Infinity);
+    if (isGone && this.outbox.isLeaving && this.stage === "receiving") this.stop("complete");
+  }
+
   flush(): void {
     const [conn, now] = [this.route.current, performance.now()];
     if (!conn || this.seat === null) return;
@@ -140,10 +152,15 @@ export class Session {
     return true;
   }
 
-  /** Asks the edge to say if the snapshot that the world came from is withdrawn. */
+  /**
+   * Asks the edge to say if the snapshot that the world came from is withdrawn, or has skipped the
+   * seat's `left`.
+   */
   private nameSnapshot(conn: EdgeConnection): void {
     const turn = this.stream.playback.snapshotTurn;
-    if (turn !== null) conn.connection.send({ kind: "loaded", turn });
+    if (turn === null) return;
+    conn.connection.send({ kind: "loaded", turn });
+    if (this.seat !== null) conn.connection.send({ kind: "want_departure" });
   }
 
   /** Gives up the snapshot of `turn`, and starts again from one of a turn below `before`. */
@@ -232,6 +249,7 @@ export class Session {
       throw new Malformed("a message before the welcome");
     }
     if (this.stream.isFlowing) this.route.downloadPatienceMs = 0;
+    this.completeIfLeft();
     this.flush();
   }
 
@@ -285,6 +303,9 @@ export class Session {
         }
         // A newer snapshot will do, unless it could skip a turn that holds one of our inputs.
         return this.reject(message.turn, this.stream.received);
+      case "departure":
+        this.departure ??= message.turn;
+        return;
       case "receipt":
         return this.outbox.takeReceipt(message.reports);
       case "refused":
@@ -337,7 +358,7 @@ export class Session {
       if (item.kind === "paused") this.hedge.isPaused = true;
       if (item.kind === "resumed") this.hedge.isPaused = false;
       last ||= item.kind === "ended";
-      last ||= item.kind === "left" && item.seat === this.seat && this.outbox.isLeaving;
+      if (item.kind === "left" && item.seat === this.seat) this.departure = turn.number + 1;
     }
     if (live) {
       const even = this.jitter.release(now, periodMs(spec));
@@ -349,5 +370,6 @@ export class Session {
     this.stream.playback.push(turn, release);
     if (last) this.stop("complete");
     else if (this.stream.playback.isFull) this.closeAll();
+    this.completeIfLeft();
   }
 }

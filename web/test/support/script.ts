@@ -22,6 +22,7 @@ export const items = {
   input: (seat: number, seq: number, payload: number[]) =>
     new Writer().u32(0).u8(seat).u32(seq).bytes(Uint8Array.from(payload)).finish(),
   snapshotDue: Uint8Array.of(1, 8),
+  left: (seat: number) => Uint8Array.of(1, 2, seat),
   paused: Uint8Array.of(1, 6),
   ending: Uint8Array.of(1, 10, 1),
   ended: Uint8Array.of(1, 11, 0),

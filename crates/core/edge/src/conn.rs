@@ -96,6 +96,9 @@ pub struct Player {
     /// How many of its reports and vouches are saved, and whether it has asked to be told.
     pub reports_saved: u64,
     pub wants_receipts: bool,
+    /// If its seat has been given up, a turn after all of its inputs; and whether it waits to be told.
+    pub departure: Option<TurnNumber>,
+    pub wants_departure: bool,
     /// The player's account of how the game ended. No turn acknowledges it, so it is sent to every
     /// new leader.
     pub outcome: Option<Box<[u8]>>,

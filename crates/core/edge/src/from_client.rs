@@ -161,7 +161,19 @@ impl Edge {
                 Ok(())
             }
             (
-                Ok(ClientMessage::Act(_) | ClientMessage::Outcome(_) | ClientMessage::WantReceipts),
+                Ok(ClientMessage::WantDeparture),
+                ConnState::Admitted(Client { role: Role::Player(player), .. }),
+            ) => {
+                player.wants_departure = true;
+                Ok(())
+            }
+            (
+                Ok(
+                    ClientMessage::Act(_)
+                    | ClientMessage::Outcome(_)
+                    | ClientMessage::WantReceipts
+                    | ClientMessage::WantDeparture,
+                ),
                 _,
             ) => Err((CloseReason::Malformed, "only players act")),
             (Ok(_), _) => Err((CloseReason::Malformed, "only a standby sends that message")),
@@ -251,6 +263,8 @@ impl Edge {
                     unsaved,
                     reports_saved: 0,
                     wants_receipts: false,
+                    departure: None,
+                    wants_departure: false,
                     outcome: None,
                 }))
             }

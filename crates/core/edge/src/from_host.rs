@@ -102,9 +102,9 @@ impl Edge {
                 return Err(Malformed::BadMessage);
             }
             ToEdge::Turn { bytes, .. } => self.on_turn(now, key, Turn::parse(bytes)?)?,
-            ToEdge::Receipt { seat, conn, reports, .. } => {
+            ToEdge::Receipt { seat, conn, reports, departure, .. } => {
                 if let Some((id, _)) = self.seated(key, seat, conn) {
-                    self.on_receipt(now, id, reports);
+                    self.on_receipt(now, id, reports, departure);
                 }
             }
             ToEdge::Attached { seat, conn, epoch, first_seq, .. } => {
@@ -234,11 +234,12 @@ impl Edge {
         }
     }
 
-    fn on_receipt(&mut self, now: Time, id: ConnId, reports: u64) {
+    fn on_receipt(&mut self, now: Time, id: ConnId, reports: u64, departure: Option<TurnNumber>) {
         let conn = self.conns.get_mut(id).expect("it holds a seat");
         let was_unread = conn.awaits_receipt();
         let player = conn.client().and_then(|client| client.role.player());
         let player = player.expect("only players are seated");
+        player.departure = player.departure.or(departure);
         player.reports_saved += player.unsaved.take_receipt(reports) as u64;
         // It goes with the next write, which is usually the turn that has just come.
         if let Player { wants_receipts: true, reports_saved: reports, .. } = *player {

@@ -125,6 +125,12 @@ impl Edge {
         {
             frame::put(out, &ServerMessage::Withdrawn { turn });
         }
+        if let (Role::Player(player), Cursor::Turn(_)) = (&mut client.role, client.cursor)
+            && let Some(turn) = player.departure
+            && std::mem::take(&mut player.wants_departure)
+        {
+            frame::put(out, &ServerMessage::Departure { turn });
+        }
         let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
         let (is_bulk, before) = (class.is_bulk(), client.cursor);
         let stop = Writer { now, is_bulk, client, feed, pages, snapshots, upstreams, out }.run();

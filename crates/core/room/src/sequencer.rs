@@ -81,6 +81,8 @@ pub struct Sequencer {
     reports_received: [u64; SEATS],
     /// The seats that have sent one since their last receipt.
     owed_receipts: SeatSet,
+    /// The seats whose present connection has been owed a receipt since they were given up.
+    told_of_departure: SeatSet,
     uploads: Box<Uploads>,
     /// Whether nobody has asked for a recent snapshot. Most polls then need not touch `uploads`.
     uploads_idle: bool,
@@ -106,6 +108,7 @@ impl Sequencer {
             detector: DivergenceDetector::new(room),
             reports_received: [0; SEATS],
             owed_receipts: SeatSet::EMPTY,
+            told_of_departure: SeatSet::EMPTY,
             uploads: Box::new(Uploads::new(policy, now)),
             uploads_idle: false,
             first_turn: room.turns(),
@@ -129,6 +132,7 @@ impl Sequencer {
         self.uploads.attach(seat);
         self.detector.attach(seat);
         self.reports_received[seat.index()] = 0;
+        self.told_of_departure.remove(seat);
         let first_seq = self.inputs.first_seq(seat, &self.record.state);
         if !self.lifecycle.is_bound(seat, &self.spec, &self.record.state) {
             self.lifecycle.forget_goodbye(seat);
@@ -288,6 +292,9 @@ impl Sequencer {
             self.announce_snapshot();
         }
         self.detector.note_uncompared(&mut self.record);
+        let departed = self.departed() & self.lifecycle.attached();
+        self.owed_receipts = self.owed_receipts | (departed - self.told_of_departure);
+        self.told_of_departure = departed;
         if !has_turn {
             return self.record.finish_without_turn(out);
         }
@@ -307,6 +314,18 @@ impl Sequencer {
         let seat = self.owed_receipts.iter().find(|&seat| !self.detector.has_backlog(seat))?;
         self.owed_receipts.remove(seat);
         Some((seat, self.reports_received[seat.index()]))
+    }
+
+    /// If the seat has been given up, a turn after all of its inputs. It goes with the seat's receipts.
+    pub fn departure(&self, seat: Seat) -> Option<TurnNumber> {
+        self.departed().contains(seat).then_some(self.record.state.turns)
+    }
+
+    /// The seats that have left, or will in the next turn. One that asks to while the match is ending
+    /// stays to the end, which is near.
+    fn departed(&self) -> SeatSet {
+        let state = &self.record.state;
+        if state.ending.is_some() { state.left } else { state.left | state.attendance.leaving }
     }
 
     /// Dates the start or the end of play, in a match that has just left phase `before`.

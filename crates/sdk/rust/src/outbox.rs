@@ -74,6 +74,7 @@ pub(crate) struct Outbox {
     receipted: Option<u64>,
     pub intents: Intents,
     intents_sent: Intents,
+    has_asked_for_departure: bool,
     outcome: Box<[u8]>,
 }
 
@@ -94,6 +95,7 @@ impl Outbox {
             receipted: None,
             intents: Intents::default(),
             intents_sent: Intents::default(),
+            has_asked_for_departure: false,
             outcome: Box::default(),
         }
     }
@@ -154,7 +156,7 @@ impl Outbox {
         self.receipted = None;
         (self.inputs_sent, self.bytes_sent, self.retry_at) = (0, 0, Time::NEVER);
         (self.reports_sent, self.reports_hedged, self.reports_due) = (0, 0, now);
-        self.intents_sent = Intents::default();
+        (self.intents_sent, self.has_asked_for_departure) = (Intents::default(), false);
         self.saved_ahead.clear();
     }
 
@@ -331,6 +333,10 @@ impl Outbox {
         }
         if intents.has_outcome && !std::mem::replace(&mut sent.has_outcome, true) {
             out.send(now, conn, ClientMessage::Outcome(&self.outcome));
+        }
+        // This is never held back: the inputs of a seat that has left already would hold it for ever.
+        if intents.leave && !std::mem::replace(&mut self.has_asked_for_departure, true) {
+            out.send(now, conn, ClientMessage::WantDeparture);
         }
         // `Finish` and `Leave` may end the seat's play, so they must not overtake anything.
         if holds_nothing {

@@ -75,6 +75,7 @@ fn optional_client_messages() -> Vec<Value> {
         ClientMessage::Return { version: VERSION, ticket: "TICKET" },
         ClientMessage::Loaded { turn: 600 },
         ClientMessage::WantReceipts,
+        ClientMessage::WantDeparture,
     ];
     messages.map(client_vector).into()
 }
@@ -82,9 +83,13 @@ fn optional_client_messages() -> Vec<Value> {
 /// The messages that only a client which has asked for them is sent.
 fn optional_server_messages() -> Vec<Value> {
     let vector = |it| json!({"message": it, "frame": hex_of(|out| frame::put(out, &it))});
-    [ServerMessage::Withdrawn { turn: 600 }, ServerMessage::Receipt { reports: 300 }]
-        .map(vector)
-        .into()
+    [
+        ServerMessage::Withdrawn { turn: 600 },
+        ServerMessage::Receipt { reports: 300 },
+        ServerMessage::Departure { turn: 600 },
+    ]
+    .map(vector)
+    .into()
 }
 
 fn client_vector(message: ClientMessage) -> Value {

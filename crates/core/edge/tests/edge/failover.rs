@@ -12,7 +12,10 @@ fn playing() -> (Rig, usize) {
 /// Has `host` say that it has saved so many reports of the first player.
 fn give_receipt(rig: &mut Rig, host: usize, reports: u64) {
     let feed = rig.hosts[host].feed.unwrap();
-    rig.host_says(host, &ToEdge::Receipt { feed, seat: Seat(0), conn: 0, reports });
+    rig.host_says(
+        host,
+        &ToEdge::Receipt { feed, seat: Seat(0), conn: 0, reports, departure: None },
+    );
 }
 
 #[test]
@@ -73,6 +76,20 @@ fn a_report_is_kept_until_its_receipt_which_reaches_only_a_player_that_asked() {
             _ => None,
         });
         assert_eq!(receipts, if has_asked { vec![1, 3] } else { vec![] });
+    }
+}
+
+#[test]
+fn a_departure_is_told_once_and_only_to_a_player_that_asks() {
+    let (mut rig, player) = playing();
+    let (feed, departure) = (rig.hosts[0].feed.unwrap(), Some(7));
+    rig.host_says(0, &ToEdge::Receipt { feed, seat: Seat(0), conn: 0, reports: 0, departure });
+    for expected in [0, 1] {
+        rig.play(3);
+        let told = rig.clients[player]
+            .pick(|message| (message == ServerMessage::Departure { turn: 7 }).then_some(()));
+        assert_eq!(told.len(), expected);
+        rig.says(player, &ClientMessage::WantDeparture);
     }
 }
 

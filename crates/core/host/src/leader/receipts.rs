@@ -1,5 +1,5 @@
 //! Tells edges which of their players' hash reports are saved. No turn shows that, and an edge keeps
-//! each report for the next leader until it is told.
+//! each report for the next leader until it is told. A receipt also says whether the seat has been given up.
 
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::{Holder, Receipt};
@@ -11,7 +11,8 @@ impl Led {
         let Some(sequencer) = &mut self.sequencer else { return };
         while let Some((seat, reports)) = sequencer.next_receipt() {
             let holder = self.subscribers.places[seat.index()].holder;
-            receipts.extend(holder.map(|holder| Receipt { holder, seat, reports }));
+            let departure = sequencer.departure(seat);
+            receipts.extend(holder.map(|holder| Receipt { holder, seat, reports, departure }));
         }
     }
 }
@@ -19,13 +20,12 @@ impl Led {
 impl Leading<'_> {
     /// Sends the receipts that waited for entry `index` to be saved.
     pub(super) fn send_receipts(&mut self, index: u64) {
-        while let Some((_, Receipt { holder: Holder { feed, conn }, seat, reports })) =
+        while let Some((_, Receipt { holder: Holder { feed, conn }, seat, reports, departure })) =
             self.leader.receipts.pop_front_if(|(at, _)| *at <= index)
         {
             if self.cx.feeds.is_open(feed.edge) {
-                self.cx
-                    .out
-                    .edge(feed.edge, &ToEdge::Receipt { feed: feed.id, seat, conn, reports });
+                let receipt = ToEdge::Receipt { feed: feed.id, seat, conn, reports, departure };
+                self.cx.out.edge(feed.edge, &receipt);
             }
         }
     }

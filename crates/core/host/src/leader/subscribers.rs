@@ -6,7 +6,7 @@ use crate::group::state::SavedTurn;
 use ironfield_core_room::Room;
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
-use ironfield_protocol::{PassGeneration, Seat};
+use ironfield_protocol::{PassGeneration, Seat, TurnNumber};
 
 /// The feeds of one room, and the holders of its seats.
 #[derive(Default)]
@@ -90,6 +90,7 @@ pub(super) struct Receipt {
     pub(super) holder: Holder,
     pub(super) seat: Seat,
     pub(super) reports: u64,
+    pub(super) departure: Option<TurnNumber>,
 }
 
 impl Feed {

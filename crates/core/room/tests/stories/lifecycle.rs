@@ -84,6 +84,35 @@ fn a_seat_that_falls_behind_lags_until_it_has_caught_up() {
     assert!(!table.room.status().seats[1].lagging);
 }
 
+/// The departures that go with the receipts which are due.
+fn departures(table: &mut Table) -> Vec<(u8, u32)> {
+    let seats = Vec::from_iter(std::iter::from_fn(|| table.sequencer.next_receipt()));
+    let departure = |(seat, _): (Seat, u64)| Some((seat.0, table.sequencer.departure(seat)?));
+    seats.into_iter().filter_map(departure).collect()
+}
+
+#[test]
+fn each_connection_of_a_seat_that_is_given_up_is_told_so_even_in_a_pause() {
+    let mut table = Table::playing(spec(4));
+    table.pause().unwrap();
+    table.run(5);
+    let paused_at = table.room.turns();
+    table.act(1, Action::Input { seq: 0, payload: b"waits" });
+    (0..2).for_each(|seat| table.act(seat, Action::Leave));
+    table.run(1);
+    assert_eq!(departures(&mut table), [(0, paused_at)], "the other has an input to come");
+    table.resume().unwrap();
+    table.run(50);
+    assert_eq!(departures(&mut table), [(1, table.room.turns())]);
+
+    table.fail_over();
+    for _ in 0..2 {
+        table.join(0);
+        table.run(1);
+        assert_eq!(departures(&mut table), [(0, table.room.turns())]);
+    }
+}
+
 #[test]
 fn a_leaver_is_heard_out_and_cannot_come_back() {
     let mut table = prompt(spec(3));

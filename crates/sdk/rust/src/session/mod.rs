@@ -97,6 +97,8 @@ pub struct Session {
     head: TurnNumber,
     state: SessionState,
     position: Position,
+    /// Once the seat is known to be given up, a turn after all of its inputs.
+    departure: Option<TurnNumber>,
     caught_up: bool,
     held: bool,
     welcomes: u32,
@@ -134,6 +136,7 @@ impl Session {
             head: 0,
             state: SessionState::Receiving,
             position: Position::Undecided { start, download: None },
+            departure: None,
             caught_up: false,
             held: false,
             welcomes: 0,

@@ -155,7 +155,7 @@ impl Session {
         if self.seat.is_none() {
             return Err(SendError::Spectator);
         }
-        if self.state != SessionState::Receiving || self.outbox.intents.leave {
+        if self.has_no_say() || self.outbox.intents.leave {
             return Err(SendError::Over);
         }
         if self.spec.is_none() {
@@ -164,6 +164,10 @@ impl Session {
         let seq = self.outbox.push_input(payload)?;
         self.flush(now);
         Ok(seq)
+    }
+
+    fn has_no_say(&self) -> bool {
+        self.state != SessionState::Receiving || self.departure.is_some()
     }
 
     /// Votes to pause the match, or to resume it. The other players must agree.
@@ -191,7 +195,7 @@ impl Session {
         if outcome.len() > OUTCOME_BYTES_MAX {
             return Err(SendError::TooLarge);
         }
-        if self.state != SessionState::Receiving {
+        if self.has_no_say() {
             return Err(SendError::Over);
         }
         self.outbox.set_outcome(outcome);
@@ -202,9 +206,7 @@ impl Session {
     /// Gives up the seat for good, or stops watching. `Notice::Ended` says when that is done.
     pub fn leave(&mut self, now: Time) {
         self.outbox.intents.leave = true;
-        if self.seat.is_none() && self.state == SessionState::Receiving {
-            self.complete();
-        }
+        self.complete_if_left();
         self.flush(now);
     }
 }

@@ -102,6 +102,10 @@ impl Session {
             }
             ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
             ServerMessage::Receipt { reports } if welcomed => self.outbox.take_receipt(reports),
+            ServerMessage::Departure { turn } if welcomed => {
+                self.departure.get_or_insert(turn);
+                self.complete_if_left();
+            }
             ServerMessage::Withdrawn { turn }
                 if welcomed && self.playback.snapshot_turn() == Some(turn) =>
             {
@@ -174,10 +178,14 @@ impl Session {
         Ok(())
     }
 
-    /// Asks the edge to say if the snapshot that the world came from is withdrawn.
+    /// Asks the edge to say if the snapshot that the world came from is withdrawn, or has skipped
+    /// the seat's `Left`.
     fn name_snapshot(&mut self, now: Time) {
         if let (Some(turn), Some(conn)) = (self.playback.snapshot_turn(), self.route.current()) {
             self.out.send(now, conn.id, ClientMessage::Loaded { turn });
+            if self.seat.is_some() {
+                self.out.send(now, conn.id, ClientMessage::WantDeparture);
+            }
         }
     }
 
@@ -219,6 +227,7 @@ impl Session {
             self.playback.restore(claim, state);
             self.route.download_patience = Duration::ZERO;
             self.name_snapshot(now);
+            self.complete_if_left();
         } else {
             self.reject_snapshot(now, claim.turn);
         }
@@ -301,6 +310,7 @@ impl Session {
         if last {
             self.complete();
         }
+        self.complete_if_left();
     }
 
     /// Returns whether this event makes its turn the client's last.
@@ -315,12 +325,26 @@ impl Session {
                 self.outbox.set_pause_vote(None);
                 false
             }
-            (Event::Left { seat }, _) => self.outbox.intents.leave && Some(*seat) == self.seat,
+            (Event::Left { seat }, _) if Some(*seat) == self.seat => {
+                self.departure = Some(self.received_turns());
+                false
+            }
             (event, _) => matches!(event, Event::Ended { .. }),
         }
     }
 
-    pub(super) fn complete(&mut self) {
+    /// Ends a session that is leaving, once it has no seat and no input of its own is still to come.
+    pub(super) fn complete_if_left(&mut self) {
+        let is_settled = |turn| self.received_turns() >= turn;
+        if self.outbox.intents.leave
+            && self.state == SessionState::Receiving
+            && (self.seat.is_none() || self.departure.is_some_and(is_settled))
+        {
+            self.complete();
+        }
+    }
+
+    fn complete(&mut self) {
         self.state = SessionState::Complete;
         self.close_all();
         self.outbox.abandon(&mut self.out);

@@ -1,6 +1,6 @@
 use crate::rig::{FIRST_SEQ, Rig, SEAT};
 use ironfield_client::{Notice, SendError};
-use ironfield_protocol::client::{Action, Refusal, ServerMessage};
+use ironfield_protocol::client::{Action, ClientMessage, Refusal, ServerMessage};
 use ironfield_protocol::limits::{WINDOW_BYTES, WINDOW_INPUTS};
 use ironfield_protocol::turn::Event;
 
@@ -76,4 +76,31 @@ fn leaving_ends_when_a_turn_says_so() {
     assert!(rig.conns[0].actions().contains(&Action::Leave) && !rig.session.is_over());
     rig.turn(0, &[], &[Event::Left { seat: SEAT }]);
     assert!(rig.session.is_over() && !rig.conns[0].open);
+}
+
+#[test]
+fn a_seat_that_has_left_before_watches_and_then_leaves_at_once() {
+    let mut rig = Rig::playing(1);
+    let seq = rig.send(b"a");
+    rig.turn(0, &[], &[Event::Left { seat: SEAT }]);
+    rig.live(0, 2);
+    assert_eq!(rig.session.send(rig.now, b"b"), Err(SendError::Over));
+    assert_eq!(rig.session.finish_with(rig.now, b"won"), Err(SendError::Over));
+    rig.session.leave(rig.now);
+    rig.settle();
+    assert!(rig.notices.ends_with(&[Notice::InputLost { seq }, Notice::Ended]));
+    assert_eq!(rig.played.len(), 4);
+}
+
+#[test]
+fn leaving_ends_with_no_left_once_the_turns_before_its_departure_have_come() {
+    let mut rig = Rig::playing(1);
+    let seq = rig.send(b"a");
+    rig.session.leave(rig.now);
+    rig.hang_up(0);
+    rig.welcome(1);
+    assert!(rig.conns[1].messages().contains(&ClientMessage::WantDeparture));
+    rig.say(1, ServerMessage::Departure { turn: 2 });
+    rig.turn(1, &[(seq, b"a")], &[Event::Paused]);
+    assert!(rig.notices.ends_with(&[Notice::InputSaved { seq }, Notice::Ended]));
 }

@@ -1,5 +1,5 @@
 use crate::rig::{Rig, SEAT};
-use ironfield_client::{Failure, Notice, Trace, claim};
+use ironfield_client::{Failure, Notice, SendError, Trace, claim};
 use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Start};
 use ironfield_protocol::turn::{Divergence, Event};
 use ironfield_protocol::{Seat, SeatSet, StateHash};
@@ -42,6 +42,20 @@ fn a_joiner_plays_on_from_a_snapshot() {
     assert!(rig.notices.contains(&Notice::CaughtUp));
     assert_eq!(rig.conns[0].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
     assert!(matches!(rig.traces[2], Trace::Snapshot { hash, .. } if hash == Some(world.hash())));
+}
+
+#[test]
+fn a_player_whose_snapshot_has_skipped_its_left_is_told() {
+    let mut rig = Rig::new(Some(SEAT));
+    (0..100).for_each(|_| _ = rig.close(&[], &[]));
+    let world = rig.world_after(80);
+    serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
+    assert!(rig.conns[0].messages().contains(&ClientMessage::WantDeparture));
+    rig.say(0, ServerMessage::Departure { turn: 100 });
+    assert_eq!(rig.session.send(rig.now, b"a"), Err(SendError::Over));
+    rig.session.leave(rig.now);
+    rig.settle();
+    assert_eq!(rig.notices.last(), Some(&Notice::Ended));
 }
 
 #[test]
