@@ -1,6 +1,6 @@
-# Over WebSocket, the C library fails in an `atexit` handler
+# Over WebSocket, the C library failed in an `atexit` handler
 
-**State:** open. **Found by:** an independent review (C6).
+**State:** fixed. **Found by:** an independent review (C6).
 
 ## How it showed
 
@@ -8,16 +8,16 @@ A call that sent from such a handler failed, and the outcome was lost.
 
 ## Cause
 
-The WebSocket library draws each frame's mask from a generator in thread-local storage, which has been destroyed by then.
+The WebSocket library draws each frame's mask, and its handshake's key, from a generator in thread-local storage, which has been destroyed by then.
 
 ## Fix
 
-None yet. The SDK should draw the masks itself.
+The SDK uses only that library's parsers. It writes the upgrade, its messages and its pongs itself, with the system's random bytes.
 
 ## Test
 
-`audit/known-issues/run C6` is expected to fail.
+`a_client_can_connect_and_send_while_its_thread_exits`.
 
 ## Cost
 
-None yet.
+One more system call for each message that a WebSocket client sends.

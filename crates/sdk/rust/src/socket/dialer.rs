@@ -41,7 +41,7 @@ pub(super) struct Target {
     host: String,
     port: u16,
     tls: bool,
-    websocket: Option<String>,
+    websocket: Option<Uri>,
     udp: Option<UdpTarget>,
     /// What `host` was resolved to.
     address: Option<IpAddr>,
@@ -244,13 +244,13 @@ fn socket_target(address: &str, tls: bool) -> Option<Target> {
 
 fn websocket_target(url: &str) -> Option<Target> {
     let uri: Uri = url.parse().ok()?;
-    let tls = uri.scheme_str()? == "wss";
+    let tls = uri.scheme_str().filter(|&scheme| scheme == "ws" || scheme == "wss")? == "wss";
     let port = uri.port_u16().unwrap_or(if tls { 443 } else { 80 });
     Some(Target {
         host: bare(uri.host()?),
         port,
         tls,
-        websocket: Some(url.to_owned()),
+        websocket: Some(uri),
         udp: None,
         address: None,
     })
