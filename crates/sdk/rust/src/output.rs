@@ -47,6 +47,8 @@ pub(crate) struct Output {
     pub notices: VecDeque<Notice>,
     /// When anything was last sent, other than on a standby.
     pub last_sent: Time,
+    /// The last connection that the session itself has found wanting, and why.
+    pub setback: Option<(ConnId, String)>,
     conns_dialed: u64,
     tracing: bool,
     traces: VecDeque<(Time, Trace)>,

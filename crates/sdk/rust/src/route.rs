@@ -432,10 +432,16 @@ impl Route {
 
     pub fn tick(&mut self, now: Time, ticket: &str, start: Start, out: &mut Output) {
         while let Some(conn) = self.attempts.iter().find(|conn| now >= conn.expires) {
+            out.setback = Some((conn.id, "no answer came".into()));
             self.drop_conn(now, conn.id, out);
         }
         match &self.current {
-            Some(conn) if now >= self.due(conn) => self.interrupt(now, out),
+            Some(conn) if now >= self.due(conn) => {
+                if !self.interrupted {
+                    out.setback = Some((conn.id, "the edge went silent".into()));
+                }
+                self.interrupt(now, out);
+            }
             Some(conn) if self.interrupted && self.attempts.is_empty() => {
                 out.notify(Notice::Connected { node: conn.node, again: true });
                 self.interrupted = false;

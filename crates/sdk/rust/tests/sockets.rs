@@ -4,7 +4,7 @@ use ironfield_client::{
     Client, Config, Dialer, Notice, Options, Session, Sockets, Transport, Trust,
 };
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::client::{ClientMessage, ServerMessage, Welcome};
+use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Welcome};
 use ironfield_protocol::turn::{Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use mio::{Events, Poll, Token};
@@ -157,6 +157,58 @@ fn a_client_that_cannot_get_in_says_so_and_says_why() {
     assert_eq!(client.last_error().unwrap().to_string(), "edge 0 has no valid Tls address");
 }
 
+/// A `trust.pem` that fits no server.
+fn some_trust() -> Trust {
+    let authority = rcgen::generate_simple_self_signed(["a".into()]).unwrap().cert.pem();
+    let (tag, key) = ("IRONFIELD DATAGRAM KEY", "CQ".to_owned() + &"A".repeat(41) + "=");
+    Trust::from_pem(format!("{authority}-----BEGIN {tag}-----\n{key}\n-----END {tag}-----"))
+        .unwrap()
+}
+
+/// UDP is silent, as it is to a wrong key. TLS is silent too, and then refuses.
+#[test]
+fn a_client_whose_udp_gets_no_answer_says_so_and_how_tls_failed() {
+    let silent = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let tls = TcpListener::bind("127.0.0.1:0").unwrap();
+    let edge = EdgeAddress {
+        udp: Some(silent.local_addr().unwrap().to_string()),
+        tls: Some(tls.local_addr().unwrap().to_string()),
+        ..EdgeAddress::default()
+    };
+    let options = Options { trust: some_trust(), ..Options::default() };
+    let mut client =
+        Client::connect(Pass { edges: vec![edge], ..pass(String::new()) }, options).unwrap();
+    let mut await_error = |part: &str| {
+        let began = Instant::now();
+        while !client.last_error().is_some_and(|error| error.to_string().contains(part)) {
+            assert!(began.elapsed() < Duration::from_secs(30), "{:?}", client.last_error());
+            client.wait(Duration::from_millis(100));
+        }
+    };
+    await_error("no answer came");
+    std::thread::spawn(move || {
+        let handshake_failure = [21, 3, 3, 0, 2, 2, 40];
+        let refuse = |mut socket: TcpStream| socket.write_all(&handshake_failure).map(|()| socket);
+        Vec::from_iter(tls.incoming().flatten().map(refuse))
+    });
+    await_error("HandshakeFailure");
+}
+
+#[test]
+fn a_client_that_is_sent_away_or_hears_nothing_says_so() {
+    for (message, expected) in [
+        (ServerMessage::Bye { why: CloseReason::Overloaded, detail: "it is full" }, "it is full"),
+        (ServerMessage::Chunk(&[]), "broke the protocol"),
+        (ServerMessage::Alive, "went silent"),
+    ] {
+        let mut pair = Pair::new();
+        pair.say(message);
+        pair.take_events();
+        pair.drive_at((expected == "went silent").into());
+        assert!(pair.sockets.last_error().is_some_and(|it| it.to_string().contains(expected)));
+    }
+}
+
 /// The edges never answer, and the clock is simulated.
 #[test]
 fn the_default_is_udp_and_a_join_waits_for_it_before_it_dials_tls() {
@@ -170,12 +222,8 @@ fn the_default_is_udp_and_a_join_waits_for_it_before_it_dials_tls() {
         ..EdgeAddress::default()
     };
     let pass = Pass { edges: vec![edge(1), edge(2), edge(3)], ..pass(String::new()) };
-    let authority = rcgen::generate_simple_self_signed(["a".into()]).unwrap().cert.pem();
-    let (tag, key) = ("IRONFIELD DATAGRAM KEY", "CQ".to_owned() + &"A".repeat(41) + "=");
-    let trust =
-        Trust::from_pem(format!("{authority}-----BEGIN {tag}-----\n{key}\n-----END {tag}-----"));
     let poll = Poll::new().unwrap();
-    let mut dialer = Dialer::new(poll.registry(), Transport::Auto, trust.unwrap()).unwrap();
+    let mut dialer = Dialer::new(poll.registry(), Transport::Auto, some_trust()).unwrap();
     let mut session = Session::new(Time::ZERO, pass, Config::default());
     let mut sockets = Sockets::new(Token(0));
     let mut drive = |span_ms: std::ops::Range<u64>| {

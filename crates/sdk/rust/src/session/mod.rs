@@ -213,6 +213,11 @@ impl Session {
         self.hedge.forget_stalls();
     }
 
+    /// Takes the last connection that was refused, went silent or broke the protocol, and the reason.
+    pub(crate) fn take_setback(&mut self) -> Option<(ConnId, String)> {
+        self.out.setback.take()
+    }
+
     pub(crate) fn is_standby(&mut self, conn: ConnId) -> bool {
         self.standby.connection(conn).is_some()
     }

@@ -45,6 +45,9 @@ impl Session {
             rest = &joined;
         }
         let (outcome, left) = (self.read_frames(now, conn, &mut rest), rest.len());
+        if outcome.is_err() && !self.is_standby(conn) {
+            self.out.setback = Some((conn, "the edge broke the protocol".into()));
+        }
         if outcome.is_err() || self.playback.is_overfull() {
             self.drop_conn(now, conn);
         } else if let Some(partial) = self.partial(conn) {
@@ -124,7 +127,9 @@ impl Session {
             ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => {
                 self.fail(Failure::BrokenChain { turn: self.received_turns() });
             }
-            ServerMessage::Bye { why, .. } => {
+            ServerMessage::Bye { why, detail } => {
+                let gap = if detail.is_empty() { "" } else { ": " };
+                self.out.setback = Some((conn, format!("{why}{gap}{detail}")));
                 if self.route.closed_by_edge(now, conn, why, &mut self.out) {
                     self.fail(Failure::Closed(why));
                 }

@@ -34,6 +34,7 @@ pub(super) struct Fallback {
     /// When to start TLS. It is `NEVER` while there is no reason to.
     tls_at: Time,
     has_tried_tls: bool,
+    tls_error: Option<io::Error>,
     winner: Option<Box<dyn Stream>>,
 }
 
@@ -47,6 +48,7 @@ impl Fallback {
             began: now,
             tls_at,
             has_tried_tls: false,
+            tls_error: None,
             winner: None,
         }
     }
@@ -61,7 +63,9 @@ impl Fallback {
                 self.winner = self.udp.take().map(|udp| udp as _);
                 return Ok(());
             }
-            Some(Err(error)) if self.has_tried_tls && self.tls.is_none() => return Err(error),
+            Some(Err(error)) if self.tls_error.is_some() => {
+                return Err(self.tls_error.take().unwrap_or(error));
+            }
             Some(Err(_)) if !self.has_tried_tls => (self.udp, self.tls_at) = (None, now),
             Some(Err(_)) => self.udp = None,
             // The edge has asked for a cookie, so the session will wait for this dial and make no
@@ -75,7 +79,7 @@ impl Fallback {
             Ok(true) => self.winner = self.tls.take().map(|tls| tls as _),
             Ok(false) => {}
             Err(error) if self.udp.is_none() => return Err(error),
-            Err(_) => self.tls = None,
+            Err(error) => (self.tls, self.tls_error) = (None, Some(error)),
         }
         Ok(())
     }
@@ -106,6 +110,10 @@ impl Stream for Fallback {
 
     fn take_winner(&mut self) -> Option<Box<dyn Stream>> {
         self.winner.take()
+    }
+
+    fn tls_error(&self) -> Option<&io::Error> {
+        self.tls_error.as_ref()
     }
 
     fn advance(&mut self, now: Time, packet: &mut Vec<u8>) -> io::Result<()> {

@@ -99,6 +99,11 @@ impl Sockets {
         session.tick(now);
         // A socket that fails makes the session dial another, so go round until none does.
         loop {
+            if let Some((conn, why)) = session.take_setback()
+                && let Some(socket) = self.open.iter().find(|socket| socket.conn == conn)
+            {
+                self.last_error = Some(socket.explain(&why));
+            }
             while let Some(effect) = session.next_effect() {
                 self.apply(now, effect, session, dialer);
             }
@@ -321,6 +326,16 @@ impl Socket {
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
             _ => stream.advance(now, packet),
         }
+    }
+
+    /// Adds what the socket knows to the session's reason for giving it up.
+    fn explain(&self, why: &str) -> io::Error {
+        let target = &self.target;
+        io::Error::other(match self.stream.as_ref().map(|stream| stream.tls_error()) {
+            None => format!("{target}: its name has not been resolved"),
+            Some(Some(error)) => format!("{target}: {why} over UDP, and TLS failed: {error}"),
+            Some(None) => format!("{target}: {why}"),
+        })
     }
 
     fn give_up(&self, now: Time, has_failed: bool, context: &mut DialContext, dialer: &mut Dialer) {

@@ -32,6 +32,11 @@ pub(super) trait Stream: Read + Write + Send {
         None
     }
 
+    /// If this is such a race, and TLS has dropped out of it, says why.
+    fn tls_error(&self) -> Option<&io::Error> {
+        None
+    }
+
     /// Tells a transport that has timers of its own the time, before reads and after writes. It
     /// may build packets in `_packet`.
     fn advance(&mut self, _now: Time, _packet: &mut Vec<u8>) -> io::Result<()> {
