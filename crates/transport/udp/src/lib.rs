@@ -15,6 +15,7 @@ mod cipher;
 mod client;
 mod congestion;
 mod loss;
+mod packet_size;
 mod receiver;
 mod redundancy;
 mod sender;

@@ -5,6 +5,7 @@
 
 use crate::Closed;
 use crate::congestion::{RoundTrip, Window};
+use crate::packet_size::PacketSize;
 use crate::receiver::{BUFFER_KEPT, RANGES_MAX};
 use crate::redundancy::{Redundancy, Repeat};
 use crate::wire::{Ack, OVERHEAD_MAX};
@@ -45,9 +46,13 @@ struct Flight {
 }
 
 impl Flight {
+    fn len(&self) -> u64 {
+        self.bytes.end - self.bytes.start
+    }
+
     /// What this packet counts for in the congestion window.
     fn cost(&self) -> usize {
-        (self.bytes.end - self.bytes.start) as usize + OVERHEAD_MAX
+        self.len() as usize + OVERHEAD_MAX
     }
 }
 
@@ -92,6 +97,7 @@ pub struct Sender {
     numbered: u32,
     pub round_trip: RoundTrip,
     window: Window,
+    packet_size: PacketSize,
     duplicate_at: Time,
     probe_at: Time,
     probes: u32,
@@ -114,6 +120,7 @@ impl Sender {
             numbered: 0,
             round_trip: RoundTrip::new(round_trip),
             window: Window::new(),
+            packet_size: PacketSize::default(),
             duplicate_at: Time::NEVER,
             probe_at: Time::NEVER,
             probes: 0,
@@ -206,6 +213,7 @@ impl Sender {
             if flight.number == ack.newest {
                 let held = Duration::from_millis(ack.delay_ms.into());
                 self.round_trip.sample((now - flight.sent).saturating_sub(held));
+                self.packet_size.arrived(now, flight.len());
             }
             self.in_flight -= flight.cost();
             self.window.delivered(flight.cost(), flight.sent, in_flight);
@@ -249,8 +257,10 @@ impl Sender {
         {
             self.in_flight -= flight.cost();
             self.window.lost(now, flight.sent);
+            self.packet_size.lost(now, flight.len());
             self.lost.push_back(flight.bytes);
         }
+        let room = self.packet_size.limit(now, room);
         let mut plan = if let Some((bytes, again)) = self.next_bytes(room) {
             let flight = Flight { number, bytes: bytes.clone(), sent: now };
             self.in_flight += flight.cost();
@@ -274,6 +284,8 @@ impl Sender {
             if self.probes >= PROBES_TO_COLLAPSE {
                 self.window.collapse();
             }
+            // Its size must not be what loses it, or no loss would ever be noticed.
+            let room = room.min(self.packet_size.safe(now));
             Plan::again(self.acked..self.sent.min(self.acked + room), true)
         } else {
             // The other end's window may be closed, and the packet that reopens it may be lost, so

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 /// The largest packet. With IPv6 and UDP headers it is under the 1,280 bytes that every IPv6 path
-/// carries.
+/// carries. `packet_size` deals with the IPv4 paths that carry less.
 pub const PACKET_MAX: usize = 1199;
 
 /// A packet that starts with this byte is for the shard whose number is at [`SHARD_OFFSET`].

@@ -23,6 +23,7 @@ fn every_byte_arrives_once_and_in_order_whatever_the_path_and_the_reader_do() {
             outage: ms(0),
             duplicates: random.f64() * 0.2,
             per_packet: ms(random.u64(0..3)),
+            packet_max: None,
         };
         let mut wire = connected(path, seed);
         let (mut up, mut down) = (Vec::new(), Vec::new());
@@ -130,6 +131,55 @@ fn bulk_data_fills_a_slow_path_without_flooding_it() {
     wire.edge.unsent = wire.noise(1_100_000);
     assert!(wire.until(ms(7000), |wire| wire.player.received.len() == 1_100_000));
     assert!(wire.tally[DOWN].overflowed < 100, "{:?}", wire.tally);
+}
+
+#[test]
+fn bulk_data_crosses_a_path_that_drops_large_packets_and_they_are_used_again_once_it_heals() {
+    for packet_max in [548, 800, 1072] {
+        let path = Path { packet_max: Some(packet_max), ..Path::internet(0.0) };
+        let mut wire = connected(path, 1);
+        let (up, down) = (wire.noise(100_000), wire.noise(400_000));
+        (wire.player.unsent, wire.edge.unsent) = (up.clone(), down.clone());
+        let all_there = |wire: &Wire| wire.player.received == down && wire.edge.received == up;
+        assert!(wire.until(ms(5000), all_there), "with packets of {packet_max}");
+
+        wire.path.packet_max = None;
+        wire.wait(ms(11_000));
+        let before = wire.tally[DOWN].packets;
+        wire.edge.unsent = down;
+        wire.wait(ms(5000));
+        assert!(wire.edge.unsent.is_empty() && wire.tally[DOWN].packets - before < 500);
+    }
+}
+
+#[test]
+fn large_turns_keep_coming_when_their_path_begins_to_drop_large_packets() {
+    for packet_max in [548, 800, 1072] {
+        let mut wire = connected(Path::internet(0.0), 1);
+        let (mut written, mut behind_max) = (Vec::new(), 0);
+        for turn in 0..400 {
+            wire.path.packet_max = (turn >= 50).then_some(packet_max);
+            let len = [60, 650, 1250, 1850][wire.random.usize(..4)];
+            wire.edge.unsent.extend(vec![0; len]);
+            written.push(written.last().unwrap_or(&0) + len);
+            wire.wait(ms(100));
+            let behind = written.iter().filter(|&&end| end > wire.player.received.len());
+            behind_max = behind.count().max(behind_max);
+        }
+        assert!(behind_max <= 15, "{behind_max} turns behind with packets of {packet_max}");
+    }
+}
+
+#[test]
+fn an_outage_in_a_download_does_not_make_its_packets_small() {
+    let mut wire = connected(Path::internet(0.0), 1);
+    wire.edge.unsent = wire.noise(2_200_000);
+    wire.wait(ms(700));
+    wire.path.loss = 1.0;
+    wire.wait(ms(300));
+    wire.path.loss = 0.0;
+    assert!(wire.until(ms(60_000), |wire| wire.player.received.len() == 2_200_000));
+    assert!(wire.tally[DOWN].packets < 2400, "{:?}", wire.tally);
 }
 
 #[test]

@@ -117,6 +117,8 @@ pub struct Path {
     pub duplicates: f64,
     /// The time that a full packet takes at the bottleneck, whose queue holds 100 ms of them.
     pub per_packet: Duration,
+    /// Longer packets are dropped.
+    pub packet_max: Option<usize>,
 }
 
 impl Path {
@@ -209,6 +211,9 @@ impl<C: ClientEnd, S: ServerEnd> Wire<C, S> {
         let tally = &mut self.tally[direction];
         tally.packets += 1;
         tally.bytes += packet.len() as u64;
+        if self.path.packet_max.is_some_and(|max| packet.len() > max) {
+            return;
+        }
         if tally.busy_until - self.now > ms(100) {
             tally.overflowed += 1;
             return;
