@@ -62,6 +62,10 @@ pub(crate) const EDGES_MAX: usize = 16;
 /// How much longer a client may stay with a silent edge while its standby is pushing turns. That
 /// machine's whole crowd would otherwise move in one period, and delay everybody else.
 const RESPITE_MS: Range<u64> = 0..300;
+/// After an outage both ways, what waited during it has this long to be acknowledged.
+const REVIVAL_GRACE: Duration = ms(2500);
+/// A congested edge loses packets on their way in, so it is this many times as slow to acknowledge.
+const UNHEARD_PATIENCES: u32 = 5;
 const SLACK_MIN: Duration = ms(50);
 const SLACK_PART_MAX: Duration = ms(300);
 
@@ -83,6 +87,8 @@ pub(crate) struct Conn {
     pub partial: Vec<u8>,
     dialed: Time,
     heard: Time,
+    /// When it last spoke after it had counted as silent.
+    revived: Option<Time>,
     /// This silence's draw from `RESPITE_MS`, or zero.
     respite: Duration,
     /// When an attempt is given up.
@@ -118,7 +124,9 @@ pub(crate) struct Route {
     silence: Duration,
     /// How much longer than usual the current edge may be silent, because it is congested.
     pub patience: Duration,
-    /// The same, because it may be sending a snapshot, which a move would begin again.
+    /// From when the transport takes the current edge not to hear this client.
+    pub unheard_from: Time,
+    /// How much longer the current edge may be silent, because it may be sending a snapshot, which a move would begin again.
     pub download_patience: Duration,
     interrupted: bool,
     backed_off: bool,
@@ -144,6 +152,7 @@ impl Route {
             first_rejection: None,
             silence: Duration::ZERO,
             patience: Duration::ZERO,
+            unheard_from: Time::NEVER,
             download_patience: Duration::ZERO,
             interrupted: true,
             backed_off: false,
@@ -215,8 +224,12 @@ impl Route {
 
     pub fn heard(&mut self, now: Time, id: ConnId) {
         let is_attempt = !self.is_current(id);
+        let was_silent = self.current.as_ref().is_some_and(|conn| now >= self.silent_at(conn));
         let Some(conn) = self.conn(id) else { return };
         (conn.heard, conn.respite) = (now, Duration::ZERO);
+        if was_silent && !is_attempt {
+            conn.revived = Some(now);
+        }
         if is_attempt {
             // What comes on a former standby may have been asked for before its `Hello`.
             if !conn.was_standby {
@@ -254,7 +267,7 @@ impl Route {
             self.next_edge = at + 1;
         }
         self.edges.iter_mut().for_each(|edge| edge.rejected = false);
-        (self.current, self.silence) = (Some(winner), silence);
+        (self.current, self.silence, self.unheard_from) = (Some(winner), silence, Time::NEVER);
         (self.first_rejection, self.interrupted, self.next_dial) = (None, false, Time::ZERO);
         if !self.expects_turn {
             self.count_from(now);
@@ -379,8 +392,23 @@ impl Route {
         }
     }
 
-    /// The time at which `conn` will have been silent for long enough to count as dead.
+    /// The time at which the current connection will count as dead, in either direction.
     fn due(&self, conn: &Conn) -> Time {
+        self.silent_at(conn).min(self.unheard_at(conn))
+    }
+
+    fn unheard_at(&self, conn: &Conn) -> Time {
+        let from =
+            conn.revived.map_or(self.unheard_from, |at| self.unheard_from.max(at + REVIVAL_GRACE));
+        from + UNHEARD_PATIENCES * self.patience + self.download_patience
+    }
+
+    /// Whether the current edge's turns may be coming, but nothing of this client's gets there.
+    pub fn is_unheard(&self, now: Time) -> bool {
+        self.current.as_ref().is_some_and(|conn| now >= self.unheard_at(conn))
+    }
+
+    fn silent_at(&self, conn: &Conn) -> Time {
         let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
         let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
         conn.heard + self.silence + self.patience + self.download_patience + conn.respite + slack
@@ -394,7 +422,7 @@ impl Route {
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
-        self.current.as_ref().is_some_and(|conn| now >= self.due(conn))
+        self.current.as_ref().is_some_and(|conn| now >= self.silent_at(conn))
     }
 
     /// Whether the attempts so far have run alone for long enough.
@@ -438,7 +466,8 @@ impl Route {
         match &self.current {
             Some(conn) if now >= self.due(conn) => {
                 if !self.interrupted {
-                    out.setback = Some((conn.id, "the edge went silent".into()));
+                    let why = if self.is_silent(now) { "went silent" } else { "does not hear us" };
+                    out.setback = Some((conn.id, format!("the edge {why}")));
                 }
                 self.interrupt(now, out);
             }
@@ -484,6 +513,10 @@ impl Route {
         let expires = now + ANSWER_TIMEOUT;
         let attempt = Conn { partial, round_trip, expires, was_standby: true, ..attempt };
         self.begin(now, attempt, ticket, out);
+        // The fault is probably near the client then, so the standby is not heard either.
+        if self.is_unheard(now) {
+            self.next_dial = now + STAGGER;
+        }
     }
 
     /// Until when a standby may be taking over, so that the game is not told of an interruption.
@@ -531,6 +564,7 @@ impl Conn {
             partial: Vec::new(),
             dialed: now,
             heard: now,
+            revived: None,
             respite: Duration::ZERO,
             expires: now + CONNECT_TIMEOUT,
             round_trip: None,

@@ -27,6 +27,10 @@ const KEEP_ALIVE_AFTER: Duration = Duration::from_secs(6);
 /// How often a client asks again while it hears nothing.
 const KEEP_ALIVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
+/// An end is unheard once its bytes have waited this long and three round trips for an
+/// acknowledgement, if the other end's packets were still coming when half of this had passed.
+const UNHEARD_AFTER: Duration = Duration::from_secs(1);
+
 /// This many packets at the start ask for an immediate acknowledgement. They carry the hello and
 /// its answer, and no later turn would reveal their loss.
 const HURRIED_PACKETS: u32 = 2;
@@ -174,6 +178,13 @@ impl Channel {
     /// The smoothed round-trip time.
     pub fn round_trip(&self) -> Duration {
         self.sender.round_trip.smoothed
+    }
+
+    /// From when the other end, though it is heard, should be taken not to hear this one.
+    pub fn unheard_from(&self) -> Time {
+        let since = self.sender.waiting_since;
+        let was_heard = self.newest.1 >= since + UNHEARD_AFTER / 2;
+        if was_heard { since + UNHEARD_AFTER + self.round_trip() * 3 } else { Time::NEVER }
     }
 
     /// Whether the server is congested, as far as this end knows.

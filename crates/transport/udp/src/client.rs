@@ -86,6 +86,12 @@ impl Client {
         matches!(&self.state, State::Open(open) if open.channel.is_congested())
     }
 
+    /// From when the server should be taken not to hear this client, unless an acknowledgement comes
+    /// first. It is `NEVER` while nothing waits for one, or if the server has gone silent too.
+    pub fn unheard_from(&self) -> Time {
+        if let State::Open(open) = &self.state { open.channel.unheard_from() } else { Time::NEVER }
+    }
+
     /// Why the connection is over, or `None` while it is open or being made.
     pub fn closed(&self) -> Option<Closed> {
         match &self.state {

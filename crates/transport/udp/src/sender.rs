@@ -101,6 +101,8 @@ pub struct Sender {
     duplicate_at: Time,
     probe_at: Time,
     probes: u32,
+    /// Since when bytes that were sent have waited with no more of the stream acknowledged.
+    pub waiting_since: Time,
 }
 
 impl Sender {
@@ -124,6 +126,7 @@ impl Sender {
             duplicate_at: Time::NEVER,
             probe_at: Time::NEVER,
             probes: 0,
+            waiting_since: Time::NEVER,
         }
     }
 
@@ -194,6 +197,9 @@ impl Sender {
             self.buffer.shrink_to(BUFFER_KEPT);
             self.duplicate_at = Time::NEVER;
         }
+        if ack.through > self.acked {
+            self.waiting_since = if ack.through < self.sent { now } else { Time::NEVER };
+        }
         let progress = ack.through > self.acked || ack.newest > self.arrived;
         (self.acked, self.arrived) = (ack.through, self.arrived.max(ack.newest.min(self.numbered)));
         self.limit = self.limit.max(ack.through - u64::from(ack.unread) + self.capacity as u64);
@@ -263,6 +269,7 @@ impl Sender {
         let room = self.packet_size.limit(now, room);
         let mut plan = if let Some((bytes, again)) = self.next_bytes(room) {
             let flight = Flight { number, bytes: bytes.clone(), sent: now };
+            self.waiting_since = self.waiting_since.min(now);
             self.in_flight += flight.cost();
             self.flights.push_back(flight);
             if again {

@@ -234,9 +234,27 @@ impl Session {
         self.route.patience = if is_congested { CONGESTED_PATIENCE } else { Duration::ZERO };
     }
 
+    /// Says from when the edge of that connection should be taken not to hear this client, or `NEVER`.
+    /// The session then moves, though turns keep coming. Only UDP needs this: a stream would stop.
+    pub fn set_unheard_from(&mut self, at: Time) {
+        self.route.unheard_from = at;
+    }
+
+    pub(crate) fn is_unheard(&self, now: Time) -> bool {
+        self.route.is_unheard(now)
+    }
+
+    /// Whether the edge has gone silent, though it has said that it has more turns.
+    pub(crate) fn is_starved(&self, now: Time) -> bool {
+        self.route.is_silent(now) && self.head > self.received_turns() && self.wants_bytes()
+    }
+
     /// Whether the next `tick` will ask the standby for a turn, or take an edge for dead.
     pub(crate) fn is_about_to_raise_an_alarm(&self, now: Time) -> bool {
-        self.route.is_silent(now) || self.route.is_time_to_race(now) || now >= self.hedge_deadline()
+        self.route.is_silent(now)
+            || self.route.is_unheard(now)
+            || self.route.is_time_to_race(now)
+            || now >= self.hedge_deadline()
     }
 
     /// Runs the timers. Call it at `deadline`, after passing in whatever has been received.

@@ -13,7 +13,7 @@ pub use dialer::{Dialer, Transport};
 
 use crate::{ConnId, Effect, Session};
 use dialer::{DialContext, Target};
-use ironfield_protocol::{EdgeAddress, Time};
+use ironfield_protocol::{EdgeAddress, Time, TurnNumber};
 use mio::Token;
 use mio::event::Event;
 use std::io::{self, ErrorKind};
@@ -36,6 +36,11 @@ struct Socket {
     connected: bool,
     /// When it connected, if that was over UDP and it has brought no byte since.
     mute_since: Option<Time>,
+    /// How many turns the session had when this was dialled, and whether it has since been counted as stalled.
+    turns_before: TurnNumber,
+    has_stalled: bool,
+    /// Whether it was dialled while UDP was shunned.
+    is_tls_only: bool,
     /// Whether there has been an event since the socket last had nothing to read.
     awake: bool,
     /// When the stream next needs attention. Until then it is left alone, so that an idle standby
@@ -93,9 +98,13 @@ impl Sockets {
             socket.connect(now, context, session, dialer)?;
             socket.read(now, context, session, &mut dialer.buffer)
         });
-        let current = self.open.iter().find(|socket| session.is_current(socket.conn));
-        let stream = current.and_then(|socket| socket.stream.as_ref());
+        let current = self.open.iter_mut().find(|socket| session.is_current(socket.conn));
+        let stream = current.as_ref().and_then(|socket| socket.stream.as_ref());
         session.set_congested(stream.is_some_and(|stream| stream.is_congested()));
+        session.set_unheard_from(stream.map_or(Time::NEVER, |stream| stream.unheard_from()));
+        if let Some(socket) = current {
+            socket.note_stall(now, session, &mut self.context);
+        }
         session.tick(now);
         // A socket that fails makes the session dial another, so go round until none does.
         loop {
@@ -214,6 +223,9 @@ impl Sockets {
             stream,
             connected: false,
             mute_since: None,
+            turns_before: session.received_turns(),
+            has_stalled: false,
+            is_tls_only: self.context.udp.is_shunned(now),
             awake: false,
             due: now,
             unsent: Vec::new(),
@@ -328,6 +340,19 @@ impl Socket {
         }
     }
 
+    /// Counts it against UDP if the session's connection is not heard, or has gone silent without ever
+    /// bringing a turn.
+    fn note_stall(&mut self, now: Time, session: &Session, context: &mut DialContext) {
+        let is_unheard = session.is_unheard(now);
+        let is_barren = session.received_turns() == self.turns_before && session.is_starved(now);
+        if (is_unheard || is_barren)
+            && self.stream.as_ref().is_some_and(|stream| stream.is_udp())
+            && !std::mem::replace(&mut self.has_stalled, true)
+        {
+            context.udp.stalled(now, is_unheard);
+        }
+    }
+
     /// Adds what the socket knows to the session's reason for giving it up.
     fn explain(&self, why: &str) -> io::Error {
         let target = &self.target;
@@ -344,6 +369,9 @@ impl Socket {
         }
         if !self.connected {
             dialer.unanswered(&self.target);
+            if self.is_tls_only {
+                context.udp.stop_shunning();
+            }
         }
     }
 }

@@ -27,6 +27,11 @@ pub(super) trait Stream: Read + Write + Send {
         false
     }
 
+    /// From when the edge should be taken not to hear this end, though it is heard itself.
+    fn unheard_from(&self) -> Time {
+        Time::NEVER
+    }
+
     /// If this was a race between transports, gives the one that connected, to be used in its place.
     fn take_winner(&mut self) -> Option<Box<dyn Stream>> {
         None

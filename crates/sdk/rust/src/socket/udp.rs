@@ -128,6 +128,10 @@ impl Stream for Udp {
         self.client.is_congested()
     }
 
+    fn unheard_from(&self) -> Time {
+        self.client.unheard_from()
+    }
+
     fn advance(&mut self, now: Time, packet: &mut Vec<u8>) -> io::Result<()> {
         self.now = now;
         if std::mem::take(&mut self.awake) {

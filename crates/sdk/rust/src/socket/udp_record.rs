@@ -2,7 +2,8 @@
 //!
 //! A silent edge may be dead, busy, or behind a firewall that drops UDP. Only in the last case does
 //! TLS help. In the others it doubles the dials of thousands of clients just when the servers are
-//! struggling. So TLS is tried only when UDP has brought nothing from any edge for a while.
+//! struggling. So TLS is tried only when UDP has brought nothing from any edge for a while, or when it
+//! has brought bytes and then stalled, which no dead edge explains.
 
 use ironfield_protocol::Time;
 use std::time::Duration;
@@ -16,6 +17,14 @@ const PATIENCE_ONCE_HEARD: Duration = Duration::from_secs(2);
 /// A connection that brings nothing for this long after its handshake has been cut short. An edge
 /// answers any first message at once.
 const CUT_SHORT_AFTER: Duration = Duration::from_secs(2);
+
+/// After a connection was not heard, dials race for this long, though its turns keep coming.
+const UNHEARD_RACE_FOR: Duration = Duration::from_secs(5);
+
+/// If two connections stall within the first of these, UDP gets through a handshake and little more.
+/// It would win every race, so it is left out for the second, or until a dial over TLS fails.
+const STALLS_WITHIN: Duration = Duration::from_secs(10);
+const SHUNNED_FOR: Duration = Duration::from_secs(600);
 
 /// How to dial an edge that offers both transports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,13 +42,18 @@ pub(super) struct UdpRecord {
     race_from: Option<Time>,
     /// Whether a connection was cut short. UDP would win a race, so the next dial leaves it out.
     was_cut_short: bool,
+    stalled_at: Option<Time>,
+    races_until: Time,
+    shunned_until: Time,
 }
 
 impl UdpRecord {
     pub fn plan(&mut self, now: Time) -> Plan {
-        if std::mem::take(&mut self.was_cut_short) {
+        if std::mem::take(&mut self.was_cut_short) || self.is_shunned(now) {
             Plan::Tls
-        } else if now >= *self.race_from.get_or_insert(now + PATIENCE_AT_FIRST) {
+        } else if now >= *self.race_from.get_or_insert(now + PATIENCE_AT_FIRST)
+            || now < self.races_until
+        {
             Plan::Race
         } else {
             Plan::Udp
@@ -48,12 +62,32 @@ impl UdpRecord {
 
     /// Whether UDP has brought bytes lately. Ask only once the session has joined.
     pub fn is_working(&self, now: Time) -> bool {
-        !self.was_cut_short && self.race_from.is_some_and(|at| now < at)
+        !self.was_cut_short
+            && now >= self.races_until.max(self.shunned_until)
+            && self.race_from.is_some_and(|at| now < at)
     }
 
     /// Notes that a UDP connection has brought bytes.
     pub fn heard(&mut self, now: Time) {
         (self.race_from, self.was_cut_short) = (Some(now + PATIENCE_ONCE_HEARD), false);
+    }
+
+    /// Notes that a UDP connection which was welcomed is not heard, or has gone silent before any turn.
+    pub fn stalled(&mut self, now: Time, is_unheard: bool) {
+        if is_unheard {
+            self.races_until = now + UNHEARD_RACE_FOR;
+        }
+        if self.stalled_at.replace(now).is_some_and(|at| now - at < STALLS_WITHIN) {
+            self.shunned_until = now + SHUNNED_FOR;
+        }
+    }
+
+    pub fn is_shunned(&self, now: Time) -> bool {
+        now < self.shunned_until
+    }
+
+    pub fn stop_shunning(&mut self) {
+        self.shunned_until = Time::ZERO;
     }
 
     /// Notes that a UDP connection has ended without bringing a byte, `age` after its handshake.

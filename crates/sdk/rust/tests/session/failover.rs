@@ -269,3 +269,17 @@ fn a_client_that_is_not_reading_does_not_blame_the_edge_and_pings_when_silent() 
     rig.wait(300);
     assert_eq!((rig.conns.len(), rig.conns[0].messages().len() - before), (1, 2));
 }
+
+#[test]
+fn inputs_that_waited_out_an_outage_get_time_to_be_acknowledged() {
+    let mut rig = Rig::playing(5);
+    rig.wait(1200);
+    rig.session.set_unheard_from(rig.now);
+    rig.say(0, ServerMessage::Alive);
+    rig.hang_up(1);
+    let before = rig.conns.len();
+    rig.live(0, 24);
+    assert_eq!(rig.conns.len(), before);
+    rig.live(0, 2);
+    assert_eq!(rig.conns.len(), before + 1);
+}

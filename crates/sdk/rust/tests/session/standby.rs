@@ -4,6 +4,7 @@ use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessa
 use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{NodeId, Pass, Seat};
+use std::time::Duration;
 
 const PRIMARY: usize = 0;
 const STANDBY: usize = 1;
@@ -120,6 +121,16 @@ fn a_standby_that_is_slow_to_welcome_is_kept_while_other_edges_are_tried() {
     assert_eq!((rig.conns[2].node, &rig.notices[..]), (3, &[Notice::Interrupted][..]));
     rig.wait(1700);
     assert!(rig.conns[STANDBY].open);
+}
+
+#[test]
+fn a_player_that_is_not_heard_tries_its_standby_and_soon_a_new_connection() {
+    let mut rig = with_standby();
+    rig.session.set_unheard_from(rig.now + Duration::from_millis(150));
+    rig.live(PRIMARY, 2);
+    assert!(matches!(rig.conns[STANDBY].messages().last(), Some(ClientMessage::Hello { .. })));
+    rig.live(PRIMARY, 2);
+    assert_eq!((rig.conns.len(), rig.conns[PRIMARY].open), (3, true));
 }
 
 #[test]

@@ -85,6 +85,8 @@ impl UdpSockets {
     /// there was one, in which case the session may have more effects.
     pub fn flush(&mut self, session: &mut Session, world: &mut World) -> bool {
         self.open.iter_mut().for_each(|socket| socket.flush(world));
+        let current = self.open.iter().find(|socket| session.is_current(socket.conn));
+        session.set_unheard_from(current.map_or(Time::NEVER, |it| it.client.unheard_from()));
         let is_over = |it: &mut UdpSocket| it.is_refused || it.client.closed().is_some();
         let over: Vec<_> = self.open.extract_if(.., is_over).collect();
         over.iter().for_each(|socket| session.closed(world.events.now, socket.conn));

@@ -1,0 +1,158 @@
+//! UDP that works only in part, against edges that are played by hand. The clock is simulated.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use ironfield_client::{Config, Dialer, Session, Sockets, Transport, Trust};
+use ironfield_protocol::api::Pass;
+use ironfield_protocol::client::{ServerMessage, Welcome};
+use ironfield_protocol::turn::{Turn, TurnWriter};
+use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
+use ironfield_transport_udp::{Event, Handle, Server, ServerConfig, public_key};
+use mio::{Events, Poll, Token};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::time::Duration;
+
+const SECRET: [u8; 32] = [42; 32];
+
+/// A player, and one server that stands for all three of its edges. It welcomes whoever dials over
+/// UDP, and only notes who dials TLS.
+struct Rig {
+    now: Time,
+    session: Session,
+    sockets: Sockets,
+    dialer: Dialer,
+    poll: Poll,
+    udp: UdpSocket,
+    server: Server,
+    tls: TcpListener,
+    tls_dials: Vec<TcpStream>,
+    welcomed: Vec<Handle>,
+    link: Link,
+    hears: bool,
+    speaks: bool,
+    sends_turns: bool,
+}
+
+impl Rig {
+    fn new() -> Rig {
+        let udp = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let tls = TcpListener::bind("127.0.0.1:0").unwrap();
+        udp.set_nonblocking(true).and(tls.set_nonblocking(true)).unwrap();
+        let edge = |node| EdgeAddress {
+            node: NodeId(node),
+            udp: Some(udp.local_addr().unwrap().to_string()),
+            tls: Some(tls.local_addr().unwrap().to_string()),
+            ..EdgeAddress::default()
+        };
+        let (seat, edges) = (Some(Seat(0)), [1, 2, 3].map(edge).into());
+        let pass = Pass { match_id: MatchId::default(), seat, ticket: "T".into(), edges };
+        let authority = rcgen::generate_simple_self_signed(["a".into()]).unwrap().cert.pem();
+        let (tag, key) = ("IRONFIELD DATAGRAM KEY", BASE64_STANDARD.encode(public_key(&SECRET)));
+        let pem = format!("{authority}-----BEGIN {tag}-----\n{key}\n-----END {tag}-----");
+        let (poll, trust) = (Poll::new().unwrap(), Trust::from_pem(pem).unwrap());
+        let secrets = vec![SECRET];
+        let config = ServerConfig { secrets, node: 1, shard: 0, shards: 1, connections_max: 64 };
+        let options = Config { from_seed: true, standby: false, ..Config::default() };
+        Rig {
+            now: Time::ZERO,
+            session: Session::new(Time::ZERO, pass, options),
+            sockets: Sockets::new(Token(0)),
+            dialer: Dialer::new(poll.registry(), Transport::Auto, trust).unwrap(),
+            poll,
+            udp,
+            server: Server::new(config).unwrap(),
+            tls,
+            tls_dials: Vec::new(),
+            welcomed: Vec::new(),
+            link: Link::genesis(&MatchSpec::default()),
+            hears: true,
+            speaks: true,
+            sends_turns: true,
+        }
+    }
+
+    fn say(&mut self, handle: Handle, message: &ServerMessage) {
+        let mut bytes = Vec::new();
+        frame::put(&mut bytes, message);
+        self.server.write(handle, &bytes);
+    }
+
+    /// Plays for so many periods of 100 ms.
+    fn play(&mut self, periods: u32) {
+        for _ in 0..periods {
+            if let Some(&handle) = self.welcomed.last().filter(|_| self.sends_turns) {
+                let mut turn = Vec::new();
+                TurnWriter::new(&mut turn, self.session.received_turns()).finish(self.link);
+                self.link = Turn::parse(&turn).unwrap().link();
+                self.say(handle, &ServerMessage::Turn(&turn));
+            }
+            (0..20).for_each(|_| self.step());
+        }
+    }
+
+    /// Loopback has usually delivered a packet by the time that its sender returns. The short wait is
+    /// for when it has not.
+    fn step(&mut self) {
+        self.now += Duration::from_millis(5);
+        let (now, mut packet) = (self.now, vec![0; 2048]);
+        while let Ok((len, from)) = self.udp.recv_from(&mut packet) {
+            if self.hears {
+                self.server.receive(now, from, &packet[..len]);
+            }
+        }
+        while let Some(caller) = self.server.next_caller() {
+            self.server.answer(now, caller);
+        }
+        while let Some(event) = self.server.next_event() {
+            let Event::Opened(handle) = event else { continue };
+            let (spec, seat) = (MatchSpec::default(), Some(Seat(0)));
+            let welcome = Welcome { spec, seat, head: 1, first_seq: 0, silence_ms: 400 };
+            self.say(handle, &ServerMessage::Welcome(welcome));
+            self.welcomed.push(handle);
+        }
+        packet.clear();
+        while self.speaks
+            && let Some(to) = self.server.transmit(now, &mut packet)
+        {
+            self.udp.send_to(&std::mem::take(&mut packet), to.client).unwrap();
+        }
+        let mut events = Events::with_capacity(4);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        events.iter().for_each(|event| self.sockets.on_event(event));
+        self.sockets.drive(now, &mut self.session, &mut self.dialer);
+        self.tls_dials.extend(self.tls.accept().ok().map(|(socket, _)| socket));
+    }
+}
+
+#[test]
+fn a_player_whose_udp_is_not_heard_dials_tls_and_loses_no_turn_meanwhile() {
+    let mut rig = Rig::new();
+    rig.play(20);
+    let before = rig.session.received_turns();
+    rig.hears = false;
+    rig.session.send(rig.now, b"move").unwrap();
+    rig.play(9);
+    assert!(rig.tls_dials.is_empty());
+    rig.play(5);
+    assert_eq!((rig.tls_dials.len(), rig.session.received_turns()), (1, before + 14));
+}
+
+#[test]
+fn a_dead_edge_is_not_taken_for_one_that_does_not_hear() {
+    let mut rig = Rig::new();
+    rig.play(20);
+    (rig.hears, rig.speaks) = (false, false);
+    rig.session.send(rig.now, b"move").unwrap();
+    rig.play(17);
+    assert!(rig.tls_dials.is_empty());
+}
+
+#[test]
+fn a_client_whose_udp_connections_stall_after_their_welcome_turns_to_tls() {
+    let mut rig = Rig::new();
+    rig.sends_turns = false;
+    rig.play(15);
+    assert_eq!((rig.welcomed.len(), rig.tls_dials.len()), (2, 1));
+    // TLS is not answered, so UDP gets another chance.
+    rig.play(10);
+    assert!(rig.welcomed.len() > 2);
+}
