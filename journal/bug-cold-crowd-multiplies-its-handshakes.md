@@ -14,7 +14,7 @@ The TypeScript SDK also closed a standby that had not answered its `Hello` in 90
 ## Fix
 
 Both SDKs and the protocol race only once a turn is 1.4 s late, or sooner on a long path, so that P8 (failover within 2 s) still holds if the
-next edge is dead too. An edge that has answered is left alone for another second. Once a turn is 2 s late, an attempt that connects gets 2 s.
+next edge is dead too. An edge that has answered, over any transport, is left alone for another second. Once a turn is 2 s late, an attempt that connects gets 2 s.
 
 ## Test
 

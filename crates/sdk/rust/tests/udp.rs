@@ -8,6 +8,7 @@ use ironfield_protocol::turn::{Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use ironfield_transport_udp::{Event, Handle, Server, ServerConfig, public_key};
 use mio::{Events, Poll, Token};
+use std::io::Write;
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
@@ -155,4 +156,14 @@ fn a_client_whose_udp_connections_stall_after_their_welcome_turns_to_tls() {
     // TLS is not answered, so UDP gets another chance.
     rig.play(10);
     assert!(rig.welcomed.len() > 2);
+}
+
+#[test]
+fn a_busy_edge_that_has_begun_to_answer_the_fallback_is_not_given_up() {
+    let mut rig = Rig::new();
+    rig.sends_turns = false;
+    rig.play(15);
+    rig.tls_dials[0].write_all(&[22]).unwrap();
+    rig.play(8);
+    assert_eq!((rig.welcomed.len(), rig.tls_dials.len()), (2, 1));
 }

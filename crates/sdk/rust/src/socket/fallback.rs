@@ -102,6 +102,7 @@ impl Stream for Fallback {
 
     fn is_answered(&self) -> bool {
         self.udp.as_ref().is_some_and(|udp| udp.is_answered())
+            || self.tls.as_ref().is_some_and(|tls| tls.is_answered())
     }
 
     fn is_connected(&mut self) -> io::Result<bool> {
