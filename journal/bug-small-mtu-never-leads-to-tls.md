@@ -14,7 +14,7 @@ Both ends retransmitted at full size for ever. The small `Welcome` got through, 
 
 A probe has a size that is known to pass. After three losses that their size may explain, an end sends only packets of 548 bytes for 10 s.
 The server does so by itself, which cures games that have shipped. If even those do not pass, the client
-[counts its connections' stalls](bug-one-way-udp-keeps-its-edge.md) and turns to TLS.
+[counts its connections' stalls](bug-one-way-udp-keeps-its-edge.md) and turns to TLS. With an MTU of 400, that cost a live player one gap of 5.5 s.
 
 ## Test
 
