@@ -48,6 +48,15 @@ impl TicketKeys {
         TicketKeys { signing, also_accepted }
     }
 
+    /// Whether these keys accept every ticket that `earlier` did.
+    pub fn include(&self, earlier: &TicketKeys) -> bool {
+        earlier.accepted().all(|key| self.accepted().any(|it| it == key))
+    }
+
+    fn accepted(&self) -> impl Iterator<Item = &[u8; 32]> {
+        std::iter::once(&self.signing).chain(&self.also_accepted)
+    }
+
     /// The string that a client is given for `ticket`.
     pub fn sign(&self, ticket: &Ticket) -> String {
         let mut bytes = Vec::new();
@@ -61,9 +70,8 @@ impl TicketKeys {
     pub fn verify(&self, text: &str, now_unix_s: u64) -> Result<Ticket, CloseReason> {
         let bytes = BASE64.decode(text).map_err(|_| CloseReason::BadTicket)?;
         let (claims, mac) = bytes.split_last_chunk::<32>().ok_or(CloseReason::BadTicket)?;
-        let mut keys = std::iter::once(&self.signing).chain(&self.also_accepted);
         // Comparing with a `blake3::Hash` takes constant time.
-        if !keys.any(|key| blake3::keyed_hash(key, claims) == *mac) {
+        if !self.accepted().any(|key| blake3::keyed_hash(key, claims) == *mac) {
             return Err(CloseReason::BadTicket);
         }
         let ticket: Ticket = frame::decode(claims).map_err(|_| CloseReason::BadTicket)?;

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 pub struct Account(MatchId, Seat, PassGeneration);
 
 impl Account {
-    /// A spectator has none, since it can make the leader do nothing.
+    /// A spectator has none, since what it asks of the leader is dropped when it goes.
     pub fn of(ticket: &Ticket) -> Option<Account> {
         let Grant::Seat(seat) = ticket.grant else { return None };
         Some(Account(ticket.match_id, seat, ticket.generation))

@@ -109,6 +109,8 @@ pub struct Feed {
     /// For each seat, the newest generation of passes that this edge has heard of. The seat's
     /// player and standby here, if it has them, have tickets of exactly that generation.
     pub pass_generations: [PassGeneration; SEATS],
+    /// The same, but heard from a host and not only read in a ticket.
+    pub confirmed_generations: [PassGeneration; SEATS],
     /// The spectators, by the serial number in their ticket.
     pub views: FxHashMap<u64, ConnId>,
     /// Clients that can go no further until the host answers.
@@ -140,6 +142,7 @@ impl Feed {
             players: [None; SEATS],
             standbys: [None; SEATS],
             pass_generations: Default::default(),
+            confirmed_generations: Default::default(),
             views: FxHashMap::default(),
             waiters: BTreeSet::new(),
             snapshot_lookups: SnapshotLookups::default(),
@@ -305,6 +308,10 @@ impl Feeds {
     /// Returns a number that is greater than every key in use.
     pub fn span(&self) -> usize {
         self.feeds.capacity()
+    }
+
+    pub fn keys(&self) -> Vec<FeedKey> {
+        self.by_match.values().copied().collect()
     }
 
     pub fn contains(&self, key: FeedKey) -> bool {

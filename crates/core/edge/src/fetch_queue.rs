@@ -1,10 +1,11 @@
 //! The queue of pages and snapshot parts that an edge needs from one host. Only a few are requested
 //! at a time, because live turns share the upstream connection and would wait behind the answers.
 
+use crate::ConnId;
 use crate::upstream::ANSWER_TIMEOUT;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{PackedDigest, Time, TurnNumber};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
 /// The most fetches that may be unanswered, for players and for spectators. At worst, their answers
@@ -36,12 +37,20 @@ impl Fetch {
     }
 }
 
+/// A client that needs a fetch. Connections' ids are used again, so it has the time when it joined.
+#[derive(Clone, Copy)]
+pub struct Asker {
+    pub conn: ConnId,
+    pub since: Time,
+}
+
 #[derive(Default)]
 struct Queue {
     waiting: VecDeque<Fetch>,
     in_flight: Vec<(Fetch, Time)>,
-    /// Every fetch that is waiting or in flight, so that clients who need the same one share it.
-    known: FxHashSet<Fetch>,
+    /// Every fetch that is waiting or in flight, so that clients who need the same one share it,
+    /// and the last of those to ask. The later parts of a snapshot are the edge's own.
+    known: FxHashMap<Fetch, Option<Asker>>,
 }
 
 /// One host's fetches, with a queue for players and another for spectators.
@@ -53,9 +62,9 @@ pub struct FetchQueue {
 const URGENCIES: [Urgency; 2] = [Urgency::Player, Urgency::Spectator];
 
 impl FetchQueue {
-    pub fn add(&mut self, fetch: Fetch, urgency: Urgency) {
+    pub fn add(&mut self, fetch: Fetch, urgency: Urgency, asker: Option<Asker>) {
         let queue = &mut self.queues[urgency as usize];
-        if queue.waiting.len() < WAITING_MAX && queue.known.insert(fetch) {
+        if queue.waiting.len() < WAITING_MAX && queue.known.insert(fetch, asker).is_none() {
             queue.waiting.push_back(fetch);
         }
     }
@@ -89,16 +98,20 @@ impl FetchQueue {
 
     /// Returns the next request to send, taking players' first. Unless `limited`, there is no limit
     /// on how many are in flight.
+    ///
+    /// A fetch whose asker has gone is dropped, or one pass could fill the queue by coming and going.
+    /// Anybody else who needs it asks again at the next sweep.
     pub fn next(
         &mut self,
         now: Time,
         limited: bool,
         is_open: impl Fn(FeedId) -> bool,
+        is_present: impl Fn(Asker) -> bool,
     ) -> Option<ToHost<'static>> {
         for (queue, urgency) in self.queues.iter_mut().zip(URGENCIES) {
             while !limited || queue.in_flight.len() < IN_FLIGHT_MAX[urgency as usize] {
                 let Some(fetch) = queue.waiting.pop_front() else { break };
-                if is_open(fetch.feed()) {
+                if is_open(fetch.feed()) && queue.known[&fetch].is_none_or(&is_present) {
                     queue.in_flight.push((fetch, now));
                     return Some(fetch.message(urgency));
                 }

@@ -53,7 +53,7 @@ impl Edge {
             // A follower that relays a feed's turns tells of its revocations too.
             ToEdge::Revoked { feed, seat, below } => {
                 if let Some(key) = self.feeds.of_id(feed) {
-                    self.revoke_below(now, key, seat, below);
+                    self.on_revoked(now, key, seat, below);
                 }
                 return Ok(());
             }
@@ -276,7 +276,7 @@ impl Edge {
         let urgency = self.upstream(route).fetches.answered(Fetch::Part { feed, name, offset });
         match self.snapshots.add_part(name, offset, bytes) {
             Added::NeedsMore(offset) => {
-                self.upstream(route).fetches.add(Fetch::Part { feed, name, offset }, urgency);
+                self.upstream(route).fetches.add(Fetch::Part { feed, name, offset }, urgency, None);
             }
             Added::Completed => {
                 self.counts.snapshots_received += 1;

@@ -149,10 +149,13 @@ impl Edge {
         }
     }
 
-    /// Replaces the keys that verify tickets. A ticket is checked only once, at `Hello`, so this
-    /// disturbs nobody who is connected.
-    pub fn set_keys(&mut self, keys: TicketKeys) {
-        self.keys = keys;
+    /// Replaces the keys that verify tickets. A ticket is checked only once, at `Hello`, so those who
+    /// are connected stay, unless a key has been retired and they could outlast a reissue.
+    pub fn set_keys(&mut self, now: Time, keys: TicketKeys) {
+        let earlier = std::mem::replace(&mut self.keys, keys);
+        if !self.keys.include(&earlier) {
+            self.doubt_unconfirmed_generations(now);
+        }
     }
 
     /// Sets the wall clock, which is used only to decide whether a ticket has expired.

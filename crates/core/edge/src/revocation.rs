@@ -9,6 +9,7 @@ use crate::Edge;
 use crate::feed::FeedKey;
 use crate::from_client::Disconnect;
 use ironfield_protocol::client::CloseReason;
+use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::{PassGeneration, Seat, Time};
 
 /// What a revoked connection is told. It is `BadTicket` because clients that have already shipped
@@ -33,15 +34,45 @@ impl Edge {
         Ok(())
     }
 
-    /// Notes that the seat's passes below `generation` are revoked. Whoever is on the feed for that
-    /// seat came with a ticket of the generation known until now, and is disconnected.
-    pub(crate) fn revoke_below(
+    /// Takes a host's word that the seat's passes below `generation` are revoked.
+    pub(crate) fn on_revoked(
         &mut self,
         now: Time,
         key: FeedKey,
         seat: Seat,
         generation: PassGeneration,
     ) {
+        if let Some(confirmed) = self.feeds[key].confirmed_generations.get_mut(seat.index()) {
+            *confirmed = generation.max(*confirmed);
+        }
+        self.revoke_below(now, key, seat, generation);
+    }
+
+    /// Forgets the generations that only a ticket has spoken of, and has those tickets shown again.
+    /// Whoever stole a key that is now retired may have signed itself one that is ahead of the next
+    /// reissue. An honest client only reconnects.
+    pub(crate) fn doubt_unconfirmed_generations(&mut self, now: Time) {
+        let mut doubted = Vec::new();
+        for (&(match_id, grant, generation), &conn) in &self.standbys {
+            let Grant::Seat(seat) = grant else { continue };
+            let feed = self.feeds.of_match(match_id).map(|key| &self.feeds[key]);
+            let confirmed = feed.map(|feed| feed.confirmed_generations[seat.index()]);
+            doubted.extend((generation > confirmed.unwrap_or_default()).then_some(conn));
+        }
+        for key in self.feeds.keys() {
+            let feed = &mut self.feeds[key];
+            let known = std::mem::replace(&mut feed.pass_generations, feed.confirmed_generations);
+            let ahead = (0..known.len()).filter(|&at| known[at] > feed.confirmed_generations[at]);
+            doubted.extend(ahead.filter_map(|at| feed.players[at]));
+        }
+        for conn in doubted {
+            self.disconnect(now, conn, CloseReason::Unreachable, "a key has been retired");
+        }
+    }
+
+    /// Notes that the seat's passes below `generation` are revoked. Whoever is on the feed for that
+    /// seat came with a ticket of the generation known until now, and is disconnected.
+    fn revoke_below(&mut self, now: Time, key: FeedKey, seat: Seat, generation: PassGeneration) {
         let (feed, at) = (&mut self.feeds[key], seat.index());
         let Some(known) = feed.pass_generations.get_mut(at).filter(|known| **known < generation)
         else {

@@ -1,6 +1,8 @@
 //! Keeps every feed open at its match's leader, as upstream connections and leaders come and go.
 
+use crate::conn::ConnState;
 use crate::feed::{FeedKey, FeedState, Route};
+use crate::fetch_queue::Asker;
 use crate::second_path::RelayRequest;
 use crate::upstream::Upstream;
 use crate::{ConnId, Edge, UpstreamEffect};
@@ -41,12 +43,18 @@ impl Edge {
         out: &mut Vec<u8>,
     ) -> Option<(NodeId, UpstreamEffect)> {
         let is_open = |id| self.feeds.of_id(id).is_some();
+        let is_present = |Asker { conn, since }| {
+            let state = self.conns.get(conn).map(|conn| &conn.state);
+            matches!(state, Some(ConnState::Admitted(client)) if client.since == since)
+        };
         for (&host, upstream) in &mut self.upstreams {
             if upstream.is_dead(now) {
                 self.upstream_closed(now, host);
                 return Some((host, UpstreamEffect::Reset));
             }
-            while let Some(fetch) = upstream.fetches.next(now, self.settings.budgets, is_open) {
+            while let Some(fetch) =
+                upstream.fetches.next(now, self.settings.budgets, is_open, is_present)
+            {
                 upstream.send_now(&fetch);
             }
             if self.capacity.all.players > 0 && upstream.cell == self.settings.cell {

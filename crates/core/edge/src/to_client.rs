@@ -3,7 +3,7 @@
 
 use crate::conn::{Client, ConnState, Cursor, Lingerer, Role};
 use crate::feed::{Feed, FeedState};
-use crate::fetch_queue::Fetch;
+use crate::fetch_queue::{Asker, Fetch};
 use crate::pages::Pages;
 use crate::scheduler::{Class, Work};
 use crate::snapshot_lookups::Lookup;
@@ -127,7 +127,8 @@ impl Edge {
         }
         let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
         let (is_bulk, before) = (class.is_bulk(), client.cursor);
-        let stop = Writer { now, is_bulk, client, feed, pages, snapshots, upstreams, out }.run();
+        let stop =
+            Writer { now, id, is_bulk, client, feed, pages, snapshots, upstreams, out }.run();
         if client.cursor != before {
             client.waiting_since = None;
         }
@@ -155,6 +156,7 @@ impl Edge {
 /// One write to one client, and the parts of the edge that it draws on.
 struct Writer<'a> {
     now: Time,
+    id: ConnId,
     is_bulk: bool,
     client: &'a mut Client,
     feed: &'a mut Feed,
@@ -289,7 +291,8 @@ impl Writer<'_> {
         if let FeedState::Open(route) = self.feed.state
             && let Some(upstream) = self.upstreams.get_mut(&route.host)
         {
-            upstream.fetches.add(fetch(route.id), self.client.role.urgency());
+            let asker = Asker { conn: self.id, since: self.client.since };
+            upstream.fetches.add(fetch(route.id), self.client.role.urgency(), Some(asker));
         }
         Stop::Waiting
     }

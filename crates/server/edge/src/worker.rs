@@ -276,7 +276,7 @@ impl Worker {
         self.maintenance_due = now + SWEEP;
         if self.keys_version != self.config.keys.version() {
             self.keys_version = self.config.keys.version();
-            self.edge.set_keys(self.config.keys.tickets());
+            self.edge.set_keys(now, self.config.keys.tickets());
             if let Some(udp) = self.clients.udp() {
                 udp.server.set_secrets(self.config.keys.datagram_secrets());
             }

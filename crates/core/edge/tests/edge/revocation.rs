@@ -70,3 +70,29 @@ fn a_revocation_from_a_follower_stops_the_turns_that_it_relays() {
     let expected = [(vec![0], REFUSED), (vec![], REFUSED), (vec![0, 1], None)];
     assert_eq!([thief, standby, other_seat].map(got), expected);
 }
+
+#[test]
+fn a_ticket_that_was_forged_ahead_of_a_reissue_goes_with_its_key() {
+    let mut rig = Rig::new();
+    let honest = rig.player(1, 0);
+    let (idle, ticket) = (rig.connect(), &ticket(1));
+    rig.says(idle, &ClientMessage::Standby { version: VERSION, ticket });
+    let thief = [idle, player(&mut rig, 15)];
+    rig.edge.set_keys(rig.now, TicketKeys::new([2; 32], vec![[1; 32]]));
+    rig.play(1);
+    assert_eq!(thief.map(|client| rig.clients[client].bye()), [None; 2]);
+
+    rig.edge.set_keys(rig.now, TicketKeys::new([2; 32], Vec::new()));
+    // The rig signs with the first key, so that one stands for the next.
+    rig.edge.set_keys(rig.now, TicketKeys::new([2; 32], vec![[1; 32]]));
+    let feed = rig.hosts[0].feed.unwrap();
+    rig.host_says(0, &ToEdge::Revoked { feed, seat: Seat(0), below: PassGeneration(1) });
+    let owner = player(&mut rig, 1);
+    rig.play(1);
+    assert_eq!(thief.map(|client| rig.clients[client].bye()), [Some(CloseReason::Unreachable); 2]);
+
+    rig.edge.set_keys(rig.now, keys());
+    rig.play(1);
+    let got = |client: usize| (rig.clients[client].turns(), rig.clients[client].bye());
+    assert_eq!([honest, owner].map(got), [(run(0..3), None), (run(0..3), None)]);
+}

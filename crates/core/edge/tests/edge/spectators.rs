@@ -323,3 +323,23 @@ fn no_delay_holds_for_one_who_comes_after_the_end() {
     rig.wait_ms(200);
     assert_eq!(rig.clients[viewer].turns(), run(951..1001));
 }
+
+#[test]
+fn the_pages_of_those_who_have_gone_are_not_fetched() {
+    let mut rig = Rig::new();
+    rig.save_empty(3000);
+    rig.player(0, 3000);
+    rig.wait_ms(50);
+    // The host is slow, so the fetches queue up at the edge.
+    rig.hosts[0].ignores = Some(|message| matches!(message, ToHost::Fetch { .. }));
+    for from in 0..60 {
+        rig.hello(match_id(), Grant::View { serial: u64::MAX }, Start::Turn(from));
+        rig.wait_ms(5);
+    }
+    rig.hosts[0].ignores = None;
+    let honest = rig.spectator(Start::Turn(2900));
+    rig.play(40);
+    assert_eq!(rig.clients[honest].turns(), run(2900..3040));
+    let is_early = |message: &ToHost| matches!(message, ToHost::Fetch { from: 6..59, .. });
+    assert_eq!(rig.hosts[0].count(is_early), 0);
+}
