@@ -10,12 +10,13 @@ use serde_json::{Value, json};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use tokio::time::Instant;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// etcd reports progress on an idle watch every ten minutes, so a watch that is quiet for this
-/// long is dead.
-const WATCH_TIMEOUT: Duration = Duration::from_secs(25 * 60);
+/// A watch that hangs looks like one with nothing to say. So after about this much silence, etcd is
+/// asked apart whether anything has been written.
+const WATCH_CHECK_EVERY: Duration = Duration::from_secs(20);
 
 /// The longest answer, or line of a watch. Our values are under a kilobyte each.
 const LINE_BYTES_MAX: usize = 16 << 20;
@@ -109,7 +110,7 @@ impl Etcd {
 
     async fn call(&self, path: &str, body: Value) -> Result<ResponseBody> {
         let (mut response, mut json) = (self.post(path, body).await?, Vec::new());
-        let deadline = tokio::time::Instant::now() + REQUEST_TIMEOUT;
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
         while let Some(chunk) = tokio::time::timeout_at(deadline, response.chunk()).await?? {
             json.extend_from_slice(&chunk);
             ensure!(json.len() < LINE_BYTES_MAX, "etcd sent an endless answer");
@@ -144,11 +145,19 @@ impl Etcd {
     pub(crate) async fn watch(&self, prefix: &str) -> Result<(Vec<Change>, Watch)> {
         let mut range = range_of(prefix);
         let body = self.call("kv/range", range.clone()).await?;
-        range["start_revision"] = (body.header.revision.parse::<u64>()?.saturating_add(1)).into();
-        range["progress_notify"] = true.into();
+        let revision: u64 = body.header.revision.parse()?;
+        range["start_revision"] = revision.saturating_add(1).into();
         let response = self.post("watch", json!({ "create_request": range })).await?;
         let present = body.kvs.into_iter().map(|pair| pair.into_change(prefix));
-        let watch = Watch { response, prefix: prefix.into(), unread: Vec::new() };
+        let watch = Watch {
+            etcd: self.clone(),
+            response,
+            prefix: prefix.into(),
+            unread: Vec::new(),
+            revision,
+            check_at: next_check(),
+            is_behind: false,
+        };
         Ok((present.collect::<Result<_>>()?, watch))
     }
 }
@@ -160,9 +169,19 @@ fn range_of(prefix: &str) -> Value {
 }
 
 pub(crate) struct Watch {
+    etcd: Etcd,
     response: reqwest::Response,
     prefix: String,
     unread: Vec<u8>,
+    /// Every change up to this revision has been returned.
+    revision: u64,
+    check_at: Instant,
+    /// Whether the last check found a change that has not come yet.
+    is_behind: bool,
+}
+
+fn next_check() -> Instant {
+    Instant::now() + WATCH_CHECK_EVERY.mul_f64(0.75 + fastrand::f64() / 2.0)
 }
 
 impl Watch {
@@ -177,11 +196,75 @@ impl Watch {
                 let line: Vec<u8> = self.unread.drain(..=end).collect();
                 let Line { result } = serde_json::from_slice(&line).context("the watch failed")?;
                 ensure!(!result.canceled, "etcd cancelled the watch");
-                return result.events.into_iter().map(|e| e.kv.into_change(&self.prefix)).collect();
+                let changes = result.events.into_iter().map(|e| e.kv.into_change(&self.prefix));
+                let changes = changes.collect::<Result<Vec<_>>>()?;
+                self.revision = changes.iter().map(|it| it.revision).fold(self.revision, u64::max);
+                (self.check_at, self.is_behind) = (next_check(), false);
+                return Ok(changes);
             }
             ensure!(self.unread.len() < LINE_BYTES_MAX, "etcd sent an endless line");
-            let chunk = tokio::time::timeout(WATCH_TIMEOUT, self.response.chunk()).await??;
-            self.unread.extend_from_slice(&chunk.context("etcd closed the watch")?);
+            match tokio::time::timeout_at(self.check_at, self.response.chunk()).await {
+                Ok(chunk) => self.unread.extend(chunk?.context("etcd closed the watch")?),
+                Err(_) => self.check().await?,
+            }
         }
+    }
+
+    /// Asks for any key that is newer than the watch. If there is one, the watch has a moment more.
+    async fn check(&mut self) -> Result<()> {
+        ensure!(!self.is_behind, "the watch has stopped reporting changes");
+        let mut range = range_of(&self.prefix);
+        range["min_mod_revision"] = self.revision.saturating_add(1).into();
+        range["keys_only"] = true.into();
+        self.is_behind = !self.etcd.call("kv/range", range).await?.kvs.is_empty();
+        self.check_at =
+            if self.is_behind { Instant::now() + REQUEST_TIMEOUT } else { next_check() };
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::io::{Read, Write};
+
+    /// An etcd whose watches hang, and in which a key has been written at revision 2.
+    fn etcd_with_hung_watches() -> Etcd {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let mut held = Vec::new();
+            for mut socket in listener.incoming().flatten() {
+                let (mut request, mut bytes) = (String::new(), [0; 1024]);
+                while !request.ends_with('}') {
+                    let len = socket.read(&mut bytes).unwrap();
+                    request += &String::from_utf8_lossy(&bytes[..len]);
+                }
+                let is_check = request.contains(r#""min_mod_revision":2"#);
+                let kvs =
+                    if is_check { json!([{ "key": "", "mod_revision": "2" }]) } else { json!([]) };
+                write!(socket, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n").unwrap();
+                match request.contains("/v3/watch") {
+                    true => held.push(socket),
+                    false => {
+                        write!(socket, "{}", json!({ "header": { "revision": "1" }, "kvs": kvs }))
+                            .unwrap()
+                    }
+                }
+            }
+        });
+        // See `ironfield_transport_tls` for why it is ring.
+        #[allow(deprecated)]
+        let _already_installed = rustls::crypto::ring::default_provider().install_default();
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        Etcd::new(http.build().unwrap(), vec![endpoint])
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_misses_a_change_fails() {
+        let (_, mut watch) = etcd_with_hung_watches().watch("/cells/").await.unwrap();
+        watch.check_at = Instant::now();
+        let next = tokio::time::timeout(4 * REQUEST_TIMEOUT, watch.next()).await;
+        assert!(next.unwrap().is_err_and(|error| error.to_string().contains("stopped reporting")));
     }
 }

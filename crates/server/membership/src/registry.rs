@@ -7,7 +7,7 @@
 //!
 //! etcd may come back empty or from an old backup, so a key that it lacks means nothing, and hosts
 //! write back the records that they know. A record that the cluster has not signed counts as
-//! lacking. There are no leases and no polling, so a cluster that does not change sends etcd nothing.
+//! lacking. There are no leases, so a cluster that does not change writes nothing to etcd.
 
 mod published;
 
