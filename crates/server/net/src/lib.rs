@@ -27,10 +27,20 @@ pub use shares::{Share, Shares};
 pub use stream::{Stream, listen, time_in_backlog};
 pub use udp::{BATCH as UDP_BATCH, Steering, UdpSocket};
 
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 /// Locks `mutex` even if it is poisoned. A panic leaves nothing half changed under this crate's
 /// locks.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The address that a caller counts as, when places are shared out. One IPv6 subscriber has a whole
+/// /64, so all of that is one.
+pub fn subscriber(ip: IpAddr) -> IpAddr {
+    match ip.to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    }
 }

@@ -6,7 +6,7 @@ use ironfield_server_membership::{Member, Membership, Status};
 use ironfield_server_net::keys::{self, Kind, RotationStep};
 use ironfield_server_net::*;
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 struct Node {
@@ -450,4 +450,29 @@ fn a_link_with_a_round_trip_of_over_a_second_is_made() {
         }
     });
     assert!(run(&mut nodes, 30.0, linked));
+}
+
+#[test]
+fn a_flood_from_one_address_displaces_no_other_addresss_handshake() {
+    let mut node = host(1, None);
+    let address = node.membership.me().peer_address.clone().unwrap();
+    let port: u16 = address.rsplit(':').next().unwrap().parse().unwrap();
+    let mut call_from = |last: u8| {
+        use socket2::{Domain, Socket, Type};
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, last], 0)).into()).unwrap();
+        socket.connect(&SocketAddr::from(([127, 0, 0, 1], port)).into()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        // The clock stands still, so no handshake times out.
+        let mut events = mio::Events::with_capacity(64);
+        node.poll.poll(&mut events, Some(Duration::from_secs(1))).unwrap();
+        events.iter().for_each(|event| assert!(node.peer_connections.ready(event)));
+        node.peer_connections.poll(ironfield_protocol::Time::ZERO, |_| {});
+        std::net::TcpStream::from(socket)
+    };
+    let honest = call_from(2);
+    let count = 2 * Descriptors::shares().unauthenticated_peers;
+    let flood = Vec::from_iter((0..count).map(|_| call_from(3)));
+    let is_closed = |socket: &std::net::TcpStream| socket.peek(&mut [0]).is_ok_and(|len| len == 0);
+    assert!(is_closed(&flood[0]) && !is_closed(&honest));
 }

@@ -87,3 +87,10 @@ fn a_node_that_started_with_a_wrong_clock_goes_by_its_cells() {
     lab.switch(1, "clock_jump 46800");
     assert_passes_are_good("after");
 }
+
+#[test]
+fn a_node_that_started_in_1970_joins_its_cell() {
+    let mut lab = Lab::new(true).with_cell("");
+    lab.restart_with_wrong_clock(1, 1000 - ironfield_server_net::clock::unix_s() as i32);
+    lab.await_members(2, 3);
+}

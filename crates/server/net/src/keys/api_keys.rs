@@ -4,13 +4,14 @@
 //! the others. Only the operator's file is required, because older folders have no other.
 
 use super::{KeysError, Secret, at, read_secrets};
+use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::path::Path;
 
 const NAME_CONTEXT: &str = "Ironfield 2027-01 public name of an API key";
 
 /// What an API key may do. Each scope includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Scope {
     /// Reads matches, replays, results, health and metrics, and changes nothing.
     ReadOnly,
@@ -53,7 +54,7 @@ impl std::str::FromStr for Scope {
 }
 
 /// Identifies one API key without revealing it. It is displayed as, say, `matchmaker-3fa9c1d2`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct KeyName {
     /// What the key may do.
     pub scope: Scope,

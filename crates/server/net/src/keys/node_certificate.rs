@@ -7,7 +7,7 @@
 use crate::{clock, lock};
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
 use rustls::SignatureScheme;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::CertificateDer;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
@@ -58,7 +58,7 @@ impl NodeCredentials {
         if lock(&self.last_accepted).as_ref() == Some(theirs) {
             return true;
         }
-        let now = UnixTime::since_unix_epoch(clock::unix());
+        let now = super::tls::certificate_time(clock::unix());
         let is_accepted = self.verifier.verify_client_cert(&theirs.0[..].into(), &[], now).is_ok();
         if is_accepted {
             *lock(&self.last_accepted) = Some(theirs.clone());

@@ -18,6 +18,7 @@ use rustls::{DEFAULT_VERSIONS, SupportedProtocolVersion};
 use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub(super) struct Configs {
     pub public: Arc<ServerConfig>,
@@ -155,6 +156,13 @@ struct AnchoredClock;
 
 impl TimeProvider for AnchoredClock {
     fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(clock::unix()))
+        Some(certificate_time(clock::unix()))
     }
+}
+
+/// The time at which certificates are judged, when the clock says `now`. The cluster's own are valid
+/// from 1975. A machine with no clock battery starts in 1970, and must connect to learn the time.
+pub(super) fn certificate_time(now: Duration) -> UnixTime {
+    const YEAR_1976: Duration = Duration::from_secs(6 * 366 * 24 * 3600);
+    UnixTime::since_unix_epoch(now.max(YEAR_1976))
 }

@@ -13,6 +13,7 @@ use ironfield_protocol::{CellId, Identity, NodeId, Time, frame};
 use ironfield_server_membership::{Entry, Rejection};
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind, Read};
+use std::net::IpAddr;
 use std::time::Duration;
 
 /// The largest frame between two hosts. The largest messages are a group's log and a segment.
@@ -77,6 +78,8 @@ pub(super) struct Connection {
     pub stream: Stream,
     /// The node that this side meant to reach, if this side dialed.
     pub dialed: Option<Remote>,
+    /// The other end's address, if that end dialed.
+    pub caller: Option<IpAddr>,
     /// The node at the other end, once the hellos have been exchanged.
     pub remote: Option<Remote>,
     /// Whom the hello of this side names, if this side dialed.
@@ -111,6 +114,7 @@ impl Connection {
             id,
             stream,
             dialed,
+            caller: None,
             remote: None,
             meant: None,
             process: None,

@@ -10,7 +10,7 @@ mod rotation;
 
 pub use connection::PEER_FRAME_MAX;
 
-use crate::{Faults, Keys, Stream, Traffic};
+use crate::{Faults, Keys, Stream, Traffic, subscriber};
 use connection::{Connection, Control, Remote};
 use dialer::Dialer;
 use ironfield_prefetch::GROUP;
@@ -21,6 +21,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token, event::Event};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
@@ -308,28 +309,35 @@ impl PeerConnections {
         // After an error other than `WouldBlock`, connections go on waiting until the periodic
         // tasks try again.
         self.may_accept = false;
-        // A connection beyond this many displaces the oldest, which is closed before the next call.
+        // A connection beyond this many displaces another, which is closed before the next call.
         let unauthenticated_max = crate::Descriptors::shares().unauthenticated_peers * 2 / 3;
         for _ in 0..unauthenticated_max / 2 {
-            let Some(Ok((tcp, _))) = self.listener.as_ref().map(TcpListener::accept) else {
+            let Some(Ok((tcp, from))) = self.listener.as_ref().map(TcpListener::accept) else {
                 return;
             };
-            let is_unauthenticated = |connection: &&Connection| {
-                connection.is_unauthenticated() && connection.failure.is_none()
-            };
-            let unauthenticated = || {
-                self.connections.iter().map(|(_, connection)| connection).filter(is_unauthenticated)
-            };
-            if unauthenticated().count() >= unauthenticated_max
-                && let Some(oldest) = unauthenticated().map(|connection| connection.id).min()
-            {
-                self.fail(oldest, "too many connections have not finished their handshake");
+            if let Some(displaced) = self.handshake_to_displace(unauthenticated_max) {
+                self.fail(displaced, "too many connections have not finished their handshake");
             }
-            if let Err(error) = self.add(now, tcp, None) {
-                tracing::warn!(%error, "could not accept a peer connection");
+            match self.add(now, tcp, None) {
+                Ok(id) => self.connections[id.slot()].caller = Some(subscriber(from.ip())),
+                Err(error) => tracing::warn!(%error, "could not accept a peer connection"),
             }
         }
         self.may_accept = true;
+    }
+
+    /// If there are `max` handshakes, the oldest of the address that has the most.
+    fn handshake_to_displace(&self, max: usize) -> Option<ConnectionId> {
+        let handshakes = || {
+            let all = self.connections.iter().map(|(_, connection)| connection);
+            all.filter(|it| it.is_unauthenticated() && it.failure.is_none())
+        };
+        if handshakes().count() < max {
+            return None;
+        }
+        let mut places = BTreeMap::<_, usize>::new();
+        handshakes().for_each(|it| *places.entry(it.caller).or_default() += 1);
+        handshakes().min_by_key(|it| (Reverse(places[&it.caller]), it.id)).map(|it| it.id)
     }
 
     fn add(
