@@ -196,6 +196,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
 | [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
+| [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
 | [A late copy of `give-up` or `accept-loss` could undo a later order](bug-late-order-undid-a-later-one.md) | fixed | A2 |
 | [A late copy of an operator's command could drain a node that had restarted](bug-a-late-drain-hit-the-next-process.md) | fixed | A2 |
@@ -207,6 +208,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |
 | [A name that DNS did not answer for stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
 | [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
+| [A node that booted with its clock in 1970 never joined](bug-a-node-in-1970-never-joined.md) | fixed | G7 |
 | [A node that started with a wrong clock kept it for life](bug-a-wrong-clock-was-kept-for-life.md) | fixed | D3 |
 | [A paused match did not end when every seat left](bug-a-paused-match-outlasted-its-players.md) | fixed | M11 |
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
@@ -215,9 +217,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A refused request for passes held other cells' room](bug-a-refused-request-held-room.md) | fixed | L18 |
 | [A replacement went ahead without the pieces of a segment that it was sent](bug-a-learner-threw-pieces-away.md) | fixed | K8 |
 | [A replay that needed over 30 s to come from the bucket could never be downloaded](bug-a-slow-bucket-gave-no-replay.md) | fixed | S15 |
+| [A retired API key kept its connections, and strangers could then shut the API](bug-a-retired-key-kept-its-connections.md) | fixed | G4 |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
 | [A segment that vanished under a running host was never noticed](bug-a-vanished-segment-was-never-noticed.md) | fixed | S7, R9 |
 | [A slow link between servers carried turns, but could never be made again](bug-a-slow-link-was-never-made-again.md) | fixed | D7 |
+| [A thief kept a seat after every key was retired and the seat was reissued](bug-a-forged-ticket-outlasted-its-key.md) | fixed | G1 |
 | [A withdrawn `accept-loss` was acted on again](bug-withdrawn-loss-was-acted-on.md) | fixed | R2 |
 | [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
 | [After an accepted loss, some clients that had seen the lost turns reported no fork](bug-some-clients-reported-no-fork.md) | fixed | C11 |
@@ -234,6 +238,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Damage to hash reports alone cost a replay, and ended late flags](bug-lost-reports-cost-a-replay.md) | fixed | K7 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
 | [Era 256 used the segment numbers of era 0 again](bug-era-256-reused-segment-numbers.md) | fixed | the known limits |
+| [Five addresses could displace every distant caller of the API](bug-five-addresses-displaced-every-caller.md) | fixed | G5 |
 | [Former hosts on backups brought a group's old log back](bug-former-hosts-revived-an-old-log.md) | fixed | R4 |
 | [Four connections with no key held `/readyz` up for 20 s](bug-flood-of-probes-held-readyz-up.md) | fixed | X10 |
 | [Hash reports were dropped in silence, so a divergence was never flagged](bug-bursts-of-reports-were-dropped.md) | fixed | K9, A3 |
@@ -242,9 +247,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
 | [On a slow link, a browser or TLS client never joined a match that had a snapshot](bug-slow-links-never-joined.md) | fixed | C1 |
 | [One 404 from the bucket made the feed's cursor skip results for good](bug-the-feed-skipped-a-missing-batch.md) | fixed | S8 |
+| [One address could keep a distant server off the peer port](bug-one-address-shut-the-peer-port.md) | fixed | G8 |
 | [One flipped bit on one disk ruined every archived copy of a replay](bug-a-flipped-bit-ruined-every-archived-copy.md) | fixed | S1 |
 | [One host whose API could not be reached stopped every keyed create](bug-an-unreachable-api-stopped-creates.md) | fixed | A5 |
 | [One host's hung disk stopped the results feed and all archiving in its cell](bug-a-hung-disk-stopped-the-archive.md) | fixed | S3, L1 |
+| [One key, used at many nodes, filled a host's queue of calls](bug-one-key-filled-a-host-through-many-nodes.md) | fixed | U9 |
 | [One large snapshot kept all other matches' joiners out of an edge thread](bug-one-snapshot-kept-other-joiners-out.md) | fixed | M5, X6 |
 | [One machine's fault left a damaged batch of the feed that nothing could repair](bug-a-lone-torn-batch-held-up-the-feed.md) | fixed | N1 |
 | [One old disk beside one damaged record lost a committed entry](bug-damaged-record-beside-a-backup-lost-a-turn.md) | fixed | T3 |
@@ -253,6 +260,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [One seat kept every snapshot from every late joiner](bug-one-seat-kept-every-snapshot-out.md) | fixed | M4 |
 | [One spectator made an edge refuse all other spectators and standbys](bug-displaced-connections-had-others-refused.md) | fixed | X5 |
 | [One spectator throttled every UDP player of an edge thread](bug-displaced-connections-throttled-an-edge.md) | fixed | X4 |
+| [One spectator's pass kept other matches' spectators from catching up](bug-pages-were-fetched-for-clients-that-had-gone.md) | fixed | G6, U7 |
 | [One uploaded replay filled the disks, and stalled its cell](bug-a-replay-filled-the-disks.md) | fixed | X8 |
 | [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
 | [Retiring a cell by the runbook lost replays and results](bug-retiring-a-cell-lost-its-results.md) | fixed | L5, S17 |
@@ -263,6 +271,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The TypeScript SDK uploaded blocks that the reference LZ4 library refuses](bug-typescript-uploaded-invalid-lz4.md) | fixed | C9 |
 | [The feed said that it had caught up while the holders of its newest results were down](bug-the-feed-said-caught-up-too-soon.md) | fixed | S18 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
+| [The read-only key could hold a node's whole API up](bug-a-kept-connection-held-the-api-up.md) | fixed | G3 |
 | [The read-only key stalled every match of a cell](bug-listings-stalled-every-match.md) | fixed | X7 |
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
@@ -274,6 +283,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Two processes shared one incarnation through the restart marker](bug-two-processes-shared-a-marker.md) | fixed | R3 |
 | [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |
 | [Two wiped or restored disks beside a lagging third forked every match](bug-two-forgetful-disks-forked-a-match.md) | fixed | R1, A1 |
+| [Uploads whose callers hung up took 4 GiB, and stopped the feed for every key](bug-abandoned-uploads-took-every-thread.md) | fixed | G2 |
 | [While DNS was down, no link between servers could be made again](bug-no-link-was-made-while-dns-was-down.md) | fixed | D2 |
 | [With a bucket, the feed stopped answering after some hundreds of restarts](bug-many-streams-stopped-the-feed.md) | fixed | S16 |
 | [`Finish` overtook its own seat's inputs](bug-finish-overtook-inputs.md) | fixed | K13 |

@@ -15,13 +15,20 @@ use ironfield_protocol::format::Format;
 use ironfield_protocol::{Identity, NodeInfo};
 use ironfield_server_membership::{Entry, Rejection};
 use ironfield_server_net::Traffic;
+use ironfield_server_net::keys::KeyName;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::time::Duration;
 
 const FROM: &str = "ironfield-from";
 const TO: &str = "ironfield-to";
+const FOR_KEY: &str = "ironfield-for-key";
 const REJECTION: &str = "ironfield-rejection";
+
+tokio::task_local! {
+    /// The API key whose request this task is serving, at whichever node that request came in.
+    pub static SERVED_KEY: KeyName;
+}
 
 /// Where a call goes, and who must be there.
 #[derive(Clone, Debug)]
@@ -58,7 +65,10 @@ pub async fn receive(node: &Node, request: Request, next: Next) -> Result<Respon
         let headers = [(REJECTION, encode(&rejection))];
         return Ok((StatusCode::MISDIRECTED_REQUEST, headers).into_response());
     }
-    let mut response = next.run(request).await;
+    let mut response = match decode(request.headers(), FOR_KEY) {
+        Ok(key) => SERVED_KEY.scope(key, next.run(request)).await,
+        Err(_) => next.run(request).await,
+    };
     response.headers_mut().insert(FROM, encode(node.membership.view().me()));
     Ok(response)
 }
@@ -95,6 +105,10 @@ impl Node {
         };
         let request =
             request.header(FROM, encode(self.membership.view().me())).header(TO, encode(&to.meant));
+        let request = match SERVED_KEY.try_get() {
+            Ok(key) => request.header(FOR_KEY, encode(&key)),
+            Err(_) => request,
+        };
         let response = request.body(body).timeout(timeout).send().await?;
         if response.status() == StatusCode::MISDIRECTED_REQUEST {
             let rejection: Rejection = decode(response.headers(), REJECTION)?;

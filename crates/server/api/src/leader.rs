@@ -1,6 +1,7 @@
 //! Routes a call for a host's core to the leader of the group that it concerns, and waits out a
 //! failover if need be.
 
+use crate::http::Resource;
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
@@ -59,12 +60,13 @@ impl Rpc for AtCore {
                 + turns.len() as f64 / PRELOAD_BYTES_PER_S;
             node.preloading.book(Duration::from_secs_f64(worth_s)).await;
         }
+        let slot = node.limits.take(Resource::CoreCall).await?;
         let stage = || node.membership.view().stage(node.info.cell).clone();
         if matches!(self.0, Call::Allocate) && stage() >= Stage::Closed {
             return Ok(Err(Refusal::Full));
         }
         let is_create = matches!(self.0, Call::Create { .. });
-        let result = node.host()?.core.call(self.0).await;
+        let result = node.host()?.core.call_holding(self.0, slot).await;
         // A sealed cell may have been counted as empty, so nobody may come to rely on this match.
         let is_too_late = is_create && result.is_ok() && stage() >= Stage::Sealed;
         Ok(if is_too_late { Err(Refusal::Full) } else { result })
@@ -87,7 +89,13 @@ impl Rpc for AtLeader {
         let mut target = first.filter(|host| !node.membership.liveness().suspects(host));
         for attempt in 0.. {
             let host = target.take().unwrap_or_else(|| node.next_to_try(attempt));
-            let failure = match node.call(&host, &call).await {
+            let slot = match node.is_me(&host) {
+                true => None,
+                false => node.limits.take(Resource::ForwardedCall).await?,
+            };
+            let answer = node.call(&host, &call).await;
+            drop(slot);
+            let failure = match answer {
                 Ok(Err(Refusal::NotLeader { hint })) => {
                     target = hint.and_then(|id| node.own_host(id));
                     Error::unavailable("the group's leader cannot be found just now")

@@ -9,7 +9,7 @@ use ironfield_server_storage::Blob;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot};
 
 /// The most calls that may await an answer. The largest call is a 128 KiB part of a recorded log,
 /// so they take 256 MiB at worst.
@@ -59,32 +59,42 @@ impl Handle {
     fn ask<T>(
         &self,
         slots: &Arc<Semaphore>,
+        share: impl Send + 'static,
         message: impl FnOnce(Caller<T>) -> Message,
     ) -> Answer<T> {
         match slots.clone().try_acquire_owned() {
-            Ok(slot) => self.post(slot, message),
+            Ok(slot) => self.post((slot, share), message),
             Err(_) => oneshot::channel().1,
         }
     }
 
     fn post<T>(
         &self,
-        _slot: OwnedSemaphorePermit,
+        slot: impl Send + 'static,
         message: impl FnOnce(Caller<T>) -> Message,
     ) -> Answer<T> {
         let (reply, answer) = oneshot::channel();
-        self.mailbox.post(message(Caller { reply, _slot }));
+        self.mailbox.post(message(Caller { reply, _slot: Box::new(slot) }));
         answer
     }
 
     /// Makes a call on the host. It fails with `Unavailable` if too many calls are waiting, or if
     /// the host has stopped.
     pub async fn call(&self, call: Call) -> Result<Reply, Refusal> {
+        self.call_holding(call, ()).await
+    }
+
+    /// The same, and keeps `share` until the host is done with the call, even if its caller has gone.
+    pub async fn call_holding(
+        &self,
+        call: Call,
+        share: impl Send + 'static,
+    ) -> Result<Reply, Refusal> {
         let answer = if matches!(call, Call::List { .. }) {
             let slot = self.listings.clone().acquire_owned().await.expect("it is never closed");
-            self.post(slot, |caller| Message::Call(call, caller))
+            self.post((slot, share), |caller| Message::Call(call, caller))
         } else {
-            self.ask(&self.calls, |caller| Message::Call(call, caller))
+            self.ask(&self.calls, share, |caller| Message::Call(call, caller))
         };
         answer.await.unwrap_or(Err(Refusal::Unavailable))
     }
@@ -93,7 +103,7 @@ impl Handle {
     /// while one of its segments is being repaired, the answer is `Unavailable`.
     pub async fn replay(&self, recording: Recording) -> Result<Blob, Refusal> {
         let message = |caller| Message::Download(Box::new(Download { recording, caller }));
-        self.ask(&self.downloads, message).await.unwrap_or(Err(Refusal::Unavailable))
+        self.ask(&self.downloads, (), message).await.unwrap_or(Err(Refusal::Unavailable))
     }
 
     /// The host's statistics, at most a few tenths of a second old.
@@ -126,7 +136,7 @@ impl Handle {
     /// `limit`. It blocks.
     pub fn drain(&self, limit: Duration) -> bool {
         let until = Instant::now() + limit;
-        self.ask(&self.calls, |caller| Message::Call(Call::Drain(true), caller));
+        self.ask(&self.calls, (), |caller| Message::Call(Call::Drain(true), caller));
         while Instant::now() < until {
             // This is long enough for the statistics to be newer than the call, and for edges to
             // hear who leads now.

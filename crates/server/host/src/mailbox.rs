@@ -9,7 +9,7 @@ use ironfield_core_host::{BatchNumber, Call, Done, Recording, Refusal, Reply, Se
 use ironfield_protocol::format::Unreadable;
 use ironfield_server_storage::Blob;
 use std::sync::Arc;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 /// A message from another thread to the replica thread.
 pub enum Message {
@@ -47,7 +47,7 @@ pub struct Download {
 /// dropped.
 pub struct Caller<T = Reply> {
     pub reply: oneshot::Sender<Result<T, Refusal>>,
-    pub _slot: OwnedSemaphorePermit,
+    pub _slot: Box<dyn Send>,
 }
 
 /// The sending end of the replica thread's channel.

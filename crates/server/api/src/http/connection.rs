@@ -11,12 +11,13 @@ use axum::Router;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
-use ironfield_server_net::{Faults, Traffic};
+use ironfield_server_net::keys::KeyName;
+use ironfield_server_net::{Faults, Keys, Traffic};
 use std::io;
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -25,7 +26,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
 use tower_http::add_extension::AddExtension;
 
-/// How long a connection may stay without being kept.
+/// How long a connection may stay without being kept. A kept one's key is checked this often.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -35,9 +36,12 @@ const LINGER_TIME: Duration = Duration::from_secs(10);
 
 const STREAMS_MAX: u32 = 1024;
 
-/// The most that is read from a connection that is not kept, before the others have their turn.
+/// The most that is read from a caller that is not a node, before the others have their turn.
 /// Decoding that many bytes of headers costs about as much as a handshake.
-const UNKEPT_READ_MAX: usize = 4096;
+const RATION: usize = 4096;
+/// A kept connection has less, since it may go on for as long as it likes.
+const KEPT_RATION: usize = 1024;
+/// A connection that is not kept also rests after each ration.
 const UNKEPT_REST: Duration = Duration::from_millis(1);
 
 /// A connection that sends this much and shows no key is closed. HTTP/2 would hold a megabyte for it.
@@ -49,8 +53,8 @@ const HEAL_CHECK: Duration = Duration::from_millis(50);
 /// Where a connection comes from, and which kind of key it has presented so far.
 pub struct Caller {
     pub ip: IpAddr,
-    /// Its slot in the share of the first key that had one for it.
-    slot: OnceLock<Slot>,
+    /// Its slot in the share of the last key that had one for it.
+    slot: Mutex<Option<(KeyName, Slot)>>,
     is_peer: AtomicBool,
     /// Each request in progress that has shown an API key holds a clone of this.
     requests: Arc<()>,
@@ -62,7 +66,7 @@ impl Caller {
     pub(super) fn new(ip: IpAddr) -> Caller {
         Caller {
             ip,
-            slot: OnceLock::new(),
+            slot: Mutex::default(),
             is_peer: false.into(),
             requests: Arc::default(),
             read_without_key: 0.into(),
@@ -79,13 +83,24 @@ impl Caller {
         Arc::strong_count(&self.requests) > 1
     }
 
-    /// Keeps the connection if `take_slot` finds it a slot, and returns whether it is kept.
-    pub fn keep(&self, take_slot: impl FnOnce() -> Option<Slot>) -> bool {
-        self.is_kept() || take_slot().is_some_and(|slot| self.slot.set(slot).is_ok())
+    /// Moves the connection to the share of `key` if `take_slot` finds it a slot there, and returns
+    /// whether it is kept.
+    pub fn keep(&self, key: KeyName, take_slot: impl FnOnce() -> Option<Slot>) -> bool {
+        let mut held = self.slot.lock().unwrap();
+        if held.as_ref().is_none_or(|(holder, _)| *holder != key)
+            && let Some(slot) = take_slot()
+        {
+            *held = Some((key, slot));
+        }
+        held.is_some()
     }
 
     pub(super) fn is_kept(&self) -> bool {
-        self.slot.get().is_some() || self.is_peer.load(Relaxed)
+        self.is_peer() || self.slot.lock().unwrap().is_some()
+    }
+
+    fn release_if_retired(&self, keys: &Keys) {
+        self.slot.lock().unwrap().take_if(|(key, _)| !keys.api_key_names().contains(key));
     }
 
     pub fn note_peer(&self) {
@@ -124,7 +139,8 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
             let _slot = slot;
             connection.await
         });
-        if let Some(victim) = unkept.add(&caller, task.abort_handle()) {
+        let is_full = slots.available_permits() == 0;
+        if let Some(victim) = unkept.add(&caller, task.abort_handle(), is_full) {
             victim.abort();
         }
         // Accepting is quicker than serving. Without this a crowd's newcomers would push each other
@@ -147,21 +163,23 @@ async fn connect(
         caller: caller.clone(),
         cut: None,
         linger: None,
-        ration: UNKEPT_READ_MAX,
+        ration: RATION,
         rest: None,
     };
     if !tls {
-        return serve_http(socket, router, caller).await;
+        return serve_http(socket, router, caller, &node.keys).await;
     }
     let local = socket.tcp.local_addr()?.ip();
     let handshake = super::tls::accept(&node.keys, socket, local);
     let (stream, certificate) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
-    let Some(certificate) = certificate else { return serve_http(stream, router, caller).await };
+    let Some(certificate) = certificate else {
+        return serve_http(stream, router, caller, &node.keys).await;
+    };
     caller.note_peer();
     tokio::select! {
         biased;
         error = super::tls::until_retired(&node.keys, &certificate) => Err(error),
-        served = serve_http(stream, router, caller) => served,
+        served = serve_http(stream, router, caller, &node.keys) => served,
     }
 }
 
@@ -169,6 +187,7 @@ async fn serve_http(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     router: Router,
     caller: Arc<Caller>,
+    keys: &Keys,
 ) -> io::Result<()> {
     let mut builder = auto::Builder::new(Streams::of(caller.clone()));
     builder
@@ -180,11 +199,14 @@ async fn serve_http(
     builder.http2().max_concurrent_streams(STREAMS_MAX);
     let service = TowerToHyperService::new(AddExtension::new(router, caller.clone()));
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
-    if let Ok(result) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, &mut connection).await {
-        return result.map_err(io::Error::other);
-    }
-    if caller.is_kept() {
-        return connection.await.map_err(io::Error::other);
+    loop {
+        if let Ok(result) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, &mut connection).await {
+            return result.map_err(io::Error::other);
+        }
+        caller.release_if_retired(keys);
+        if !caller.is_kept() {
+            break;
+        }
     }
     connection.as_mut().graceful_shutdown();
     tokio::time::timeout(AUTHENTICATION_TIMEOUT, connection).await?.map_err(io::Error::other)
@@ -199,7 +221,7 @@ struct FaultySocket {
     cut: Option<Pin<Box<Sleep>>>,
     /// Set once the sending half is closed.
     linger: Option<Pin<Box<Sleep>>>,
-    /// How much more may be read before the next `rest`, while the connection is not kept.
+    /// How much more may be read before the others have their turn.
     ration: usize,
     rest: Option<Pin<Box<Sleep>>>,
 }
@@ -225,14 +247,20 @@ impl AsyncRead for FaultySocket {
         buf: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let socket = self.get_mut();
-        if socket.caller.is_kept() {
+        if socket.caller.is_peer() {
             return ready!(socket.open(cx, Faults::can_receive)).poll_read(cx, buf);
+        }
+        let is_kept = socket.caller.is_kept();
+        if socket.ration == 0 && is_kept {
+            socket.ration = KEPT_RATION;
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
         }
         if socket.ration == 0 {
             ready!(
                 socket.rest.get_or_insert_with(|| Box::pin(sleep(UNKEPT_REST))).as_mut().poll(cx)
             );
-            (socket.ration, socket.rest) = (UNKEPT_READ_MAX, None);
+            (socket.ration, socket.rest) = (RATION, None);
         }
         let mut part = ReadBuf::new(buf.initialize_unfilled_to(buf.remaining().min(socket.ration)));
         ready!(ready!(socket.open(cx, Faults::can_receive)).poll_read(cx, &mut part))?;
@@ -240,7 +268,8 @@ impl AsyncRead for FaultySocket {
         buf.advance(len);
         socket.ration -= len;
         let caller = &socket.caller;
-        if !caller.is_being_served()
+        if !is_kept
+            && !caller.is_being_served()
             && caller.read_without_key.fetch_add(len, Relaxed) > READ_WITHOUT_KEY_MAX
         {
             return Poll::Ready(Err(io::Error::other("it has sent too much without a key")));
@@ -276,4 +305,31 @@ impl AsyncWrite for FaultySocket {
         }
         Poll::Ready(Ok(()))
     }
+}
+
+#[tokio::test]
+async fn a_kept_connection_gives_the_others_their_turn_too() {
+    use super::key_shares::{KeyShares, Resource};
+    use futures_util::FutureExt;
+
+    let dir = tempfile::tempdir().unwrap();
+    let key = Keys::generate(dir.path(), &[]).unwrap().api_key_names()[0];
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    io::Write::write_all(&mut client, &[0; 3 * RATION]).unwrap();
+    let (tcp, from) = listener.accept().await.unwrap();
+    tcp.readable().await.unwrap();
+    let caller = Arc::new(Caller::new(from.ip()));
+    assert!(caller.keep(key, || KeyShares::default().try_take(key, Resource::Connection)));
+    let faults = Faults::none();
+    let mut socket =
+        FaultySocket { tcp, faults, caller, cut: None, linger: None, ration: RATION, rest: None };
+    let mut bytes = [0; 3 * RATION];
+    let mut read = ReadBuf::new(&mut bytes);
+    while read.remaining() > 0
+        && std::future::poll_fn(|cx| Pin::new(&mut socket).poll_read(cx, &mut read))
+            .now_or_never()
+            .is_some()
+    {}
+    assert_eq!(read.filled().len(), RATION);
 }

@@ -2,8 +2,9 @@
 
 use super::Shared;
 use super::connection::Caller;
-use super::key_shares::{KeyShares, Resource};
+use super::key_shares::{KeyShares, Resource, Slot};
 use super::readiness::Readiness;
+use crate::envelope::SERVED_KEY;
 use crate::{Error, Result};
 use axum::Extension;
 use axum::extract::{Request, State};
@@ -19,6 +20,14 @@ use std::time::Instant;
 pub struct Limits {
     pub(super) shares: KeyShares,
     pub(super) readiness: Readiness,
+}
+
+impl Limits {
+    /// Waits for a slot in the share of the API key that this task is serving, if there is one.
+    pub(crate) async fn take(&self, resource: Resource) -> Result<Option<Slot>> {
+        let Ok(key) = SERVED_KEY.try_get() else { return Ok(None) };
+        self.shares.take(key, resource).await.map(Some)
+    }
 }
 
 /// Has `identify` look up the request's bearer token, and fails with a 401 if it finds nothing.
@@ -42,7 +51,7 @@ pub async fn require_api_key(
     let key = authenticate(&request, |key| node.keys.identify_api_key(key))?;
     request.extensions_mut().insert(key);
     let _in_progress = caller.begin_request();
-    let is_kept = caller.keep(|| node.limits.shares.try_take(key, Resource::Connection));
+    let is_kept = caller.keep(key, || node.limits.shares.try_take(key, Resource::Connection));
     let must_close = !is_kept && request.version() < Version::HTTP_2;
     let mut response = next.run(request).await;
     if must_close {

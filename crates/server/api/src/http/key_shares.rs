@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// How long a request waits for a slot to upload or download a replay. After that, a refusal is
+/// How long a request waits for a slot. After that, a refusal is
 /// more use to the caller than more waiting.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -17,6 +17,10 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
 pub enum Resource {
     Connection,
     Request,
+    /// A call that is waiting at this host's core, for a request that came in at any node.
+    CoreCall,
+    /// The same for a call that this host has sent on to another's core.
+    ForwardedCall,
     Upload,
     Download,
     /// An audit line about a request that was refused.
@@ -24,9 +28,9 @@ pub enum Resource {
 }
 
 impl Resource {
-    const ALL: [Resource; 5] = {
+    const ALL: [Resource; 7] = {
         use Resource::*;
-        [Connection, Request, Upload, Download, RefusalLine]
+        [Connection, Request, CoreCall, ForwardedCall, Upload, Download, RefusalLine]
     };
 
     fn max_for_one_key(self) -> usize {
@@ -34,9 +38,11 @@ impl Resource {
             // Half of the connections are for callers that have shown no key. A key of each scope
             // takes an eighth, which leaves an eighth for other nodes.
             Resource::Connection => Descriptors::shares().api / 8,
-            // Each may have a call waiting at a core, and a core takes 2,048 of those from this node
-            // and its peers together.
             Resource::Request => 512,
+            // A core takes 2,048 in all.
+            Resource::CoreCall => 512,
+            // A connection between two nodes carries 1,024 at once, and the rest wait in one queue.
+            Resource::ForwardedCall => 256,
             // Each takes about 4 MiB of memory, and as much disk as its size. One that was compressed
             // with a larger Zstandard window needs that much memory too, up to 128 MiB.
             Resource::Upload => 4,
@@ -79,7 +85,7 @@ impl KeyShares {
         let permit = share.0[resource as usize].clone().acquire_owned();
         match tokio::time::timeout(QUEUE_TIMEOUT, permit).await {
             Ok(Ok(permit)) => Ok(Slot { _permit: permit, _share: share }),
-            _ => Err(Error::overloaded("this key has too many replays in hand at this node")),
+            _ => Err(Error::overloaded("this key has too many such requests in hand at this node")),
         }
     }
 }

@@ -17,6 +17,7 @@ mod unkept;
 pub use audit::{AUDIT_TARGET, Audit, AuditWriter};
 pub use connection::serve;
 pub use guard::Limits;
+pub(crate) use key_shares::Resource;
 pub use scopes::forbidden;
 pub use tls::NODE_PROTOCOL;
 

@@ -146,12 +146,13 @@ async fn resume(
     Query(request): Query<ResumeMatch>,
     body: Body,
 ) -> Result<impl IntoResponse> {
-    let _slot = node.limits.shares.take(api_key, Resource::Upload).await?;
+    let slot = node.limits.shares.take(api_key, Resource::Upload).await?;
     let file = extract::file(body, BODY_BYTES_MAX, &node.scratch, node.reserve_bytes()).await?;
     let policy = request.policy();
     let ResumeMatch { turns, label, cell, ticket_ttl_s, .. } = request;
-    let ((header, log), players) =
-        blocking(move || Ok((Recorded::check(&file, turns)?, players_in(&file)?))).await?;
+    // The check goes on if the caller hangs up, so it takes the slot with it.
+    let ((header, log), players, _slot) =
+        blocking(move || Ok((Recorded::check(&file, turns)?, players_in(&file)?, slot))).await?;
     let label = label.unwrap_or(header.label);
     let request = CreateMatch { spec: header.spec, label, players, policy, cell, ticket_ttl_s };
     node.create(key.as_deref(), request, Seed::Given, log).await.map(created)

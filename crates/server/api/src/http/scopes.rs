@@ -3,6 +3,7 @@
 use super::audit::Line;
 use super::connection::Caller;
 use super::key_shares::Resource;
+use crate::envelope::SERVED_KEY;
 use crate::{Error, Node};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
@@ -48,9 +49,10 @@ async fn admit(
     let refusal = if key.scope < needed {
         forbidden(key, needed)
     } else if let Some(_slot) = shares.try_take(key, Resource::Request) {
+        let work = SERVED_KEY.scope(key, next.run(request));
         return match line {
-            Some(line) => node.audit.carry_out(line, next.run(request)).await.into_response(),
-            None => next.run(request).await,
+            Some(line) => node.audit.carry_out(line, work).await.into_response(),
+            None => work.await,
         };
     } else {
         Error::overloaded("this key has too many requests in hand at this node").into_response()

@@ -101,3 +101,24 @@ fn a_replay_on_its_way_takes_none_of_the_room_that_a_host_keeps_for_its_matches(
     let answer = crate::lab::until("it answers", || lab.api(3).unchecked(&route, None, vec![]));
     assert_eq!((answer.status, lab.api(2).call(&route).status), (503, 200));
 }
+
+#[test]
+fn uploads_whose_callers_hang_up_are_checked_within_their_keys_share() {
+    let (mut lab, mut old) = (Lab::new(false).with_cell(""), Replay::new(Header::default()));
+    for number in 0..1000 {
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, number);
+        (0..10_000).for_each(|_| turn.input(Input { seat: Seat(0), seq: 1, payload: &[] }));
+        turn.finish(old.link());
+        old.push(&bytes).unwrap();
+    }
+    let (file, pid) = (old.write(Codec::Zstd), lab.server(1).process.as_ref().unwrap().0.id());
+    let threads = || std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().count();
+    let before = threads();
+    for _ in 0..40 {
+        let _upload = request(&lab, 1, "POST /v1/matches/from-replay?turns=9999", &file);
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+    let more = threads().saturating_sub(before);
+    assert!(more < 12, "the checks took {more} threads");
+}

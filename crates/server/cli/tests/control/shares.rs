@@ -3,13 +3,13 @@
 use crate::lab::{BINARY, Lab, until};
 use crate::scopes::client;
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
-use ironfield_server_net::Descriptors;
 use ironfield_server_net::keys::Scope;
+use ironfield_server_net::{Descriptors, SLOW_SYNC};
 use serde_json::json;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// Sends a request on a connection of its own, and returns the start of the answer's status line.
 fn ask(lab: &Lab, line: &str, headers: &str) -> (TcpStream, String) {
@@ -103,4 +103,25 @@ fn a_connection_beyond_its_keys_share_is_served_however_much_it_asks_over_http_2
             assert_eq!(answer.unwrap().status(), 200);
         }
     });
+}
+
+#[test]
+fn a_key_that_is_used_at_many_nodes_has_one_share_of_the_leader() {
+    let lab = Lab::new(false).with_cell("");
+    let (id, key) = (lab.api(1).create_running("watched"), client(&lab, Scope::ReadOnly).key);
+    (1..=3).for_each(|host| lab.switch(host, "slow_disk on"));
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
+    let _in_runtime = runtime.enter();
+    let http = ironfield_server_api::Client::builder(Some(&lab.keys.trust()));
+    let http = http.http2_prior_knowledge().build().unwrap();
+    let ask =
+        |host| http.get(format!("{}/v1/matches/{id}", lab.url(host))).bearer_auth(&key).send();
+    // These make the connections kept ones.
+    (1..=3).for_each(|host| _ = runtime.block_on(ask(host)).unwrap());
+    let began = Instant::now();
+    let all = Vec::from_iter((0..1500).map(|index| runtime.spawn(ask(1 + index % 3))));
+    let answers = runtime.block_on(futures_util::future::join_all(all));
+    assert!(answers.into_iter().all(|answer| answer.unwrap().unwrap().status() == 200));
+    // Each answer waits for a sync, and the leader took them in three rounds.
+    assert!(began.elapsed() >= 3 * SLOW_SYNC, "they took {:?}", began.elapsed());
 }

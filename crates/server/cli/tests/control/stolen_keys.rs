@@ -2,8 +2,8 @@
 
 use crate::lab::{Lab, text, until};
 use crate::openapi::Api;
-use std::io::Read;
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 
 #[test]
@@ -100,4 +100,32 @@ fn health_fails_if_a_step_of_a_rotation_has_reached_no_node() {
     lab.run_ok(1, "keys rotate keys matchmaker add");
     let health = lab.run(1, "admin health");
     assert!(!health.status.success() && text(&health).contains("`matchmaker` keys are not those"));
+}
+
+#[test]
+fn a_connection_goes_with_its_api_key_unless_it_has_shown_the_next() {
+    let lab = Lab::new(false).with_cell("");
+    // Returns whether the node answered. `HEAD` has no body to read.
+    let ask = |socket: &mut TcpStream, path: &str, key: &str| {
+        let request =
+            format!("HEAD {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {key}\r\n\r\n");
+        socket.write_all(request.as_bytes()).ok();
+        let lines = BufReader::new(socket).lines().map_while(Result::ok);
+        Vec::from_iter(lines.take_while(|line| !line.is_empty())).first().cloned()
+    };
+    let ok = Some("HTTP/1.1 200 OK".to_owned());
+    let [mut thief, mut honest] =
+        [(); 2].map(|()| TcpStream::connect(lab.servers[&1].api).unwrap());
+    for socket in [&mut thief, &mut honest] {
+        assert_eq!(ask(socket, "/v1/key", &lab.keys.api_key()), ok);
+    }
+    for step in ["add", "use"] {
+        lab.run_ok(1, &format!("keys rotate keys operator {step}"));
+    }
+    lab.keys.reload().unwrap();
+    let next = lab.keys.api_key();
+    until("the next key is taken", || (ask(&mut honest, "/v1/key", &next) == ok).then_some(()));
+    lab.run_ok(1, "keys rotate keys operator retire");
+    until("the thief is closed", || ask(&mut thief, "/healthz", "").is_none().then_some(()));
+    assert_eq!(ask(&mut honest, "/v1/key", &next), ok);
 }
