@@ -19,7 +19,7 @@ stopped at 80%. They failed over in 1.8 s on a quiet machine, and in 4.1 s on a 
 - The largest machine's share of the work counts twice. A handshake takes about 250 µs, which is what a player costs in the 2 s of a failover.
   That sum may fill the edge threads, and 80% of the cores.
 - Use and seats come from the same seconds.
-- A seat that has not been measured is charged 12 µs for each turn, at the cell's mean turn rate.
+- A seat that has not been measured is charged 16 µs for each turn, at the cell's mean turn rate.
 - That wall time is scaled by how much of its busy time the thread really ran.
 
 ## Test

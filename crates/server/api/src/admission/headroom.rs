@@ -11,8 +11,8 @@ const STOP_AT_PERCENT: u64 = 80;
 const MEASURABLE_FROM_PERCENT: u64 = 25;
 
 /// What a seat's turn is taken to cost the edges and the replicas until its player has been measured,
-/// in microseconds. These are the lowest figures of `docs/performance.md`.
-const ASSUMED_EDGE_US: u64 = 10;
+/// in microseconds. These suit players over TLS, who cost most in `docs/performance.md`.
+const ASSUMED_EDGE_US: u64 = 14;
 const ASSUMED_HOST_US: u64 = 2;
 
 /// The turn rate that is assumed of a cell with no match yet.

@@ -273,7 +273,7 @@ fn percent_of_two_cores(seats: u64, hz: u64, edge_us: u64) -> u64 {
 #[test]
 fn three_small_hosts_keep_two_fifths_of_their_cores_for_a_failover_however_they_are_filled() {
     let ways =
-        [(10, 0, 10, 12), (57, 0, 10, 12), (57, 0, 10, 36), (1000, 0, 10, 10), (57, 60, 10, 10)];
+        [(10, 0, 10, 12), (57, 0, 10, 12), (57, 0, 10, 36), (1000, 0, 10, 13), (57, 60, 10, 13)];
     let other_rates = [(57, 60, 60, 10), (1000, 0, 2, 10)];
     for way @ (per_s, come_after_s, hz, edge_us) in ways.into_iter().chain(other_rates) {
         let mut nodes = with_cores(cell(3, 0), 1, 1);
