@@ -23,4 +23,4 @@ next edge is dead too. An edge that has answered, over any transport, is left al
 
 ## Cost
 
-If the next edge is dead or frozen too, a failover takes about 1.5 s and not 0.8. Clients that were written to the old rule still work, and still race early.
+If the next edge is dead or frozen too, a failover takes about 1.5 s and not 0.8. Each further such edge in a row adds 250 ms, so a third may break P8. Clients that were written to the old rule still work, and still race early.

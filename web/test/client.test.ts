@@ -118,7 +118,7 @@ test("silence starts a race of the other edges, and a false alarm costs no turn"
 
 for (const [roundTripMs, raceMs] of [
   [0, 1500],
-  [200, 1100],
+  [200, 1000],
 ] as const) {
   test(`at a round trip of ${roundTripMs} ms, silent edges are raced at the last moment`, (t) => {
     const { dialed, log, newest, wait } = scripted(t);
@@ -129,6 +129,14 @@ for (const [roundTripMs, raceMs] of [
     assert.deepEqual([raceMs - 20, 20, 260].map(dialsAfter), ["ab", "abc", "abca"]);
   });
 }
+
+test("a pause that the client has not seen begin is not taken for an outage", (t) => {
+  const { dialed, log, newest, wait } = scripted(t, null);
+  newest().open().welcome({ seat: null }).turns(log.add());
+  for (let alives = 0; alives < 50; alives++) (wait(200), newest().alive());
+  const dialsAfter = (ms: number) => (wait(ms), dialed.length);
+  assert.deepEqual([1380, 20, 260].map(dialsAfter), [2, 3, 4]);
+});
 
 test("an edge that answers is raced only once it falls silent, and later in an outage", (t) => {
   const { dialed, log, newest, wait } = scripted(t);
@@ -331,13 +339,16 @@ test("two rivals for a seat do not displace each other for ever", (t) => {
 });
 
 test("a client that keeps displacing itself stops racing", (t) => {
-  const { newest, wait } = scripted(t);
+  const { log, newest, wait } = scripted(t);
   newest().open().welcome().reset();
   for (let displacements = 0; displacements < 2; displacements++) {
     wait(20);
     newest().open();
-    wait(1400);
-    newest().open().welcome().bye(DISPLACED);
+    wait(1500);
+    newest().open().welcome().turns(log.add());
+    // The turn is late by now, which would otherwise let the next race begin soon.
+    for (let alives = 0; alives < 5 * displacements; alives++) (wait(200), newest().alive());
+    newest().bye(DISPLACED);
   }
   const displaced = newest();
   wait(20);

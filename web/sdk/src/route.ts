@@ -18,10 +18,10 @@ const STAGGER_MS = 250;
  */
 const RACE_WHEN_LATE_MS = 1400;
 /**
- * On a long path it begins sooner, so that it can still keep P8 (failover within 2 s): it is given
- * `ATTEMPT_ROUND_TRIPS` before the turn is this late.
+ * On a long path it begins sooner, so that it and a third can still keep P8 (failover within 2 s):
+ * it is given `ATTEMPT_ROUND_TRIPS` before the turn is this late.
  */
-const WELCOME_WHEN_LATE_MS = 1800;
+const WELCOME_WHEN_LATE_MS = 1700;
 const ATTEMPT_ROUND_TRIPS = 4;
 /**
  * How long a session's first attempt runs alone. Nobody is missing a turn yet, and thousands of clients
@@ -36,9 +36,9 @@ const OVERLOADED_MS = 500;
  */
 const ANSWERED_STAGGER_MS = 1000;
 /**
- * Once a turn is this late, P8 cannot be kept, and the cell is probably overloaded. An attempt that
- * has been answered then runs alone for as long again. Any other gets half of that, since a
- * WebSocket does not show whether its edge is busy or dead.
+ * Once a turn is this late and the edge has been gone for as long, P8 cannot be kept, and the cell
+ * is probably overloaded. An attempt that has been answered then runs alone for as long again. Any
+ * other gets half of that, since a WebSocket does not show whether its edge is busy or dead.
  */
 const OUTAGE_MS = 2000;
 /** How long an attempt runs alone at an edge that has reported a second displacement. */
@@ -134,6 +134,8 @@ export class Route {
   /** When the next turn is due. While none is expected, it is when the edge was last heard. */
   private turnDue = performance.now();
   private expectsTurn = false;
+  /** When a connection that had been welcomed was last heard. */
+  private lastHeard = performance.now();
   /** Until when an attempt runs alone, however long that is. */
   private raceFrom = performance.now() + FIRST_STAGGER_MS;
   private nextDial = 0;
@@ -295,7 +297,7 @@ export class Route {
   }
 
   private isOutage(now: number): boolean {
-    return now >= this.turnDue + OUTAGE_MS;
+    return now >= Math.max(this.turnDue, this.lastHeard) + OUTAGE_MS;
   }
 
   /** Notes that an attempt's edge is alive, so that no other edge is dialled for a while. */
@@ -331,10 +333,12 @@ export class Route {
     if (conn !== this.current) {
       conn.expires = now + ATTEMPT_TIMEOUT_MS;
       conn.roundTripMs ??= now - conn.helloSent;
-      this.holdOff(now);
-    } else if (!this.expectsTurn) {
-      this.countFrom(now);
+      return this.holdOff(now);
     }
+    // An edge with no leader would have said `bye` by now, so this is a pause whose start was not seen.
+    this.expectsTurn &&= now < this.turnDue + OUTAGE_MS;
+    this.lastHeard = now;
+    if (!this.expectsTurn) this.countFrom(now);
   }
 
   private drop(conn: EdgeConnection, why: string): void {

@@ -23,9 +23,9 @@ const STAGGER: Duration = ms(250);
 /// No second attempt begins until a turn is this late. A dead edge's whole crowd is queueing for
 /// handshakes, and each client that joined a second queue would only make them all longer.
 const RACE_WHEN_LATE: Duration = ms(1400);
-/// On a long path it begins sooner, so that it can still keep P8 (failover within 2 s): it is given
-/// `ATTEMPT_ROUND_TRIPS` before the turn is this late.
-const WELCOME_WHEN_LATE: Duration = ms(1800);
+/// On a long path it begins sooner, so that it and a third can still keep P8 (failover within 2 s):
+/// it is given `ATTEMPT_ROUND_TRIPS` before the turn is this late.
+const WELCOME_WHEN_LATE: Duration = ms(1700);
 const ATTEMPT_ROUND_TRIPS: u32 = 4;
 /// How long a session's first attempt runs alone. Nobody is missing a turn yet, and thousands of clients
 /// may be joining at once, so an edge that is slow to answer is more likely busy than dead.
@@ -33,8 +33,8 @@ const FIRST_STAGGER: Duration = ms(900);
 /// How long an attempt runs alone after each answer from its edge. That edge is working through
 /// handshakes or waiting for a leader election, and any other edge would be too.
 const ANSWERED_STAGGER: Duration = ms(1000);
-/// Once a turn is this late, P8 cannot be kept, and the cell is probably overloaded. An attempt
-/// that has connected then runs alone for as long again.
+/// Once a turn is this late and the edge has been gone for as long, P8 cannot be kept, and the cell is
+/// probably overloaded. An attempt that has connected then runs alone for as long again.
 const OUTAGE: Duration = ms(2000);
 /// How long an attempt runs alone at an edge that has reported a second displacement.
 const DISPLACED_STAGGER: Duration = ms(1500);
@@ -108,6 +108,8 @@ pub(crate) struct Route {
     /// When the next turn is due. While none is expected, it is when the edge was last heard.
     turn_due: Time,
     expects_turn: bool,
+    /// When a connection that had been welcomed was last heard.
+    last_heard: Time,
     /// Until when an attempt runs alone, however long that is.
     race_from: Time,
     next_dial: Time,
@@ -142,6 +144,7 @@ impl Route {
             was_displaced: false,
             turn_due: now,
             expects_turn: false,
+            last_heard: now,
             race_from: now + FIRST_STAGGER,
             next_dial: now,
             current: None,
@@ -211,14 +214,15 @@ impl Route {
             conn.expires = now + ANSWER_TIMEOUT;
             let sample = now - conn.dialed;
             self.measured(id, sample);
-            // The edge gets the `Hello` only now, so its time to answer starts now.
-            self.hold_off(now, STAGGER);
+            // A frozen edge accepts connections too, so this counts only in an outage.
+            self.hold_off(now, Duration::ZERO);
         }
     }
 
     /// Begins no other attempt for `stagger`, or for longer in an outage.
     fn hold_off(&mut self, now: Time, stagger: Duration) {
-        let stagger = if now >= self.turn_due + OUTAGE { OUTAGE } else { stagger };
+        let stagger =
+            if now >= self.turn_due.max(self.last_heard) + OUTAGE { OUTAGE } else { stagger };
         self.next_dial = self.next_dial.max(now + stagger);
     }
 
@@ -237,7 +241,12 @@ impl Route {
                 self.measured(id, waited);
             }
             self.answered(now, id);
-        } else if !self.expects_turn {
+            return;
+        }
+        // An edge with no leader would have said `Bye` by now, so this is a pause whose start was not seen.
+        self.expects_turn &= now < self.turn_due + OUTAGE;
+        self.last_heard = now;
+        if !self.expects_turn {
             self.count_from(now);
         }
     }

@@ -118,11 +118,16 @@ fn a_frozen_edge_is_raced_and_its_late_hello_is_not_fatal() {
 fn a_client_that_keeps_displacing_itself_stops_racing() {
     let mut rig = Rig::playing(5);
     rig.hang_up(0);
-    for _ in 0..2 {
+    for displacements in 0..2 {
         rig.session.connected(rig.now, rig.conns[rig.newest()].id);
         rig.wait(1510);
         rig.welcome(rig.newest());
         rig.live(rig.newest(), 10);
+        // The turn is late by now, which would otherwise let the next race begin soon.
+        for _ in 0..displacements * 5 {
+            rig.wait(200);
+            rig.say(rig.newest(), ServerMessage::Alive);
+        }
         rig.bye(rig.newest(), CloseReason::Displaced);
     }
     let alone = rig.newest();
@@ -135,7 +140,7 @@ fn a_client_that_keeps_displacing_itself_stops_racing() {
 /// A busy edge looks just like these two, so they are given as long as P8 (failover within 2 s) allows.
 #[test]
 fn frozen_edges_are_raced_only_at_the_last_moment() {
-    for (round_trip_ms, race_ms) in [(0, 1500), (200, 1100)] {
+    for (round_trip_ms, race_ms) in [(0, 1500), (200, 1000)] {
         let mut rig = Rig::new(Some(SEAT));
         rig.wait(round_trip_ms);
         rig.welcome(0);
@@ -143,24 +148,31 @@ fn frozen_edges_are_raced_only_at_the_last_moment() {
         let died_ms = rig.now_ms();
         rig.wait(800);
         rig.session.connected(rig.now, rig.conns[1].id);
-        rig.wait(1000);
+        rig.wait(race_ms - 500);
         let raced = rig.conns[2..].iter().map(|conn| (conn.node, conn.dialed_ms - died_ms));
         assert_eq!(raced.collect::<Vec<_>>(), [(3, race_ms), (1, race_ms + 250)]);
     }
 }
 
+/// A delayed spectator is not sent `Paused`, and a player may get it only as it catches up.
 #[test]
-fn a_pause_is_not_taken_for_an_outage() {
-    let mut rig = Rig::playing(5);
-    rig.turn(0, &[], &[Event::Paused]);
-    for _ in 0..50 {
-        rig.wait(200);
-        rig.say(0, ServerMessage::Alive);
+fn a_pause_is_not_taken_for_an_outage_though_the_client_has_not_seen_it_begin() {
+    for (is_seen, alives) in [(true, 50), (true, 5), (false, 50), (false, 9)] {
+        let mut rig = Rig::playing(5);
+        if is_seen {
+            rig.turn(0, &[], &[Event::Paused]);
+        }
+        for _ in 0..alives {
+            rig.wait(200);
+            rig.say(0, ServerMessage::Alive);
+        }
+        let died_ms = rig.now_ms();
+        rig.wait(500);
+        rig.session.connected(rig.now, rig.conns[1].id);
+        rig.wait(1000);
+        let expected_ms = if alives == 9 { 700 } else { 1400 };
+        assert_eq!(rig.conns[2].dialed_ms - died_ms, expected_ms);
     }
-    rig.hang_up(0);
-    rig.session.connected(rig.now, rig.conns[1].id);
-    rig.wait(1500);
-    assert_eq!(rig.conns[2].dialed_ms - rig.conns[1].dialed_ms, 1400);
 }
 
 #[test]
@@ -174,14 +186,14 @@ fn an_edge_that_has_answered_the_handshake_is_given_another_second() {
 }
 
 #[test]
-fn the_next_edge_is_dialled_a_stagger_after_the_hello_could_leave_and_later_in_an_outage() {
+fn an_attempt_that_connects_runs_alone_for_longer_only_in_an_outage() {
     let mut rig = Rig::playing(5);
     rig.hang_up(0);
     for (conn, wait_ms) in [(1, 0), (2, 1700), (3, 450)] {
         rig.wait(wait_ms);
         rig.session.connected(rig.now, rig.conns[conn].id);
     }
-    assert_eq!(rig.conns[3].dialed_ms - rig.conns[2].dialed_ms, 450);
+    assert_eq!(rig.conns[3].dialed_ms - rig.conns[2].dialed_ms, 250);
     rig.hang_up(1);
     rig.wait(1990);
     assert_eq!(rig.conns.len(), 4);
