@@ -14,7 +14,7 @@ The TypeScript SDK also closed a standby that had not answered its `Hello` in 90
 ## Fix
 
 Both SDKs and the protocol race only once a turn is 1.4 s late, or sooner on a long path, so that P8 (failover within 2 s) still holds if the
-next edge is dead too. An edge that has answered is left alone for another second. Once a turn is 2 s late, an attempt that connects gets 2 s.
+next edge is dead too. An edge that has answered, over any transport, is left alone for another second. Once a turn is 2 s late, an attempt that connects gets 2 s.
 
 ## Test
 
@@ -23,4 +23,4 @@ next edge is dead too. An edge that has answered is left alone for another secon
 
 ## Cost
 
-If the next edge is dead or frozen too, a failover takes about 1.5 s and not 0.8. Clients that were written to the old rule still work, and still race early.
+If the next edge is dead or frozen too, a failover takes about 1.5 s and not 0.8. Each further such edge in a row adds 250 ms, so a third may break P8. Clients that were written to the old rule still work, and still race early.

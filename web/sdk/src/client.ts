@@ -150,8 +150,8 @@ export class Client {
   }
 
   /**
-   * Answers a `save` request with the world's hash and bytes. The client keeps `state` without
-   * copying it, in case the room asks for it, so do not change it afterwards.
+   * Answers a `save` request with the world's hash and bytes. The client keeps a copy of `state`,
+   * in case the room asks for it.
    */
   save(turn: number, hash: bigint, state: Uint8Array): void {
     checkU64(hash);
@@ -162,7 +162,7 @@ export class Client {
       return this.report(turn, hash);
     }
     this.playback.remember(turn, hash);
-    session.uploads.keep(turn, state, spec);
+    session.uploads.keep(turn, new Uint8Array(state), spec);
     session.outbox.pushReport({ kind: "vouch", claim: claimOf(turn, hash, state) }, 0);
     session.flush();
   }
@@ -203,7 +203,7 @@ export class Client {
   finishWith(outcome: Uint8Array): void {
     if (this.seat === null) throw new SendError("spectator");
     if (outcome.length > OUTCOME_BYTES_MAX) throw new SendError("too_large");
-    if (this.session.stage !== "receiving") throw new SendError("over");
+    if (this.session.hasNoSay) throw new SendError("over");
     this.session.outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) });
     this.finish();
   }
@@ -211,8 +211,9 @@ export class Client {
   /** Gives up the seat for good, or stops watching. The notice `ended` says when that is done. */
   leave(): void {
     const { session } = this;
+    session.outbox.setIntent({ kind: "want_departure" });
     session.outbox.setIntent({ kind: "leave" });
-    if (this.seat === null && session.stage === "receiving") session.stop("complete");
+    session.completeIfLeft();
     session.flush();
   }
 
@@ -230,7 +231,7 @@ export class Client {
 
   /** The match's settings, or `null` until the match has been joined. */
   get spec(): MatchSpec | null {
-    return this.session.spec;
+    return this.session.spec && { ...this.session.spec };
   }
 
   /** This client's seat, or `null` for a spectator. */
@@ -257,8 +258,8 @@ export class Client {
    * Whether this is a player in a match that still takes inputs. It stays true during a failover.
    */
   get canSend(): boolean {
-    const { seat, spec, stage, outbox } = this.session;
-    return seat !== null && spec !== null && stage === "receiving" && !outbox.isLeaving;
+    const { seat, spec, hasNoSay, outbox } = this.session;
+    return seat !== null && spec !== null && !hasNoSay && !outbox.isLeaving;
   }
 
   /**
@@ -291,8 +292,13 @@ export class Client {
       reconnects: Math.max(welcomes - 1, 0),
       turnsWaiting: this.playback.turnsWaiting,
       inputsWaiting: outbox.inputsWaiting,
-      lagging: this.playback.lagging,
+      lagging: [...this.playback.lagging],
     };
+  }
+
+  /** @internal Has `advance` called in a hidden page, whenever the client is not over. */
+  advanceWhileHidden(advance: () => void): void {
+    this.session.advance = advance;
   }
 
   private get playback() {
