@@ -118,7 +118,7 @@ test("silence starts a race of the other edges, and a false alarm costs no turn"
 
 for (const [roundTripMs, raceMs] of [
   [0, 1500],
-  [200, 1100],
+  [200, 1000],
 ] as const) {
   test(`at a round trip of ${roundTripMs} ms, silent edges are raced at the last moment`, (t) => {
     const { dialed, log, newest, wait } = scripted(t);
@@ -129,6 +129,14 @@ for (const [roundTripMs, raceMs] of [
     assert.deepEqual([raceMs - 20, 20, 260].map(dialsAfter), ["ab", "abc", "abca"]);
   });
 }
+
+test("a pause that the client has not seen begin is not taken for an outage", (t) => {
+  const { dialed, log, newest, wait } = scripted(t, null);
+  newest().open().welcome({ seat: null }).turns(log.add());
+  for (let alives = 0; alives < 50; alives++) (wait(200), newest().alive());
+  const dialsAfter = (ms: number) => (wait(ms), dialed.length);
+  assert.deepEqual([1380, 20, 260].map(dialsAfter), [2, 3, 4]);
+});
 
 test("an edge that answers is raced only once it falls silent, and later in an outage", (t) => {
   const { dialed, log, newest, wait } = scripted(t);
@@ -291,7 +299,7 @@ test("inputs beyond the window wait their turn, and beyond the backlog are refus
   for (let sent = 0; sent < 1024; sent++) client.send(new Uint8Array());
   assert.throws(() => client.send(new Uint8Array()), new SendError("backlog"));
   client.leave();
-  assert.equal(edge.heard().length, 256);
+  assert.deepEqual(edge.heard().slice(255), framed(input(256), { kind: "want_departure" }));
   edge.turns(log.add(items.input(0, 1, [])));
   assert.deepEqual(edge.heard(), framed(input(257)));
 });
@@ -331,13 +339,16 @@ test("two rivals for a seat do not displace each other for ever", (t) => {
 });
 
 test("a client that keeps displacing itself stops racing", (t) => {
-  const { newest, wait } = scripted(t);
+  const { log, newest, wait } = scripted(t);
   newest().open().welcome().reset();
   for (let displacements = 0; displacements < 2; displacements++) {
     wait(20);
     newest().open();
-    wait(1400);
-    newest().open().welcome().bye(DISPLACED);
+    wait(1500);
+    newest().open().welcome().turns(log.add());
+    // The turn is late by now, which would otherwise let the next race begin soon.
+    for (let alives = 0; alives < 5 * displacements; alives++) (wait(200), newest().alive());
+    newest().bye(DISPLACED);
   }
   const displaced = newest();
   wait(20);
@@ -418,4 +429,48 @@ test("a client that cannot get in says so, and why", (t) => {
   wait(6000);
   assert.deepEqual(play("interrupted"), []);
   assert.match(client.lastError!.message, /no answer came/);
+});
+
+test("a game may change the spec that it is given, and the memory that it has saved", (t) => {
+  const { client, log, newest, wait } = scripted(t);
+  newest().open().welcome();
+  const begin = client.nextRequest();
+  assert.equal(begin?.kind, "begin");
+  begin.spec.seed++;
+  client.spec!.turnHz++;
+  newest().turns(log.add(items.snapshotDue)).reset();
+  const world = Buffer.of(1, 2, 3);
+  client.save(0, 1n, world);
+  world.fill(9);
+  wait(20);
+  const edge = newest().open().welcome({ head: 1 });
+  assert.equal(edge.closed, false);
+  edge.heard();
+  edge.say(new Writer().u32(5).u32(0));
+  const bytes = pack(Uint8Array.of(1, 2, 3));
+  const upload = { kind: "upload", turn: 0, packedLen: bytes.length, offset: 0, bytes } as const;
+  assert.deepEqual(edge.heard(), framed(upload, { kind: "ping", token: 1 }));
+});
+
+test("a seat that has left before watches, and then leaves at once", (t) => {
+  const { client, log, newest, play } = scripted(t);
+  newest()
+    .open()
+    .welcome({ head: 2 })
+    .turns(log.add(items.left(0)), log.add());
+  assert.deepEqual([play("ended"), client.playedTurns], [[], 2]);
+  assert.throws(() => client.send(Uint8Array.of(1)), new SendError("over"));
+  assert.throws(() => client.finishWith(Uint8Array.of(1)), new SendError("over"));
+  client.leave();
+  assert.deepEqual(play("ended"), [{ kind: "ended" }]);
+});
+
+test("leaving ends with no `left`, once the turns before its departure have come", (t) => {
+  const { client, log, newest, play } = scripted(t);
+  const edge = newest().open().welcome();
+  const seq = client.send(Uint8Array.of(1));
+  client.leave();
+  assert.deepEqual(edge.heard().slice(-2), framed({ kind: "want_departure" }, { kind: "leave" }));
+  edge.say(new Writer().u32(12).u32(1)).turns(log.add(items.paused, items.input(0, seq, [1])));
+  assert.deepEqual(play("input_saved", "ended"), [{ kind: "input_saved", seq }, { kind: "ended" }]);
 });
