@@ -9,6 +9,7 @@ use crate::standby::Standby;
 use crate::unsaved::Unsaved;
 use crate::{ConnId, SocketKind};
 use ironfield_protocol::client::{ServerMessage, Start};
+use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::upstream::{Epoch, Urgency};
 use ironfield_protocol::{PackedDigest, Seat, Time, TurnNumber, frame};
 
@@ -73,6 +74,8 @@ pub struct Client {
     pub catching_up_since: Option<Time>,
     /// Since when the edge has owed it something without moving its cursor, if it has.
     pub waiting_since: Option<Time>,
+    /// Whether it has been asked to move because of this edge's path to its leader.
+    pub was_asked_to_move: bool,
 }
 
 pub enum Role {
@@ -186,6 +189,13 @@ impl Role {
         match self {
             Role::Player(player) => Some(player),
             Role::Spectator { .. } => None,
+        }
+    }
+
+    pub fn grant(&self) -> Grant {
+        match self {
+            Role::Player(player) => Grant::Seat(player.seat),
+            &Role::Spectator { view, .. } => Grant::View { serial: view },
         }
     }
 

@@ -62,6 +62,12 @@ pub(crate) const EDGES_MAX: usize = 16;
 /// How much longer a client may stay with a silent edge while its standby is pushing turns. That
 /// machine's whole crowd would otherwise move in one period, and delay everybody else.
 const RESPITE_MS: Range<u64> = 0..300;
+/// An edge that speaks with less than this left of the silence that it announced is slow.
+const SLOW_WITHIN: Duration = ms(100);
+/// For a while after that, an edge may be silent for this much longer. It is probably overloaded, and
+/// so are the others, and a stream has no flag to say so. Moving would only add to their work.
+const SLOW_PATIENCE: Duration = ms(600);
+const SLOW_FOR: Duration = ms(10_000);
 /// After an outage both ways, what waited during it has this long to be acknowledged.
 const REVIVAL_GRACE: Duration = ms(2500);
 /// A congested edge loses packets on their way in, so it is this many times as slow to acknowledge.
@@ -130,6 +136,8 @@ pub(crate) struct Route {
     pub unheard_from: Time,
     /// How much longer the current edge may be silent, because it may be sending a snapshot, which a move would begin again.
     pub download_patience: Duration,
+    /// Until when edges count as slow.
+    slow_until: Time,
     interrupted: bool,
     backed_off: bool,
     jitter: Duration,
@@ -157,6 +165,7 @@ impl Route {
             patience: Duration::ZERO,
             unheard_from: Time::NEVER,
             download_patience: Duration::ZERO,
+            slow_until: Time::ZERO,
             interrupted: true,
             backed_off: false,
             jitter: Duration::ZERO,
@@ -229,15 +238,21 @@ impl Route {
     pub fn heard(&mut self, now: Time, id: ConnId) {
         let is_attempt = !self.is_current(id);
         let was_silent = self.current.as_ref().is_some_and(|conn| now >= self.silent_at(conn));
+        // A silence that raised no alarm, though it should have, was this client's own stall.
+        let was_unwatched = was_silent && !self.interrupted && self.attempts.is_empty();
         let Some(conn) = self.conn(id) else { return };
+        let (silent_for, waited, was_standby) =
+            (now - conn.heard, now - conn.dialed, conn.was_standby);
         (conn.heard, conn.respite) = (now, Duration::ZERO);
         if was_silent && !is_attempt {
             conn.revived = Some(now);
         }
+        if !was_unwatched && !self.silence.is_zero() && silent_for + SLOW_WITHIN > self.silence {
+            self.slow_until = now + SLOW_FOR;
+        }
         if is_attempt {
             // What comes on a former standby may have been asked for before its `Hello`.
-            if !conn.was_standby {
-                let waited = now - conn.dialed;
+            if !was_standby {
                 self.measured(id, waited);
             }
             self.answered(now, id);
@@ -420,7 +435,10 @@ impl Route {
     fn silent_at(&self, conn: &Conn) -> Time {
         let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
         let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
-        conn.heard + self.silence + self.patience + self.download_patience + conn.respite + slack
+        let usual = conn.heard + self.silence + self.download_patience + conn.respite + slack;
+        let if_slow = if conn.heard < self.slow_until { SLOW_PATIENCE } else { Duration::ZERO };
+        // That patience ends while there is still time for an attempt within P8.
+        (usual + self.patience).max((usual + if_slow).min(self.race_from))
     }
 
     /// The standby has begun to push turns, so there is no hurry to leave a silent edge.
