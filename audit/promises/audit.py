@@ -70,7 +70,7 @@ async def play(cell, backend, nemesis, scenario, seed):
     if "long" in backend.rooms:
         backend.spawn(backend.rooms["long"].visit(25))
     lanes = [backend.spawn(backend.ladder(lane)) for lane in range(LANES)]
-    follower = backend.spawn(backend.follow_feed("steady"))
+    backend.readers.append(backend.spawn(backend.follow_feed("steady")))
     backend.spawn(backend.pester()), backend.spawn(backend.visitors())
     say("playing, with no faults yet")
     await sleep(4)
@@ -97,7 +97,7 @@ async def play(cell, backend, nemesis, scenario, seed):
         *backend.lives,
     )
     backend.is_over = True
-    await within(30, "Q11", lambda: "the steady reader of the feed did not get every result", follower)
+    await within(30, "Q11", lambda: "the steady reader of the feed did not get every result", *backend.readers)
     load, deadline = cell.load, now() + 20_000
     while load and load.poll() is None and now() < deadline:
         await sleep(0.2)
@@ -158,11 +158,13 @@ def record_one(options):
         scenario.hosts_take_clients,
         options.real_disk,
         scenario.cells,
-        bucket=scenario.cells > 1 and options.seed % 2,
+        bucket=scenario.bucket or scenario.cells > 1 and options.seed % 2,
     )
     cell.start_services()
     if scenario.disks_fail:
         cell.let_disks_fail()
+    if scenario.by_name:
+        cell.use_names()
     if scenario.client_lag_ms:
         cell.add_distance(scenario.client_lag_ms)
     cell.spawn("witness", sys.executable, "-B", HERE / "witness.py")

@@ -66,7 +66,7 @@ class Backend:
     def __init__(self, cell, seed):
         self.cell, self.seed, self.random = cell, seed, random.Random(f"backend {seed}")
         self.rooms, self.tasks, self.files, self.stopping, self.is_over = {}, set(), {}, False, False
-        self.lives = []
+        self.lives, self.readers = [], []
 
     def spawn(self, work):
         task = asyncio.create_task(work)
@@ -126,7 +126,7 @@ class Backend:
         cursor, heard = "", set()
         while (
             not (reader == "fresh" or self.is_over)
-            or {r.name for r in self.rooms.values() if r.id and int(r.id[:4], 16) == cell} - heard
+            or {r.name for r in self.rooms.values() if r.id and r.home() == cell} - heard
         ):
             code, page = await self.insist(
                 "feed", None, "GET", f"/v1/feed?cell={cell}&cursor={quote(cursor)}", reader=reader
@@ -148,7 +148,7 @@ class Backend:
                     self.spawn(self.ask("status", room, "GET", room.path))
                 elif what in ("replay", "result"):
                     self.spawn(self.ask(*room.download(what)))
-                elif room.preloaded < 3000:
+                elif room.preloaded < 3000 and room.keeps_its_key():
                     self.spawn(self.ask(*room.creation(what)))
 
     async def visitors(self):
@@ -224,7 +224,8 @@ class Backend:
 
         async def about(room):
             await self.insist("status", room, "GET", room.path)
-            await self.insist(*room.creation())
+            if room.keeps_its_key():
+                await self.insist(*room.creation())
             for what in ("replay", "replay", "result"):
                 await self.insist(*room.download(what))
 
@@ -296,6 +297,14 @@ class Room:
     def touch(self, *nodes):
         for node in nodes:
             self.touched[node] = now()
+
+    def home(self):
+        """The number of its cell."""
+        return int(self.id[:4], 16)
+
+    def keeps_its_key(self):
+        """docs/api.md: a retry finds its match, "unless the retired cell was the match's own"."""
+        return self.home() not in self.cell.closing
 
     def creation(self, op="create"):
         key, label = {"Idempotency-Key": self.name}, f"audit {self.name}"

@@ -65,8 +65,14 @@ TITLES = {
     "Q25": "health means that a host can go",
     "Q30": "slow links stop nothing",
     "Q32": "a sick host costs only itself",
+    "Q34": "a full disk is not a crash",
     "Q35": "keys are rotated",
+    "Q37": "an id has one process",
     "Q61": "the runbook's commands work",
+    "Q63": "a group that may have lost stops",
+    "Q65": "retiring a cell loses nothing",
+    "Q66": "moving the archive loses nothing",
+    "Q67": "running nodes need no DNS",
 }
 TIMING = {"P7": 2000, "P8": 2100, "P10": 250, "P11": 250, "P12": 250, "Q19": 300}  # and what each allows, in ms
 

@@ -186,6 +186,48 @@ async def unreadable_log(nemesis):
     assert all(cell.disk_rules(host).with_suffix(".hit").exists() for host in unreadable), "no read met the fault"
 
 
+async def full_disks(nemesis):
+    """Every disk is nearly full. Then one, two and all three have no room at all, and hosts restart on them."""
+    cell, chance, backend = nemesis.cell, nemesis.random, nemesis.backend
+    assert not cell.real_disk, "only disks in memory can be filled"
+
+    @asynccontextmanager
+    async def filled(hosts, left=0):
+        began = now()
+        say(f"  hosts {hosts} have {left >> 20} MiB left")
+        await gather(*(cell.fill_disk(host, not nemesis.is_control, left) for host in hosts))
+        yield
+        await gather(*(cell.fill_disk(host, False) for host in hosts))
+        note("fault", began, until=now(), what="no_space", nodes=hosts)
+
+    async with nemesis.several():
+        async with filled(cell.hosts, left=60 << 20):  # The reserve is 64 MiB.
+            await sleep(5)
+            room = Room(backend, "beside nearly full disks", [Client] * 2)
+            opening = backend.spawn(room.open())
+            stuck, _ = await gather(nemesis.stuck(), sleep(3))
+            expect("Q34", not stuck, f"{stuck} stood still for 30 s, though every disk had room for them")
+            expect("Q34", not opening.done() or nemesis.is_control, "a match was made, though no disk had its reserve")
+            expect("Q25", await nemesis.complaints(0) or nemesis.is_control, "health passed beside nearly full disks")
+        await nemesis.recovery()
+        await asyncio.wait([opening], timeout=30)
+        expect("Q34", opening.done(), "30 s after room was made on every disk, no match could be made")
+
+    host, *_ = await backend.rooms["eight"].locate()
+    async with nemesis.single(host), filled([host]):
+        await gather(sleep(6), expect_a_result(nemesis, "beside a full disk", f"host {host}'s full disk"))
+
+    for count, kind in ((2, "kill"), (2, "power"), (3, "sigterm"), (3, "power")):
+        hosts = chance.sample(cell.hosts, count)
+        async with nemesis.several():
+            async with filled(hosts):
+                await sleep(chance.uniform(1, 4))
+                await gather(*(nemesis.harm(kind, host, 0.3) for host in hosts))
+                await sleep(4)
+        await nemesis.recovery()
+        await sleep(2)
+
+
 async def lone_copy(nemesis):
     """A host writes a batch of the feed that it cannot copy, is killed, and comes back with that one file torn."""
     cell = nemesis.cell

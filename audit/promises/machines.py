@@ -11,6 +11,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import sys
 from collections import Counter
 from contextlib import suppress
 from itertools import permutations
@@ -19,7 +20,7 @@ from pathlib import Path
 from record import note, now
 
 HERE = Path(__file__).resolve().parent
-CLIENTS, ETCD, BUCKET = 100, 101, 102
+CLIENTS, ETCD, BUCKET, NAME_SERVER = 100, 101, 102, 103
 SWITCHES = ("slow_disk", "disk_full", "archive_down")
 
 
@@ -51,6 +52,9 @@ class Cell:
         self.nodes, self.hosts_take_clients = self.hosts + self.gateways, hosts_take_clients
         self.processes, self.controls, self.doomed, self.rules, self.unplugged = {}, {}, set(), Counter(), set()
         self.routing, self.cells, self.services = asyncio.Lock(), range(cells), [ETCD] * (cells > 1) + [BUCKET] * bucket
+        self.archive = "s3://bucket/league" if bucket else "archive"  # or a folder on each host's disk
+        self.cell_count, self.later_cells, self.closing, self.retired = cells, {}, set(), set()
+        self.twins, self.name_of = {}, address
         self.keys, self.memory = folder / "keys", folder / "memory"
         names = [f"--name={address(node)}" for node in range(1, 23)]
         subprocess.run([binary, "keys", "new", self.keys, *names], check=True, capture_output=True)
@@ -85,7 +89,11 @@ class Cell:
         self.nodes.remove(host)
 
     def cell_of(self, node):
-        return node % len(self.cells)
+        return self.later_cells.get(node, node % self.cell_count)
+
+    def id_of(self, node):
+        """A twin is a party of its own, which runs under another node's id."""
+        return self.twins.get(node, node)
 
     def hosts_of(self, cell):
         return [host for host in self.hosts if self.cell_of(host) == cell]
@@ -106,6 +114,11 @@ class Cell:
                 else [f"--host={at}", "--port=9000", "--access-key=id", "--secret-key=secret", self.memory / name]
             )
             self.spawn(name, "nsenter", f"--net=/run/netns/n{party}", program, *flags)
+
+    def archive_of(self, node):
+        """Where its archive's files are."""
+        in_bucket = self.archive.removeprefix("s3://")
+        return self.disk(node) / self.archive if in_bucket == self.archive else self.memory / "s3s-fs" / in_bucket
 
     def disk(self, node):
         return self.folder / f"disk{node}"
@@ -156,12 +169,13 @@ class Cell:
             await asyncio.to_thread(plug, node)
             self.unplugged.remove(node)
         at, is_host = address(node), node in self.hosts
-        flags = [
-            f"--peer={host}@{address(host)}:7001@{address(host)}:7000" for host in self.hosts_of(self.cell_of(node))
-        ]
+        peers = {self.id_of(host): self.name_of(host) for host in self.hosts_of(self.cell_of(node))}
+        flags = [f"--peer={host}@{name}:7001@{name}:7000" for host, name in peers.items()]
+        if self.name_of(node) != at:
+            flags += [f"--advertise={self.name_of(node)}", f"--advertise-clients={at}"]
         if ETCD in self.services:
             flags += [f"--etcd=http://{address(ETCD)}:2379", f"--cell={self.cell_of(node)}"]
-        archive = "s3://bucket/league" if BUCKET in self.services else self.disk(node) / "archive"
+        archive = self.archive if self.archive.startswith("s3://") else self.archive_of(node)
         if not is_host or self.hosts_take_clients:
             flags += [f"--tls={at}:7002", f"--udp={at}:7002", f"--websocket={at}:7003"]
         if is_host:
@@ -177,7 +191,7 @@ class Cell:
             self.binary,
             "host" if is_host else "gateway",
             "--id",
-            node,
+            self.id_of(node),
             "--keys",
             self.keys_of(node),
             "--data",
@@ -266,8 +280,8 @@ class Cell:
         restore = f"; cp -aT {self.memory}/backup{node} {self.disk(node)}" if backup else ""
         await asyncio.to_thread(shell, f"find {self.disk(node)} -mindepth 1 -delete{restore}")
 
-    async def fill_disk(self, node, full):
-        size = max(4096, shutil.disk_usage(self.disk(node)).used + 65536) if full else "8g"
+    async def fill_disk(self, node, full, left=65536):
+        size = max(4096, shutil.disk_usage(self.disk(node)).used + left) if full else "8g"
         await asyncio.to_thread(shell, f"mount -o remount,size={size} {self.disk(node)} 2>/dev/null || true")
 
     def damage(self, node, how, chance, share):
@@ -293,6 +307,17 @@ class Cell:
                             file.write(bytes([byte ^ 1 << chance.randrange(8)]))
 
     # The network
+
+    def use_names(self):
+        """Nodes that start from now on know each other by name. The mounts are seen only in our own namespace."""
+        plug(NAME_SERVER)
+        inside = ["nsenter", f"--net=/run/netns/n{NAME_SERVER}", sys.executable, "-B", HERE / "name_server.py"]
+        server = subprocess.Popen(inside, stdout=subprocess.PIPE)
+        assert server.stdout.readline() == b"up\n", "the name server did not start"
+        for name, text in {"resolv.conf": f"nameserver {address(NAME_SERVER)}", "nsswitch.conf": "hosts: dns"}.items():
+            (self.memory / name).write_text(text + "\n")
+            shell(f"mount --bind {self.memory / name} /etc/{name}")
+        self.name_of = "node{}.test".format
 
     def add_distance(self, client_lag_ms):
         """Sends every packet that the router does not drop through delay_line.c."""

@@ -177,7 +177,7 @@ class Nemesis:
 
     async def view(self):
         whole = {"problems": [], "groups": []}
-        for cell in self.cell.cells:
+        for cell in sorted(set(self.cell.cells) - self.cell.retired):
             code, view = await self.cell.http(
                 random.choice(self.cell.nodes), "GET", f"/v1/cluster?cell={cell}", timeout=3
             )

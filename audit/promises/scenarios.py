@@ -9,9 +9,12 @@ from typing import Callable, NamedTuple
 
 from backend import LONG_MATCHES, Room
 from clients import Client, Colluder, Loyal
-from disks import hung_disk, lone_copy, read_errors, unreadable_log
+from disks import full_disks, hung_disk, lone_copy, read_errors, unreadable_log
 from distance import far, slow_links
 from machines import CLIENTS, HERE, address
+from mistakes import twins, wrong_disks
+from moves import move_archive, move_host, retire
+from names import names
 from record import expect, note, now, say, write
 from removals import rack, removals
 from reports import end_after, reports
@@ -343,6 +346,8 @@ class Scenario(NamedTuple):
     matches: dict = LONG_MATCHES
     calm_s: int = 3  # how long matches play on after the script
     cells: int = 1  # Two have etcd, and with an odd seed a bucket.
+    bucket: bool = False  # whether it begins in a bucket whatever the seed
+    by_name: bool = False  # whether the nodes find each other through name_server.py
     varied: bool = False  # whether the seed chooses among VARIED
     hosts_take_clients: bool = True
     hosts_change: bool = False  # The background load then calls the gateways' API.
@@ -384,4 +389,11 @@ SCENARIOS = {
     ),
     "slow-links": Scenario(slow_links, 3, 1, 0, client_lag_ms=80),
     "cut-edges": Scenario(cut_edges, 5, 1, 0),
+    "retire": Scenario(retire, 6, 2, 25, cells=2, bucket=True),
+    "move-archive": Scenario(move_archive, 3, 1, 90, bucket=True),
+    "move-host": Scenario(move_host, 3, 1, 0),
+    "full-disks": Scenario(full_disks, 3, 1, 70),
+    "names": Scenario(names, 5, 1, 70, by_name=True),
+    "wrong-disks": Scenario(wrong_disks, 3, 1, 0),
+    "twins": Scenario(twins, 3, 1, 50, hosts_change=True),
 }
