@@ -158,8 +158,9 @@ def record_one(options):
         scenario.hosts_take_clients,
         options.real_disk,
         scenario.cells,
-        bucket=scenario.bucket or scenario.cells > 1 and options.seed % 2,
+        bucket=bool(scenario.archive) or scenario.cells > 1 and options.seed % 2,
     )
+    cell.archive = scenario.archive or cell.archive
     cell.start_services()
     if scenario.disks_fail:
         cell.let_disks_fail()

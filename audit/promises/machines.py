@@ -21,6 +21,7 @@ from record import note, now
 
 HERE = Path(__file__).resolve().parent
 CLIENTS, ETCD, BUCKET, NAME_SERVER = 100, 101, 102, 103
+IN_BUCKET, IN_FOLDERS = "s3://bucket/league", "archive"  # A folder is on each host's own disk.
 SWITCHES = ("slow_disk", "disk_full", "archive_down")
 
 
@@ -52,7 +53,7 @@ class Cell:
         self.nodes, self.hosts_take_clients = self.hosts + self.gateways, hosts_take_clients
         self.processes, self.controls, self.doomed, self.rules, self.unplugged = {}, {}, set(), Counter(), set()
         self.routing, self.cells, self.services = asyncio.Lock(), range(cells), [ETCD] * (cells > 1) + [BUCKET] * bucket
-        self.archive = "s3://bucket/league" if bucket else "archive"  # or a folder on each host's disk
+        self.archive = IN_BUCKET if bucket else IN_FOLDERS
         self.cell_count, self.later_cells, self.closing, self.retired = cells, {}, set(), set()
         self.twins, self.name_of = {}, address
         self.keys, self.memory = folder / "keys", folder / "memory"

@@ -40,7 +40,8 @@ async def wrong_disks(nemesis):
                     await cell.replace_disk(host, backup=kind == "rollback")
                 async with nemesis.sealed():
                     await gather(cell.start(a), cell.start(b))
-                    await gather(sleep(8), *(asyncio.wait([backend.spawn(r.visit(5))], timeout=8) for r in backend.live()))
+                    visits = (asyncio.wait([backend.spawn(room.visit(5))], timeout=8) for room in backend.live())
+                    await gather(sleep(8), *visits)
                     deadline = now() + 30_000
                     while not stopped_groups(problems := await nemesis.complaints(0)) and now() < deadline:
                         await sleep(0.5)

@@ -323,6 +323,24 @@ class Nemesis:
             victim, retired = None if is_sound else victim, None
         await self.recovery()
 
+    @asynccontextmanager
+    async def storm(self):
+        """Overlapping faults that destroy nothing, for as long as an operator takes over something else."""
+        kinds = STOPS + CUTS + ("kill", "power", "split", "flap", "blackout", "archive_down", "service", "service")
+        faults = []
+
+        async def blow():
+            while True:
+                faults.append(asyncio.create_task(self.strike(self.random.choice(kinds), None)))
+                await sleep(self.random.expovariate(1 / 1.5))
+
+        async with self.several():
+            blowing = asyncio.create_task(blow())
+            yield
+            blowing.cancel()
+            await gather(*faults)
+            await self.heal()
+
     async def accept_loss(self, host, seconds):
         """As the runbook has it, for one disk, with every other host answering. That loses nothing."""
         cell, began = self.cell, now()

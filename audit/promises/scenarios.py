@@ -11,9 +11,9 @@ from backend import LONG_MATCHES, Room
 from clients import Client, Colluder, Loyal
 from disks import full_disks, hung_disk, lone_copy, read_errors, unreadable_log
 from distance import far, slow_links
-from machines import CLIENTS, HERE, address
+from machines import CLIENTS, HERE, IN_BUCKET, IN_FOLDERS, address
 from mistakes import twins, wrong_disks
-from moves import move_archive, move_host, retire
+from moves import move_archive, move_host, retire, stormy_moves
 from names import names
 from record import expect, note, now, say, write
 from removals import rack, removals
@@ -346,7 +346,7 @@ class Scenario(NamedTuple):
     matches: dict = LONG_MATCHES
     calm_s: int = 3  # how long matches play on after the script
     cells: int = 1  # Two have etcd, and with an odd seed a bucket.
-    bucket: bool = False  # whether it begins in a bucket whatever the seed
+    archive: str = ""  # where it begins, whatever the seed. There is then a bucket, in use or not.
     by_name: bool = False  # whether the nodes find each other through name_server.py
     varied: bool = False  # whether the seed chooses among VARIED
     hosts_take_clients: bool = True
@@ -389,8 +389,9 @@ SCENARIOS = {
     ),
     "slow-links": Scenario(slow_links, 3, 1, 0, client_lag_ms=80),
     "cut-edges": Scenario(cut_edges, 5, 1, 0),
-    "retire": Scenario(retire, 6, 2, 25, cells=2, bucket=True),
-    "move-archive": Scenario(move_archive, 3, 1, 90, bucket=True),
+    "retire": Scenario(retire, 6, 2, 25, cells=2, archive=IN_BUCKET),
+    "stormy-moves": Scenario(stormy_moves, 6, 2, 40, cells=2, archive=IN_FOLDERS),
+    "move-archive": Scenario(move_archive, 3, 1, 90, archive=IN_BUCKET),
     "move-host": Scenario(move_host, 3, 1, 0),
     "full-disks": Scenario(full_disks, 3, 1, 70),
     "names": Scenario(names, 5, 1, 70, by_name=True),
