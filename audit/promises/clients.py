@@ -234,6 +234,7 @@ class Client:
     def say_again(self):
         for seq in [seq for seq in self.unsettled if seq not in self.expendable]:
             self.send_input(seq, self.unsettled[seq])
+        self.said = deque((now(), *report) for _, *report in self.said)  # The 3 s count from the last sending.
         self.send_reports(self.said)
         self.get_ready(again=self.ready)
         if self.wish is not None:
