@@ -616,3 +616,155 @@ An independent review ran these after the last change to the server, one at a ti
 | `edge` | 401 | 28 to 36 | Held |
 | `one` | 401 | 9 to 33 | Held |
 | `three` | 401 | 3 to 12 | Held, though P8 was not exercised |
+
+## The check of the promises, at fb4eb1e
+
+An independent review repeated [the check](../audit/promises/README.md) with new seeds, added eight scenarios to it, and added
+[30 promises](../audit/promises/LIST.md#promises-added-at-fb4eb1e) to its list. These are all 86 runs: 66 on fb4eb1e, 12 on 73b8399, and 8 on
+523b1cd for comparison. On the two newer builds no turn forked or was lost. There are two new bugs: N6, which is a wrong answer, and N7.
+
+The machine had 32 cores, builds ran beside the check, the check ran at a lowered priority, and *Load* is as above. So these runs are weak evidence
+that the time limits hold. N5 did not show.
+
+### One whole run, three scenarios at a time
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `lasting` | 411 | 42 to 81 | Held |  |  |
+| `sick` | 411 | 42 to 81 | Held |  | 2 |
+| `one` | 411 | 42 to 81 | Held |  | 18 |
+| `three` | 411 | 68 to 107 | Held |  | 3 |
+| `cells` | 411 | 68 to 107 | **Broke** Q12 | **New:** N6 |  |
+| `seven` | 411 | 68 to 107 | **Broke** Q12 | **New:** N6 | 79 |
+| `two-wiped` | 411 | 69 to 76 | Held |  |  |
+| `two-old` | 411 | 69 to 72 | Held |  |  |
+| `stale` | 411 | 61 to 76 | Held |  |  |
+| `api-port` | 411 | 55 to 65 | Held |  |  |
+| `reboot` | 411 | 52 to 72 | **Broke** P8 | A6 |  |
+| `edge` | 411 | 52 to 72 | Held |  |  |
+| `orders` | 411 | 48 to 67 | Held |  |  |
+| `snapshots` | 411 | 48 to 72 | Held |  |  |
+| `reports` | 411 | 48 to 72 | Held |  |  |
+| `crowd` | 411 | 68 to 86 | Held |  | 42 |
+| `return` | 411 | 60 to 86 | Held |  | 54 |
+| `unreadable-log` | 411 | 76 to 81 | Held |  |  |
+| `hung-disk` | 411 | 68 to 86 | Held |  | 24 |
+| `lone-copy` | 411 | 71 to 81 | Held |  |  |
+| `rack` | 411 | 70 to 75 | Held |  |  |
+| `removals` | 411 | 70 to 81 | Held |  |  |
+| `read-errors` | 411 | 66 to 81 | Held |  | 21 |
+| `slow-links` | 411 | 62 to 71 | Held |  |  |
+| `rotation` | 411 | 62 to 72 | Held |  |  |
+| `cut-edges` | 411 | 55 to 66 | **Broke** P8 | N4 |  |
+| `far` | 411 | 39 to 72 | Held |  |  |
+
+### The check as it was first written, with its 17 scenarios
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `lasting` | 412 | 38 to 69 | **Broke** Q12 | A right refusal (a) |  |
+| `sick` | 412 | 38 to 69 | Held |  | 188 |
+| `one` | 412 | 38 to 69 | Held |  | 40 |
+| `cells` | 412 | 54 to 76 | Held |  |  |
+| `three` | 412 | 54 to 76 | Held |  |  |
+| `seven` | 412 | 54 to 76 | **Broke** P17 | The recorder (b) |  |
+| `two-wiped` | 412 | 59 to 61 | Held |  |  |
+| `stale` | 412 | 54 to 61 | Held |  |  |
+| `two-old` | 412 | 59 to 61 | Held |  |  |
+| `api-port` | 412 | 53 to 61 | Held |  |  |
+| `edge` | 412 | 47 to 61 | Held |  |  |
+| `reboot` | 412 | 47 to 61 | **Broke** P8 | A6 |  |
+| `orders` | 412 | 47 to 57 | Held |  |  |
+| `snapshots` | 412 | 47 to 78 | Held |  |  |
+| `reports` | 412 | 47 to 78 | Held |  |  |
+| `return` | 412 | 54 to 96 | Held |  | 914 |
+| `crowd` | 412 | 76 to 96 | Held |  | 514 |
+
+### The new scenarios, and `reports` after the change to the recorder's client (b)
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `full-disks` | 421 | 69 to 96 | Held |  |  |
+| `full-disks` | 422 | 39 to 51 | Held |  |  |
+| `move-archive` | 421 | 68 to 107 | Held |  | 526 |
+| `move-archive` | 422 | 38 to 64 | Held |  |  |
+| `move-host` | 421 | 48 to 72 | **Broke** Q1 | **New:** N7 |  |
+| `move-host`, control | 421 | 48 to 67 | Held |  |  |
+| `names` | 421 | 78 to 96 | **Could not run** | A mistake in the new name server |  |
+| `names` | 421 | 61 to 80 | Held |  |  |
+| `names` | 422 | 38 to 69 | Held |  |  |
+| `reports` | 425 | 66 to 96 | Held |  | 1 |
+| `retire` | 421 | 68 to 107 | Held |  |  |
+| `retire` | 422 | 48 to 67 | Held |  |  |
+| `stormy-moves` | 421 | 66 to 81 | Held |  |  |
+| `stormy-moves` | 422 | 71 to 81 | Held |  |  |
+| `stormy-moves` | 423 | 39 to 56 | Held |  |  |
+| `stormy-moves` | 424 | 58 to 69 | **Broke** Q12 | N6 |  |
+| `twins` | 421 | 48 to 96 | **Broke** P3, P8, P10, P11, P13, P18, Q1, Q11, Q16 | **New:** N7 (c) |  |
+| `twins`, control | 421 | 48 to 83 | Held |  |  |
+| `wrong-disks` | 421 | 68 to 97 | Held |  |  |
+| `wrong-disks` | 422 | 55 to 67 | Held |  |  |
+| `wrong-disks` | 423 | 60 to 69 | Held |  |  |
+
+### The same at 523b1cd, to show that they can fail
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `full-disks` | 421 | 75 to 96 | Held |  |  |
+| `move-archive` | 421 | 49 to 93 | **Broke** Q4, Q6, Q66 | A host on another archive denied matches | 34 |
+| `move-host` | 421 | 47 to 61 | **Broke** Q1 | N7 |  |
+| `names` | 421 | 47 to 78 | **Could not run** | D2: it broke Q1, Q5 and Q67, and ran out of time |  |
+| `reports` | 425 | 53 to 67 | **Broke** P17 | A3 |  |
+| `retire` | 421 | 54 to 76 | **Broke** Q65 | It has no `close-cell`, so this shows little |  |
+| `twins` | 421 | 49 to 96 | **Broke** P3, P8, P13, P18, Q1, Q11, Q16 | N7 |  |
+| `wrong-disks` | 421 | 47 to 76 | **Broke** P1, P2, P3, P4, P11, P13, P14, P18, P19, Q1, Q4, Q6, Q7, Q8, Q9, Q10, Q11, Q14, Q16, Q18, Q63 | A1 |  |
+
+`full-disks` has thus not been seen to fail. `stormy-moves` was not run there. `doctor` was run last, on fb4eb1e with seed 432 and at a
+similar load. Its record held, and the checker missed none of the alterations.
+
+### Twelve scenarios at 73b8399, which has a fix for N6
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `cells` | 431 | 53 to 77 | Held |  |  |
+| `edge` | 431 | 77 to 96 | Held |  |  |
+| `far` | 431 | 47 to 86 | Held |  |  |
+| `hung-disk` | 431 | 55 to 96 | Held |  |  |
+| `lasting` | 431 | 47 to 69 | Held |  |  |
+| `one` | 431 | 47 to 74 | Held |  |  |
+| `orders` | 431 | 77 to 96 | Held |  |  |
+| `return` | 431 | 55 to 113 | Held |  | 246 |
+| `seven` | 431 | 53 to 77 | **Broke** Q24 | The load tester (d) |  |
+| `sick` | 431 | 55 to 113 | Held |  | 6 |
+| `stormy-moves` | 431 | 77 to 113 | Held |  |  |
+| `three` | 431 | 53 to 77 | Held |  |  |
+
+- (a) A slow resume was overtaken by the next pause, and got the 409 that the API now documents. That version of the check allows no such answer.
+- (b) A lie about turn 460 was never flagged, because no leader ever got it. It was sent into a cut, sent again 19 s later on a connection that was displaced
+  in the same millisecond, and not sent a third time. The inputs beside it were saved only after their third sending. The recorder's client counted
+  [the protocol's 3 s](../docs/protocol.md#9-failover) from a report's first sending. It now counts from the last. No check, limit or seed was changed,
+  and `reports` still catches A3. The change has yet to be checked by somebody else.
+- (c) Everything but Q1 follows from the matches that then stood still for good: P18, for one, is "no replay was fetched". That run's script differed from today's only in its control.
+- (d) The load tester asked a host that was dead for good for one replay, and says that it got no answer. By reading, it waits 30 s for that connection, and its
+  own 35 s were then over. The record does not show whether a living host would have served it.
+
+Two promises that no test holds were tried once by hand, and held. Three hosts founded a cell through an etcd that asks for certificates, and a fourth that had none was
+kept out (Q89). Connections to the peer ports bore DSCP 20 or no mark, and those to the API and etcd bore none (Q90).
+
+### N6. An official's order gets a 409 for its own retry, even when it was the one carried out
+
+- **Broken:** Q12, and [the promise](../docs/season.md#officials) that an order which gets this 409 has had no effect.
+- **It takes** a pause or a resume that is slow in a failover, and a caller that retries it at another node. No opposite order is needed.
+- **It shows** as "another order came first". In `cells`, two calls to resume took `pause_orders` from 1 to 3. The retry got a 200 with the count of 3, so the call
+  that got the 409 was the one that had resumed the match.
+- **Seen** in `cells` and `seven` with seed 411, and in `stormy-moves` with 424. None of the twelve runs at 73b8399 had it.
+- **Cause,** by reading: a room took a node's resent order for a repeat only if the count had risen by exactly one, but every identical order raises it too.
+
+### N7. A host that is moved to another address is never dialled again
+
+- **Broken:** Q1, and the runbook's "To move a node to another machine, stop it and start it there with the same `id`".
+- **It takes** a host that the others' `peer` lists name, as the runbook's own settings do.
+- **It shows** as `Host 1 can dial out, but host(s) 2, 3 cannot reach it`, with advice to check an `--advertise` that is right. Its groups stay short of a replica.
+  Once a second host had moved, every match stood still for good.
+- **Reproduced** by `audit/promises/run move-host` and by `twins`, in 4 of 4 runs, two of them at 523b1cd. Their controls restart the other nodes with mended lists, and held.
+- **Cause:** `Peer::to_dial` always prefers a `peer` flag's address to the one that the id's present holder advertises. The others' logs show them dialling the old one a minute later.
