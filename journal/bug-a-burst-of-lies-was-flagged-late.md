@@ -19,7 +19,7 @@ reports do not wait. A scan begins early when half that many turns wait for one,
 
 No flag goes out in a pause. At first each seat's share there was 2,048 reports, so seven liars could pile up over 40 turns of flags, and
 a returning seat with more reports than that could not end the pause. Now a pause that owes 8,192 flags takes only reports about the last
-few turns, and takes those ahead of the seat's older ones.
+few turns, and takes those ahead of the seat's older ones. A seat that the pause is waiting for has room for 4,096 flags more, so its receipts go on.
 
 ## Test
 

@@ -12,6 +12,7 @@ use super::record_builder::RecordBuilder;
 use super::report_scan::{ReportScan, ScanResult, Spans};
 use super::scan_schedule::ScanSchedule;
 use super::turn_reports::{self, ReportsByTurn, Turns};
+use crate::officials::ImposedPause;
 use crate::record::{Note, ReportEntry};
 use crate::{Room, report_log};
 use ironfield_prefetch::{self as prefetch, Depth};
@@ -24,6 +25,10 @@ use std::collections::{BTreeSet, VecDeque};
 /// How many turns a flag waits for more reports, so that it can name the minority. Even with hashes
 /// 20 turns apart, a state that went wrong is then flagged within 32 turns.
 const FLAG_WAIT_TURNS: TurnNumber = 12;
+
+/// How many more flags may be owed for the reports of seats that a pause is waiting for. They take
+/// eight more turns, which the scans that run during the pause have saved.
+const FLAGS_AHEAD_RESERVED: usize = FLAGS_AHEAD_MAX / 2;
 
 /// How many of a seat's reports about turns that do not exist yet are held until their turn comes.
 /// Such a report can only be a guess.
@@ -185,9 +190,14 @@ impl DivergenceDetector {
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
             // A repeat takes no space in the record, so it is not counted.
             let before = self.appended;
+            // The liars must not use up the room that a seat needs in order to end its own pause.
+            let pause = record.state.officials.pause;
+            let is_awaited =
+                matches!(pause, Some(ImposedPause::Disconnection(it)) if it.contains(seat));
+            let ahead_max = FLAGS_AHEAD_MAX + if is_awaited { FLAGS_AHEAD_RESERVED } else { 0 };
             loop {
                 let recorded = (self.appended - before) as usize;
-                let is_rationed = self.flags_ahead() >= FLAGS_AHEAD_MAX;
+                let is_rationed = self.flags_ahead() >= ahead_max;
                 if recorded >= self.reports_per_turn || (is_rationed && recorded >= share) {
                     break;
                 }

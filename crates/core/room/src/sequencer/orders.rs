@@ -70,9 +70,19 @@ impl Sequencer {
             Order::Reissue { player: Some(id), .. } => check_player_id(id)?,
             _ => {}
         }
-        // A caller's retry at another node counts as one more order, and overtakes nothing.
+        // A caller's retry at another node counts as one more order. It overtakes nothing, as long as
+        // the match is still as both asked.
+        let is_as_asked = match officials.pause {
+            Some(ImposedPause::Official { left_ms }) => {
+                (left_ms > 0) == officials.last_limit_s.is_some()
+            }
+            Some(ImposedPause::Disconnection(_)) => false,
+            None => officials.last_limit_s.is_none() && state.phase != Phase::Paused,
+        };
         let is_last = |after: u32, limit_s| {
-            (officials.orders_before_last_run..officials.pause_orders).contains(&after)
+            let was_retried =
+                (officials.orders_before_last_run..officials.pause_orders).contains(&after);
+            (after.checked_add(1) == Some(officials.pause_orders) || was_retried && is_as_asked)
                 && limit_s == officials.last_limit_s
         };
         let (is_repeat, is_meant_for_now) = match *order {

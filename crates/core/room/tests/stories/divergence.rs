@@ -498,3 +498,28 @@ fn lies_in_a_pause_do_not_keep_a_seat_with_many_reports_from_ending_it() {
     table.run(20);
     assert_eq!(table.room.status().paused_by, None);
 }
+
+/// As the SDK and the edge do, it sends no more than a window of reports without a receipt.
+#[test]
+fn lies_in_a_pause_do_not_keep_a_seat_with_over_a_window_of_reports_from_ending_it() {
+    let mut table = paused_for_one_of_eight(20_000);
+    (0..20_000).step_by(2).for_each(|turn| table.report(1 + (turn % 3) as u8, turn, WRONG));
+    table.run(40);
+    table.join(0);
+    let turns = table.room.turns();
+    let (first, mut sent, mut receipted) = (turns - 18_000, 0, 0);
+    for _ in 0..600 {
+        while first + sent < turns && sent - receipted < WINDOW_REPORTS as u32 {
+            table.report(0, first + sent, TRUE);
+            sent += 1;
+        }
+        table.run(1);
+        while let Some((seat, reports)) = table.sequencer.next_receipt() {
+            receipted = if seat == Seat(0) { reports as u32 } else { receipted };
+        }
+        if table.room.status().paused_by.is_none() {
+            return;
+        }
+    }
+    panic!("it has sent {sent} reports, and has a receipt for {receipted}");
+}

@@ -279,6 +279,16 @@ fn an_order_that_was_carried_out_is_not_called_overtaken_by_its_own_retry() {
 }
 
 #[test]
+fn an_order_that_names_an_old_count_is_no_repeat_once_its_pause_has_run_out() {
+    let mut table = duel(0);
+    for after in 0..2 {
+        table.order(Order::Pause { limit_s: 5, after }).unwrap();
+        table.run(100);
+    }
+    assert_eq!(table.order(Order::Pause { limit_s: 5, after: 0 }), Err(OrderError::Overtaken));
+}
+
+#[test]
 fn a_late_order_to_remove_a_player_does_not_remove_its_substitute() {
     let mut table = duel(0);
     table.order(reissue(1, 1, "substitute")).unwrap();
