@@ -19,13 +19,16 @@ stopped at 80%. They failed over in 1.8 s on a quiet machine, and in 4.1 s on a 
 - The largest machine's share of the work counts twice. A handshake takes about 250 µs, which is what a player costs in the 2 s of a failover.
   That sum may fill the edge threads, and 80% of the cores.
 - Use and seats come from the same seconds.
-- A seat that has not been measured is charged 16 µs for each turn, at the cell's mean turn rate.
+- A seat that has not been measured is charged 16 µs for each turn of its own match, or more if the measured turns cost more.
 - That wall time is scaled by how much of its busy time the thread really ran.
+
+With that, the review's cell took 9,040 players and failed over in 924 ms, on a busy machine.
 
 ## Test
 
 `three_small_hosts_keep_two_fifths_of_their_cores_for_a_failover_however_they_are_filled`,
-`a_large_cell_keeps_less_for_reconnects_and_one_machine_keeps_nothing`, `the_cells_of_the_bursts_take_their_82_000_players` and
+`a_large_cell_keeps_less_for_reconnects_and_one_machine_keeps_nothing`, `the_cells_of_the_bursts_take_their_82_000_players`,
+`new_matches_are_charged_by_their_own_rate_and_by_what_costly_players_have_cost`, and
 `time_off_the_processor_is_not_counted`.
 
 ## Cost
@@ -37,4 +40,4 @@ A cell takes fewer matches. These figures leave out the overshoot, which it has 
 | Fewer, where cores are the limit | 25% | 20% | 17% | 9% |
 | Fewer, where edge threads are | 6% | 0 | 0 | 0 |
 
-Seats whose players stay away are charged all the same. Each node's load in gossip has one more number.
+Seats whose players stay away, or whose match is paused, are charged all the same. Each group in gossip has two more numbers.

@@ -224,14 +224,15 @@ impl Host {
     /// The size of each group that this host has a working replica of. It visits every room.
     pub fn group_sizes(&self) -> Vec<GroupSize> {
         let sizes = self.replicas.active().map(|group| {
-            let (mut seats, mut seat_turns_per_s) = (0, 0);
+            let (mut seats, mut seat_turns, mut seat_turns_sent) = (0, 0, 0);
             for (_, hosted) in group.state.rooms().filter(|(_, hosted)| !hosted.room.is_ended()) {
                 let spec = hosted.room.spec();
                 seats += u32::from(spec.seats);
-                seat_turns_per_s += u32::from(spec.seats) * u32::from(spec.turn_hz);
+                seat_turns += u32::from(spec.seats) * u32::from(spec.turn_hz);
+                seat_turns_sent += hosted.room.seats_at_play() as u32 * u32::from(spec.turn_hz);
             }
             let (id, rooms) = (group.consensus.group, group.state.len() as u32);
-            GroupSize { id, rooms, seats, seat_turns_per_s }
+            GroupSize { id, rooms, seats, seat_turns, seat_turns_sent }
         });
         sizes.collect()
     }

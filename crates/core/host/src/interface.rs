@@ -333,6 +333,7 @@ pub struct GroupSize {
     pub rooms: u32,
     /// The seats of its matches that have not ended.
     pub seats: u32,
-    /// The turns that all those seats are sent in a second.
-    pub seat_turns_per_s: u32,
+    /// The turns that all those seats would be sent in a second, and those that are being sent.
+    pub seat_turns: u32,
+    pub seat_turns_sent: u32,
 }

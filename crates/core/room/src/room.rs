@@ -227,6 +227,11 @@ impl Room {
         self.state.phase == Phase::Ended
     }
 
+    /// How many seats have a player who is being sent turns.
+    pub fn seats_at_play(&self) -> usize {
+        if self.phase() == Phase::Playing { self.state.attendance.connected.len() } else { 0 }
+    }
+
     /// How the match treats players who are not there.
     pub fn policy(&self) -> Policy {
         self.state.policy

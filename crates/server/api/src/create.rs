@@ -59,7 +59,8 @@ impl Node {
 
     async fn run_creation(&self, wanted: NewMatch) -> Result<MatchStatus> {
         let (cells, mut rng) = (self.membership.view().cells_for_matches(), fastrand::Rng::new());
-        let mut admission = Admission { seats: wanted.spec.seats, decided: BTreeMap::new() };
+        let demand = Demand::Match { seats: wanted.spec.seats, turn_hz: wanted.spec.turn_hz };
+        let mut admission = Admission { demand, decided: BTreeMap::new() };
         let (mut creation, mut step) = Creation::begin(wanted, cells, clock::now(), &mut rng);
         // The cause of the latest refusal, if it did not come from a core. It tells a caller more.
         let mut failure = None;
@@ -128,7 +129,7 @@ fn no_key_group(cell: CellId, why: &Error) -> Error {
 
 /// The admission of one new match. Each cell is asked once, however often allocation is retried.
 struct Admission {
-    seats: u8,
+    demand: Demand,
     decided: BTreeMap<CellId, Result<()>>,
 }
 
@@ -138,7 +139,7 @@ impl Admission {
             return decision.clone();
         }
         let decision = if *node.membership.view().stage(cell) == Stage::Open {
-            node.admit(cell, Demand::Match { seats: self.seats }, RequestId::random()).await
+            node.admit(cell, self.demand, RequestId::random()).await
         } else {
             Err(Error::overloaded(format_args!("cell {cell} is closed to new matches")))
         };

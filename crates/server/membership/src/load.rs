@@ -28,8 +28,6 @@ pub struct Load {
     /// The groups that it has a replica of. Followers report them too, so a group is still counted
     /// while its leader is dead, out of reach or changing.
     pub groups: BTreeMap<GroupId, GroupLoad>,
-    /// The turns that all the seats of those groups are sent in a second.
-    pub seat_turns_per_s: u64,
 }
 
 /// The most that one node takes.
@@ -66,4 +64,8 @@ pub struct GroupLoad {
     pub rooms: u32,
     /// The seats of its matches that have not ended, whether or not their players have connected.
     pub seats: u32,
+    /// The turns that all those seats would be sent in a second.
+    pub seat_turns: u32,
+    /// Those of them that have been sent for long enough to show in the nodes' [`Effort`].
+    pub seat_turns_measured: u32,
 }

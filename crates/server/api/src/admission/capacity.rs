@@ -1,7 +1,7 @@
 //! Adds up the loads of a cell's nodes, and works out how much the cell may take.
 
 use super::Demand;
-use super::headroom::{Headroom, unmeasured_seats_max};
+use super::headroom::{Headroom, seat_turns_max};
 use ironfield_server_edge::NON_PLAYERS_STOP_AT_PERCENT;
 use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
 use std::collections::BTreeMap;
@@ -19,6 +19,8 @@ pub struct Amount {
     /// Each seat counts as one connection, whether or not its player is there. A player's standby
     /// is not counted: it gives way to any other client, and in a failover it replaces the first.
     pub seats: u64,
+    /// The turns that those seats would be sent in a second.
+    pub seat_turns: u64,
     pub spectators: u64,
     pub rooms: u64,
 }
@@ -38,7 +40,7 @@ pub struct Capacity {
     /// This is `None` if no host has reported its limit.
     pub rooms_max: Option<u64>,
     pub headroom: Headroom,
-    unmeasured_seats_max: Option<(u64, &'static str)>,
+    seat_turns_max: Option<(u64, &'static str)>,
 }
 
 impl Capacity {
@@ -55,9 +57,13 @@ impl Capacity {
             let group = groups.entry(id).or_default();
             group.rooms = group.rooms.max(reported.rooms);
             group.seats = group.seats.max(reported.seats);
+            group.seat_turns = group.seat_turns.max(reported.seat_turns);
+            group.seat_turns_measured = group.seat_turns_measured.max(reported.seat_turns_measured);
         }
+        let measured = groups.values().map(|group| u64::from(group.seat_turns_measured)).sum();
         let used = Amount {
             seats: groups.values().map(|group| u64::from(group.seats)).sum(),
+            seat_turns: groups.values().map(|group| u64::from(group.seat_turns)).sum(),
             spectators: sum(|load| load.spectators),
             rooms: groups.values().map(|group| u64::from(group.rooms)).sum(),
         };
@@ -81,7 +87,7 @@ impl Capacity {
             clients_max,
             rooms_max,
             headroom: Headroom::of(nodes, used.seats),
-            unmeasured_seats_max: unmeasured_seats_max(nodes),
+            seat_turns_max: seat_turns_max(nodes, measured),
         })
     }
 
@@ -89,7 +95,7 @@ impl Capacity {
     pub fn check(&self, promised: Amount, demand: Demand) -> Result<(), String> {
         let (what, percent, in_the_way) = match demand {
             // An edge evicts spectators for players, so they take no room from a match.
-            Demand::Match { seats } => {
+            Demand::Match { seats, .. } => {
                 (format!("a match of {seats} seats"), MATCHES_STOP_AT_PERCENT, promised.seats)
             }
             // An edge takes no spectator beyond this share, and keeps the rest for players.
@@ -108,9 +114,12 @@ impl Capacity {
             _ => Ok(()),
         };
         fits(in_the_way, more.clients(), clients_max, "connections")?;
-        let seats_max = self.headroom.seats_max.into_iter().chain(self.unmeasured_seats_max).min();
-        if let Some((seats_max, resource)) = seats_max {
+        if let Some((seats_max, resource)) = self.headroom.seats_max {
             fits(promised.seats, more.seats, Some(seats_max), &format!("seats on its {resource}"))?;
+        }
+        if let Some((max, resource)) = self.seat_turns_max {
+            let unit = format!("turns a second to seats on its {resource}");
+            fits(promised.seat_turns, more.seat_turns, Some(max), &unit)?;
         }
         fits(promised.rooms, more.rooms, self.rooms_max, "rooms")
     }

@@ -3,8 +3,10 @@
 //! Work that an edge would shed under load, such as spectators and handshakes, is left out. So
 //! neither a crowd nor an attacker can make a cell refuse matches by keeping it busy.
 
-use ironfield_server_membership::Effort;
-use std::collections::VecDeque;
+use ironfield_core_host::GroupSize;
+use ironfield_protocol::GroupId;
+use ironfield_server_membership::{Effort, GroupLoad};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -29,9 +31,34 @@ pub struct Reading {
 pub struct EffortMeter {
     last: Option<Reading>,
     samples: VecDeque<Effort>,
+    /// How many turns a second each group was sending, at the ends of as many samples.
+    sent: VecDeque<(Instant, BTreeMap<GroupId, u32>)>,
 }
 
 impl EffortMeter {
+    /// Says of each group what it holds, and how much of that the effort accounts for.
+    pub fn measure_groups(
+        &mut self,
+        now: Instant,
+        groups: &[GroupSize],
+    ) -> BTreeMap<GroupId, GroupLoad> {
+        if self.sent.back().is_none_or(|&(at, _)| now - at >= SAMPLE_EVERY) {
+            if self.sent.len() > SAMPLES_KEPT {
+                self.sent.pop_front();
+            }
+            self.sent
+                .push_back((now, groups.iter().map(|it| (it.id, it.seat_turns_sent)).collect()));
+        }
+        let load = |&GroupSize { id, rooms, seats, seat_turns, seat_turns_sent }| {
+            let earlier = self.sent.iter().map(|(_, sent)| sent.get(&id).copied().unwrap_or(0));
+            let is_measured = self.sent.len() > SAMPLES_KEPT;
+            let seat_turns_measured =
+                earlier.fold(seat_turns_sent, u32::min) * u32::from(is_measured);
+            (id, GroupLoad { rooms, seats, seat_turns, seat_turns_measured })
+        };
+        groups.iter().map(load).collect()
+    }
+
     /// Takes a reading, and returns the effort that the node has kept up for the last few seconds.
     pub fn measure(&mut self, reading: Reading) -> Effort {
         let last = *self.last.get_or_insert(reading);

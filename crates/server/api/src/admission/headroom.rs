@@ -15,9 +15,6 @@ const MEASURABLE_FROM_PERCENT: u64 = 25;
 const ASSUMED_EDGE_US: u64 = 14;
 const ASSUMED_HOST_US: u64 = 2;
 
-/// The turn rate that is assumed of a cell with no match yet.
-const ASSUMED_TURN_HZ: u64 = 10;
-
 /// How long after a node's return the clients and groups have moved back to it.
 const SETTLES_WITHIN: Duration = Duration::from_secs(30);
 
@@ -29,8 +26,8 @@ struct Resource {
     usable: Option<u64>,
     /// The seats that account for `used`.
     seats: u64,
-    /// What a turn of a seat that has not been measured is charged.
-    assumed_us: u64,
+    /// What a turn of a seat that has not been measured is charged, given what it costs the edges.
+    assumed_us: fn(u64) -> u64,
 }
 
 /// How near a cell is to the first resource that it would run short of.
@@ -53,19 +50,20 @@ impl Headroom {
     }
 }
 
-/// The seats at which matches stop for the present, and what stops them. A match costs nothing that can
-/// be measured until its players have played for some seconds, so its seats are charged a fixed cost.
-pub fn unmeasured_seats_max(nodes: &[NodeLoad]) -> Option<(u64, &'static str)> {
-    let held = sum(nodes, |it| it.groups.values().map(|group| u64::from(group.seats)).sum());
-    let turn_hz = sum(nodes, |it| it.seat_turns_per_s).checked_div(held).filter(|&hz| hz > 0);
-    let measured = sum(nodes, |it| it.effort.players);
+/// The turns a second, summed over all seats, at which matches stop for the present, and what stops them.
+/// A match costs nothing that can be measured until its players have played for some seconds. So turns
+/// beyond those that are `measured` are charged a fixed cost, or what those cost the edges if that is more.
+pub fn seat_turns_max(nodes: &[NodeLoad], measured: u64) -> Option<(u64, &'static str)> {
+    let resources = Resource::all(nodes, 0);
+    let [edges, ..] = &resources;
+    let is_measurable = edges.used_percent() >= Some(MEASURABLE_FROM_PERCENT);
+    let edge_us = (1000 * edges.used).checked_div(measured).filter(|_| is_measurable);
+    let edge_us = edge_us.unwrap_or(0).max(ASSUMED_EDGE_US);
     let limit = |it: &Resource| {
         let spare = (it.usable? * STOP_AT_PERCENT / 100).saturating_sub(it.used);
-        let more =
-            (1000 * spare).checked_div(it.assumed_us * turn_hz.unwrap_or(ASSUMED_TURN_HZ))?;
-        Some((measured + more, it.name))
+        Some((measured + (1000 * spare).checked_div((it.assumed_us)(edge_us))?, it.name))
     };
-    Resource::all(nodes, measured).iter().filter_map(limit).min()
+    resources.iter().filter_map(limit).min()
 }
 
 fn sum(nodes: &[NodeLoad], count: fn(&Load) -> u64) -> u64 {
@@ -94,28 +92,28 @@ impl Resource {
                 used: edge,
                 usable: of_threads,
                 seats: players,
-                assumed_us: ASSUMED_EDGE_US,
+                assumed_us: |edge_us| edge_us,
             },
             Resource {
                 name: "network",
                 used: sum(nodes, |it| it.effort.link),
                 usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads.min(1)).usable(),
                 seats: players,
-                assumed_us: 0,
+                assumed_us: |_| 0,
             },
             Resource {
                 name: "replica threads",
                 used: host,
                 usable: Supply::of(nodes, |limits| 1000 * limits.rooms.min(1)).usable(),
                 seats,
-                assumed_us: ASSUMED_HOST_US,
+                assumed_us: |_| ASSUMED_HOST_US,
             },
             Resource {
                 name: "processors",
                 used: edge + host,
                 usable: cores.usable().map(|usable| threads.less_reconnects(usable)),
                 seats,
-                assumed_us: ASSUMED_EDGE_US + ASSUMED_HOST_US,
+                assumed_us: |edge_us| edge_us + ASSUMED_HOST_US,
             },
         ]
     }

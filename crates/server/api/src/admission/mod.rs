@@ -28,7 +28,7 @@ pub use headroom::Ratchet;
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_server_membership::gossip::LocalNode;
-use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
+use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
 use metrics::gauge;
 pub use reservations::Reservations;
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ static CORES: LazyLock<u64> =
 /// What a request would add to a cell.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Demand {
-    Match { seats: u8 },
+    Match { seats: u8, turn_hz: u8 },
     Spectators(u32),
 }
 
@@ -63,7 +63,10 @@ impl Demand {
 
     fn amount(self) -> Amount {
         match self {
-            Demand::Match { seats } => Amount { seats: seats.into(), rooms: 1, spectators: 0 },
+            Demand::Match { seats, turn_hz } => {
+                let seat_turns = u64::from(seats) * u64::from(turn_hz);
+                Amount { seats: seats.into(), seat_turns, rooms: 1, spectators: 0 }
+            }
             Demand::Spectators(count) => Amount { spectators: count.into(), ..Amount::default() },
         }
     }
@@ -186,8 +189,10 @@ impl Node {
             edge: Duration::from_micros(edge.processor_us.saturating_sub(edge.sheddable_us)),
             host: core.map_or(Duration::ZERO, |core| core.processor_time()),
         };
+        let mut meter = self.effort.lock().unwrap();
+        let (groups, effort) = (meter.measure_groups(reading.at, &groups), meter.measure(reading));
         Load {
-            effort: self.effort.lock().unwrap().measure(reading),
+            effort,
             limits: NodeLimits {
                 edge_threads: if clients > 0 { self.edge.threads() as u64 } else { 0 },
                 cores: *CORES,
@@ -198,11 +203,7 @@ impl Node {
             players: edge.players as u64,
             spectators: edge.spectators as u64,
             socket_clients: edge.socket_clients as u64,
-            seat_turns_per_s: groups.iter().map(|it| u64::from(it.seat_turns_per_s)).sum(),
-            groups: groups
-                .iter()
-                .map(|it| (it.id, GroupLoad { rooms: it.rooms, seats: it.seats }))
-                .collect(),
+            groups,
         }
     }
 

@@ -19,6 +19,7 @@ pub const SPECTATOR_SHOWS_WITHIN: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct Reservations {
     seats: Pending,
+    seat_turns: Pending,
     spectators: Pending,
     rooms: Pending,
 }
@@ -33,8 +34,9 @@ impl Reservations {
         request: RequestId,
     ) -> Result<(), String> {
         capacity.check(self.promised(now, capacity.used), demand)?;
-        let Amount { seats, spectators, rooms } = demand.amount();
+        let Amount { seats, seat_turns, spectators, rooms } = demand.amount();
         self.seats.add(seats, now + MATCH_SHOWS_WITHIN, request);
+        self.seat_turns.add(seat_turns, now + MATCH_SHOWS_WITHIN, request);
         self.rooms.add(rooms, now + MATCH_SHOWS_WITHIN, request);
         self.spectators.add(spectators, now + SPECTATOR_SHOWS_WITHIN, request);
         Ok(())
@@ -52,6 +54,7 @@ impl Reservations {
     pub fn promised(&mut self, now: Instant, reported: Amount) -> Amount {
         Amount {
             seats: self.seats.promised(now, reported.seats),
+            seat_turns: self.seat_turns.promised(now, reported.seat_turns),
             spectators: self.spectators.promised(now, reported.spectators),
             rooms: self.rooms.promised(now, reported.rooms),
         }

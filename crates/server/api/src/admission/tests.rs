@@ -1,8 +1,9 @@
 use super::headroom::Headroom;
 use super::reservations::{MATCH_SHOWS_WITHIN, SPECTATOR_SHOWS_WITHIN};
 use super::*;
+use ironfield_core_host::GroupSize;
 use ironfield_protocol::{GroupId, NodeInfo};
-use ironfield_server_membership::Effort;
+use ironfield_server_membership::{Effort, GroupLoad};
 use std::sync::Arc;
 
 /// What a process with 20,000 descriptors and the default flags takes.
@@ -88,7 +89,9 @@ fn busy_cell(gateways_each: usize, edge: u64, host: u64) -> Capacity {
         let host = host * load(node).limits.rooms.min(1);
         load(node).effort = Effort { edge, host, link: 0, players };
     }
-    load(&mut nodes[0]).groups.insert(GroupId([1; 6]), GroupLoad { rooms: 500, seats: 3000 });
+    load(&mut nodes[0])
+        .groups
+        .insert(GroupId([1; 6]), GroupLoad { rooms: 500, seats: 3000, ..Default::default() });
     Capacity::of(&nodes).unwrap()
 }
 
@@ -112,7 +115,8 @@ fn seats_stop_while_the_edges_are_short_of_packets() {
 #[test]
 fn a_cell_without_headroom_refuses_matches_and_still_takes_spectators() {
     let capacity = busy_cell(0, 1200, 100);
-    let refusal = capacity.check(capacity.used, Demand::Match { seats: 2 }).unwrap_err();
+    let refusal =
+        capacity.check(capacity.used, Demand::Match { seats: 2, turn_hz: 10 }).unwrap_err();
     assert!(refusal.contains("edge threads"), "{refusal}");
     assert_eq!(capacity.check(capacity.used, Demand::Spectators(100)), Ok(()));
 }
@@ -164,25 +168,32 @@ fn effort_counts_only_once_it_has_lasted_for_five_seconds() {
 fn a_group_counts_once_however_many_of_its_replicas_report_it() {
     let mut nodes = cell(3, 0);
     for (node, rooms) in nodes.iter_mut().zip([99, 100, 98]) {
-        load(node).groups.insert(GroupId([1; 6]), GroupLoad { rooms, seats: 6 * rooms });
+        load(node)
+            .groups
+            .insert(GroupId([1; 6]), GroupLoad { rooms, seats: 6 * rooms, ..Default::default() });
     }
     let used = Capacity::of(&nodes).unwrap().used;
-    assert_eq!(used, Amount { seats: 600, rooms: 100, spectators: 0 });
+    assert_eq!(used, Amount { seats: 600, rooms: 100, ..Amount::default() });
 }
 
 #[test]
 fn a_reservation_counts_until_it_shows_in_the_load_or_expires() {
     let (mut reservations, start) = (Reservations::default(), Instant::now());
     let capacity = Capacity::of(&cell(3, 0)).unwrap();
-    for demand in [Demand::Spectators(100), Demand::Spectators(50), Demand::Match { seats: 4 }] {
+    for demand in
+        [Demand::Spectators(100), Demand::Spectators(50), Demand::Match { seats: 4, turn_hz: 10 }]
+    {
         reservations.reserve(start, &capacity, demand, RequestId::random()).unwrap();
     }
     let mut promised = |after, spectators| {
         reservations.promised(start + after, Amount { spectators, ..Amount::default() })
     };
-    assert_eq!(promised(Duration::ZERO, 0), Amount { seats: 4, rooms: 1, spectators: 150 });
+    assert_eq!(
+        promised(Duration::ZERO, 0),
+        Amount { seats: 4, seat_turns: 40, rooms: 1, spectators: 150 }
+    );
     assert_eq!(promised(Duration::ZERO, 120).spectators, 150);
-    assert_eq!(promised(MATCH_SHOWS_WITHIN, 110), Amount { seats: 0, rooms: 0, spectators: 140 });
+    assert_eq!(promised(MATCH_SHOWS_WITHIN, 110), Amount { spectators: 140, ..Amount::default() });
     assert_eq!(promised(SPECTATOR_SHOWS_WITHIN, 110).spectators, 110);
 }
 
@@ -205,7 +216,7 @@ fn a_failed_request_gives_back_its_own_places_and_no_others() {
 fn admits(nodes: &[NodeLoad], (matches, seats): (u32, u8), spectators: u32) -> bool {
     let (mut reservations, now) = (Reservations::default(), Instant::now());
     let capacity = Capacity::of(nodes).unwrap();
-    let demands = (0..matches).map(|_| Demand::Match { seats });
+    let demands = (0..matches).map(|_| Demand::Match { seats, turn_hz: 10 });
     let mut demands = demands.chain([Demand::Spectators(spectators)]);
     demands.all(|demand| reservations.reserve(now, &capacity, demand, RequestId::random()).is_ok())
 }
@@ -253,11 +264,11 @@ fn fill(mut nodes: Vec<NodeLoad>, per_s: u64, come_after_s: usize, hz: u64, edge
                 Effort { edge: millicores / count, host, link: 0, players: measured / count };
             load.players = players / count;
         }
-        let first = load(&mut nodes[0]);
-        first.groups.insert(GroupId([1; 6]), GroupLoad { rooms: 0, seats: seats as u32 });
-        first.seat_turns_per_s = seats * hz;
+        let (seat_turns, seat_turns_measured) = ((seats * hz) as u32, (measured * hz) as u32);
+        let group = GroupLoad { rooms: 0, seats: seats as u32, seat_turns, seat_turns_measured };
+        load(&mut nodes[0]).groups.insert(GroupId([1; 6]), group);
         let (capacity, now) = (Capacity::of(&nodes).unwrap(), start + Duration::from_secs(second));
-        let demand = Demand::Match { seats: 5 };
+        let demand = Demand::Match { seats: 5, turn_hz: hz as u8 };
         let is_admitted =
             |_: &u64| reservations.reserve(now, &capacity, demand, RequestId(0)).is_ok();
         taken.push(ago(0) + 5 * (0..per_s).take_while(is_admitted).count() as u64);
@@ -274,7 +285,7 @@ fn percent_of_two_cores(seats: u64, hz: u64, edge_us: u64) -> u64 {
 fn three_small_hosts_keep_two_fifths_of_their_cores_for_a_failover_however_they_are_filled() {
     let ways =
         [(10, 0, 10, 12), (57, 0, 10, 12), (57, 0, 10, 36), (1000, 0, 10, 13), (57, 60, 10, 13)];
-    let other_rates = [(57, 60, 60, 10), (1000, 0, 2, 10)];
+    let other_rates = [(57, 60, 60, 10), (1000, 0, 2, 10), (1000, 0, 20, 13), (1000, 0, 60, 10)];
     for way @ (per_s, come_after_s, hz, edge_us) in ways.into_iter().chain(other_rates) {
         let mut nodes = with_cores(cell(3, 0), 1, 1);
         nodes.iter_mut().for_each(|node| load(node).limits.clients = 200_000);
@@ -298,4 +309,35 @@ fn the_cells_of_the_bursts_take_their_82_000_players() {
         nodes[..4].iter_mut().for_each(|host| load(host).limits.edge_threads -= 1);
         assert!(fill(nodes, 1400, 0, 10, 14) >= 82_000);
     }
+}
+
+#[test]
+fn new_matches_are_charged_by_their_own_rate_and_by_what_costly_players_have_cost() {
+    // 3,000 seats have been measured at two turns a second.
+    let fits = |edge, matches, turn_hz| {
+        let mut nodes = cell(3, 0);
+        nodes
+            .iter_mut()
+            .for_each(|it| load(it).effort = Effort { edge, players: 1000, ..Effort::default() });
+        let group =
+            GroupLoad { rooms: 600, seats: 3000, seat_turns: 6000, seat_turns_measured: 6000 };
+        load(&mut nodes[0]).groups.insert(GroupId([1; 6]), group);
+        let (capacity, now) = (Capacity::of(&nodes).unwrap(), Instant::now());
+        let (mut reservations, demand) =
+            (Reservations::default(), Demand::Match { seats: 5, turn_hz });
+        (0..matches).all(|_| reservations.reserve(now, &capacity, demand, RequestId(0)).is_ok())
+    };
+    assert!(fits(30, 690, 60) && !fits(30, 700, 60) && fits(30, 6000, 2));
+    assert!(fits(400, 30, 60) && !fits(400, 31, 60));
+}
+
+#[test]
+fn a_groups_turns_count_as_measured_once_they_have_been_sent_for_five_seconds() {
+    let (mut meter, start, id) = (EffortMeter::default(), Instant::now(), GroupId([1; 6]));
+    let sent = [10, 10, 10, 10, 10, 10, 90, 90, 90, 90, 90, 90, 20].into_iter().zip(0..);
+    let measured = sent.map(|(seat_turns_sent, s)| {
+        let size = GroupSize { id, rooms: 1, seats: 9, seat_turns: 90, seat_turns_sent };
+        meter.measure_groups(start + Duration::from_secs(s), &[size])[&id].seat_turns_measured
+    });
+    assert_eq!(measured.collect::<Vec<_>>(), [0, 0, 0, 0, 0, 10, 10, 10, 10, 10, 10, 90, 20]);
 }

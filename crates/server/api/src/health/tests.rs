@@ -147,7 +147,10 @@ fn cell_with_places(places: [u64; 3]) -> Evidence {
     let mut cell = sound_cell();
     for (report, places) in cell.reports.iter_mut().zip(places) {
         report.load.limits.clients = places;
-        report.load.groups.insert(GroupId([7; 6]), GroupLoad { rooms: 5, seats: 100 });
+        report
+            .load
+            .groups
+            .insert(GroupId([7; 6]), GroupLoad { rooms: 5, seats: 100, ..Default::default() });
     }
     cell
 }
@@ -165,7 +168,10 @@ fn cell_with_places_for_rooms(places: &[u64]) -> Evidence {
     for ((report, &places), id) in cell.reports.iter_mut().zip(places).zip(1..) {
         (report.status.info.id, report.status.info.machine) = (NodeId(id), id.to_string());
         report.load.limits.rooms = places;
-        report.load.groups.insert(GroupId([7; 6]), GroupLoad { rooms: 100, seats: 0 });
+        report
+            .load
+            .groups
+            .insert(GroupId([7; 6]), GroupLoad { rooms: 100, seats: 0, ..Default::default() });
     }
     cell
 }
