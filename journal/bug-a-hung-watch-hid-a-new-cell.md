@@ -12,11 +12,11 @@ A watch was given up only after 25 minutes of silence, and nothing else ever rea
 
 ## Fix
 
-After about 20 s of silence a node asks for any key that is newer than its watch. If there is one that the watch does not bring within 5 s, or no answer, it watches afresh at the next member.
+After about 20 s of silence a node asks for any key that is newer than its watch. If there is one that the watch does not bring within 5 s, or no answer, or etcd's revision has gone back, it watches afresh at the next member.
 
 ## Test
 
-`a_watch_that_misses_a_change_fails`.
+`a_watch_that_misses_a_change_fails`, `a_watch_that_is_ahead_of_etcd_fails`.
 
 ## Cost
 

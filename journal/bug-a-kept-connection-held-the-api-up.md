@@ -13,6 +13,7 @@ Only connections with no key were read a little at a time.
 ## Fix
 
 Every caller that is not a node is. A kept connection only gives the others their turn, and does not rest.
+One that is uploading a replay has a longer turn: with an equal one, a second review saw 8 MB take 140 s beside such a flood.
 
 ## Test
 
@@ -20,4 +21,4 @@ Every caller that is not a node is. A kept connection only gives the others thei
 
 ## Cost
 
-An upload takes one read for each KiB.
+A kept connection takes one read for each KiB.

@@ -14,10 +14,11 @@ Shares were counted where a request came in, and calls between nodes named no ke
 
 They name the key in a header. A key may have 512 calls waiting at a host's core, until the core is done with them, and its others wait outside.
 That alone moved the queue into the connection between two hosts, where an operator's call waited 23 s. So a host also sends on only 256 for one key.
+A second review filled those connections with listings, until `health` called sound hosts dead. A key may now have 32 questions under way that go to every host.
 
 ## Test
 
-`a_key_that_is_used_at_many_nodes_has_one_share_of_the_leader`.
+`a_key_that_is_used_at_many_nodes_has_one_share_of_the_leader`, `a_key_has_only_a_few_surveys_of_the_cell_under_way`.
 
 ## Cost
 

@@ -180,7 +180,7 @@ impl Rpc for Deliver {
         };
         // If that host does not answer, the creation works around it with a new placement.
         let result =
-            node.call(&host, &AtCore(self.call)).await.unwrap_or(Err(Refusal::Unavailable));
+            node.call_core(&host, &AtCore(self.call)).await.unwrap_or(Err(Refusal::Unavailable));
         if let Ok(Reply::Id(id)) = result {
             node.leaders.remember(id.group(), host.id);
         }

@@ -89,13 +89,7 @@ impl Rpc for AtLeader {
         let mut target = first.filter(|host| !node.membership.liveness().suspects(host));
         for attempt in 0.. {
             let host = target.take().unwrap_or_else(|| node.next_to_try(attempt));
-            let slot = match node.is_me(&host) {
-                true => None,
-                false => node.limits.take(Resource::ForwardedCall).await?,
-            };
-            let answer = node.call(&host, &call).await;
-            drop(slot);
-            let failure = match answer {
+            let failure = match node.call_core(&host, &call).await {
                 Ok(Err(Refusal::NotLeader { hint })) => {
                     target = hint.and_then(|id| node.own_host(id));
                     Error::unavailable("the group's leader cannot be found just now")
@@ -133,6 +127,16 @@ fn group_of(call: &Call) -> Option<GroupId> {
 }
 
 impl Node {
+    /// Calls the core of one host, within the share of the key that is being served. That call makes no
+    /// other, so two hosts never wait for each other's slots.
+    pub(crate) async fn call_core(&self, host: &NodeInfo, call: &AtCore) -> Result<CoreResult> {
+        let _slot = match self.is_me(host) {
+            true => None,
+            false => self.limits.take(Resource::ForwardedCall).await?,
+        };
+        self.call(host, call).await
+    }
+
     /// The host to call when the leader is not known. The first attempt goes to this host, which
     /// costs nothing. Later ones go to a random host, since this one may be cut off.
     pub(crate) fn next_to_try(&self, attempt: usize) -> NodeInfo {

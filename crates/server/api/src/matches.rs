@@ -2,6 +2,7 @@
 //! archive.
 
 use crate::health::Evidence;
+use crate::http::Resource;
 use crate::leader::{AtCore, AtLeader, status_in};
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
@@ -128,6 +129,7 @@ impl Rpc for List {
     type Response = MatchPage;
 
     async fn handle(self, node: &Node) -> Result<MatchPage> {
+        let _slot = node.limits.take(Resource::Survey).await?;
         let List { after, search, phase, limit } = self;
         let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
         let list = AtCore(Call::List { after, search, phase, limit });

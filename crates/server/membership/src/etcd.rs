@@ -18,6 +18,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// asked apart whether anything has been written.
 const WATCH_CHECK_EVERY: Duration = Duration::from_secs(20);
 
+/// No question shows a deleted key, or an etcd that has been restored and has overtaken the watch. So a
+/// watch is also made afresh after this much silence, though etcd reports progress every ten minutes.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(25 * 60);
+
 /// The longest answer, or line of a watch. Our values are under a kilobyte each.
 const LINE_BYTES_MAX: usize = 16 << 20;
 
@@ -147,6 +151,7 @@ impl Etcd {
         let body = self.call("kv/range", range.clone()).await?;
         let revision: u64 = body.header.revision.parse()?;
         range["start_revision"] = revision.saturating_add(1).into();
+        range["progress_notify"] = true.into();
         let response = self.post("watch", json!({ "create_request": range })).await?;
         let present = body.kvs.into_iter().map(|pair| pair.into_change(prefix));
         let watch = Watch {
@@ -155,6 +160,7 @@ impl Etcd {
             prefix: prefix.into(),
             unread: Vec::new(),
             revision,
+            heard_at: Instant::now(),
             check_at: next_check(),
             is_behind: false,
         };
@@ -175,6 +181,7 @@ pub(crate) struct Watch {
     unread: Vec<u8>,
     /// Every change up to this revision has been returned.
     revision: u64,
+    heard_at: Instant,
     check_at: Instant,
     /// Whether the last check found a change that has not come yet.
     is_behind: bool,
@@ -199,7 +206,8 @@ impl Watch {
                 let changes = result.events.into_iter().map(|e| e.kv.into_change(&self.prefix));
                 let changes = changes.collect::<Result<Vec<_>>>()?;
                 self.revision = changes.iter().map(|it| it.revision).fold(self.revision, u64::max);
-                (self.check_at, self.is_behind) = (next_check(), false);
+                (self.heard_at, self.check_at, self.is_behind) =
+                    (Instant::now(), next_check(), false);
                 return Ok(changes);
             }
             ensure!(self.unread.len() < LINE_BYTES_MAX, "etcd sent an endless line");
@@ -212,11 +220,14 @@ impl Watch {
 
     /// Asks for any key that is newer than the watch. If there is one, the watch has a moment more.
     async fn check(&mut self) -> Result<()> {
-        ensure!(!self.is_behind, "the watch has stopped reporting changes");
+        let is_dead = self.is_behind || self.heard_at.elapsed() > WATCH_TIMEOUT;
+        ensure!(!is_dead, "the watch has stopped reporting changes");
         let mut range = range_of(&self.prefix);
         range["min_mod_revision"] = self.revision.saturating_add(1).into();
         range["keys_only"] = true.into();
-        self.is_behind = !self.etcd.call("kv/range", range).await?.kvs.is_empty();
+        let body = self.etcd.call("kv/range", range).await?;
+        ensure!(body.header.revision.parse::<u64>()? >= self.revision, "etcd has lost data");
+        self.is_behind = !body.kvs.is_empty();
         self.check_at =
             if self.is_behind { Instant::now() + REQUEST_TIMEOUT } else { next_check() };
         Ok(())
@@ -266,5 +277,13 @@ mod tests {
         watch.check_at = Instant::now();
         let next = tokio::time::timeout(4 * REQUEST_TIMEOUT, watch.next()).await;
         assert!(next.unwrap().is_err_and(|error| error.to_string().contains("stopped reporting")));
+    }
+
+    #[tokio::test]
+    async fn a_watch_that_is_ahead_of_etcd_fails() {
+        let (_, mut watch) = etcd_with_hung_watches().watch("/cells/").await.unwrap();
+        (watch.revision, watch.check_at) = (7, Instant::now());
+        let next = tokio::time::timeout(2 * REQUEST_TIMEOUT, watch.next()).await;
+        assert!(next.unwrap().is_err_and(|error| error.to_string().contains("lost data")));
     }
 }

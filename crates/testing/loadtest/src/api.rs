@@ -94,7 +94,10 @@ impl Api {
         anyhow::ensure!(!access.urls.is_empty(), "there is no host to ask");
         let tls = Arc::unwrap_or_clone(access.trust()?.tls());
         let builder = Client::builder().use_preconfigured_tls(tls).no_proxy();
-        let http = builder.pool_idle_timeout(Duration::from_secs(4)).build()?;
+        let http = builder
+            .connect_timeout(CALL_TIMEOUT)
+            .pool_idle_timeout(Duration::from_secs(4))
+            .build()?;
         let host = |url: &String| Host {
             url: url.clone(),
             cell: OnceLock::new(),

@@ -17,6 +17,7 @@ mod tests;
 
 pub use report::{GetReport, NodeReport};
 
+use crate::http::Resource;
 use crate::rpc::Rpc;
 use crate::{Node, Result};
 use futures_util::future::join_all;
@@ -98,6 +99,7 @@ impl Rpc for CheckHealth {
     type Response = Cluster;
 
     async fn handle(self, node: &Node) -> Result<Cluster> {
+        let _slot = node.limits.take(Resource::Survey).await?;
         let evidence = Evidence::gather(node).await;
         Ok(Cluster {
             cell: node.info.cell,

@@ -41,6 +41,8 @@ const STREAMS_MAX: u32 = 1024;
 const RATION: usize = 4096;
 /// A kept connection has less, since it may go on for as long as it likes.
 const KEPT_RATION: usize = 1024;
+/// One that is sending a replay has more. A key has only a few of those.
+const UPLOAD_RATION: usize = 32 << 10;
 /// A connection that is not kept also rests after each ration.
 const UNKEPT_REST: Duration = Duration::from_millis(1);
 
@@ -58,6 +60,8 @@ pub struct Caller {
     is_peer: AtomicBool,
     /// Each request in progress that has shown an API key holds a clone of this.
     requests: Arc<()>,
+    /// The same for each upload that has a slot.
+    uploads: Arc<()>,
     /// How many bytes have been read since a request with a key was last in progress.
     read_without_key: AtomicUsize,
 }
@@ -69,6 +73,7 @@ impl Caller {
             slot: Mutex::default(),
             is_peer: false.into(),
             requests: Arc::default(),
+            uploads: Arc::default(),
             read_without_key: 0.into(),
         }
     }
@@ -77,6 +82,15 @@ impl Caller {
     pub(super) fn begin_request(&self) -> Arc<()> {
         self.read_without_key.store(0, Relaxed);
         self.requests.clone()
+    }
+
+    /// The connection has the larger ration until the returned value is dropped.
+    pub(super) fn begin_upload(&self) -> Arc<()> {
+        self.uploads.clone()
+    }
+
+    fn kept_ration(&self) -> usize {
+        if Arc::strong_count(&self.uploads) > 1 { UPLOAD_RATION } else { KEPT_RATION }
     }
 
     pub(super) fn is_being_served(&self) -> bool {
@@ -252,7 +266,7 @@ impl AsyncRead for FaultySocket {
         }
         let is_kept = socket.caller.is_kept();
         if socket.ration == 0 && is_kept {
-            socket.ration = KEPT_RATION;
+            socket.ration = socket.caller.kept_ration();
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -316,7 +330,7 @@ async fn a_kept_connection_gives_the_others_their_turn_too() {
     let key = Keys::generate(dir.path(), &[]).unwrap().api_key_names()[0];
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    io::Write::write_all(&mut client, &[0; 3 * RATION]).unwrap();
+    io::Write::write_all(&mut client, &[0; 4 * RATION]).unwrap();
     let (tcp, from) = listener.accept().await.unwrap();
     tcp.readable().await.unwrap();
     let caller = Arc::new(Caller::new(from.ip()));
@@ -324,12 +338,19 @@ async fn a_kept_connection_gives_the_others_their_turn_too() {
     let faults = Faults::none();
     let mut socket =
         FaultySocket { tcp, faults, caller, cut: None, linger: None, ration: RATION, rest: None };
-    let mut bytes = [0; 3 * RATION];
+    let mut bytes = [0; 4 * RATION];
     let mut read = ReadBuf::new(&mut bytes);
-    while read.remaining() > 0
-        && std::future::poll_fn(|cx| Pin::new(&mut socket).poll_read(cx, &mut read))
-            .now_or_never()
-            .is_some()
-    {}
-    assert_eq!(read.filled().len(), RATION);
+    let mut take_turn = |socket: &mut FaultySocket| {
+        let before = read.filled().len();
+        while read.remaining() > 0
+            && std::future::poll_fn(|cx| Pin::new(&mut *socket).poll_read(cx, &mut read))
+                .now_or_never()
+                .is_some()
+        {}
+        read.filled().len() - before
+    };
+    assert_eq!(take_turn(&mut socket), RATION);
+    let _upload = socket.caller.begin_upload();
+    assert_eq!(take_turn(&mut socket), KEPT_RATION);
+    assert_eq!(take_turn(&mut socket), 3 * RATION - KEPT_RATION);
 }

@@ -21,6 +21,8 @@ pub enum Resource {
     CoreCall,
     /// The same for a call that this host has sent on to another's core.
     ForwardedCall,
+    /// A question that this host is putting to every other, as for a listing.
+    Survey,
     Upload,
     Download,
     /// An audit line about a request that was refused.
@@ -28,9 +30,9 @@ pub enum Resource {
 }
 
 impl Resource {
-    const ALL: [Resource; 7] = {
+    const ALL: [Resource; 8] = {
         use Resource::*;
-        [Connection, Request, CoreCall, ForwardedCall, Upload, Download, RefusalLine]
+        [Connection, Request, CoreCall, ForwardedCall, Survey, Upload, Download, RefusalLine]
     };
 
     fn max_for_one_key(self) -> usize {
@@ -43,6 +45,7 @@ impl Resource {
             Resource::CoreCall => 512,
             // A connection between two nodes carries 1,024 at once, and the rest wait in one queue.
             Resource::ForwardedCall => 256,
+            Resource::Survey => 32,
             // Each takes about 4 MiB of memory, and as much disk as its size. One that was compressed
             // with a larger Zstandard window needs that much memory too, up to 128 MiB.
             Resource::Upload => 4,

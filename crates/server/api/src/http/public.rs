@@ -1,6 +1,7 @@
 //! The routes under `/v1`. `docs/openapi.json` describes them, and a test holds the two together.
 
 use super::Shared;
+use super::connection::Caller;
 use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Nothing, Query, SeatOfMatch};
 use super::key_shares::Resource;
 use super::scopes::ScopedRoutes;
@@ -142,11 +143,13 @@ async fn create(
 async fn resume(
     State(node): Shared,
     Extension(api_key): Extension<KeyName>,
+    Extension(caller): Extension<Arc<Caller>>,
     IdempotencyKey(key): IdempotencyKey,
     Query(request): Query<ResumeMatch>,
     body: Body,
 ) -> Result<impl IntoResponse> {
     let slot = node.limits.shares.take(api_key, Resource::Upload).await?;
+    let _upload = caller.begin_upload();
     let file = extract::file(body, BODY_BYTES_MAX, &node.scratch, node.reserve_bytes()).await?;
     let policy = request.policy();
     let ResumeMatch { turns, label, cell, ticket_ttl_s, .. } = request;

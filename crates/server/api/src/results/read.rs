@@ -1,6 +1,7 @@
 //! Reads results from a cursor, and never moves the cursor past a batch that it could not read.
 
 use crate::archive::failed;
+use crate::http::Resource;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use base64::Engine;
@@ -51,6 +52,7 @@ impl Rpc for ReadResults {
     type Response = Bytes;
 
     async fn handle(self, node: &Node) -> Result<Bytes> {
+        let _slot = node.limits.take(Resource::Survey).await?;
         let began = Instant::now();
         let (ReadResults { cell, mut cursor }, own) = (self, node.info.cell);
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.

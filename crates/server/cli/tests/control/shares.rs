@@ -105,23 +105,38 @@ fn a_connection_beyond_its_keys_share_is_served_however_much_it_asks_over_http_2
     });
 }
 
-#[test]
-fn a_key_that_is_used_at_many_nodes_has_one_share_of_the_leader() {
-    let lab = Lab::new(false).with_cell("");
-    let (id, key) = (lab.api(1).create_running("watched"), client(&lab, Scope::ReadOnly).key);
-    (1..=3).for_each(|host| lab.switch(host, "slow_disk on"));
+/// Asks for `path` so many times at once at each of `hosts`, with one key, and returns how long all took.
+fn time_for_many(lab: &Lab, hosts: &[u32], path: &str, each: usize) -> Duration {
+    let key = client(lab, Scope::ReadOnly).key;
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build().unwrap();
     let _in_runtime = runtime.enter();
     let http = ironfield_server_api::Client::builder(Some(&lab.keys.trust()));
     let http = http.http2_prior_knowledge().build().unwrap();
-    let ask =
-        |host| http.get(format!("{}/v1/matches/{id}", lab.url(host))).bearer_auth(&key).send();
+    let ask = |host, path| http.get(lab.url(host) + path).bearer_auth(&key).send();
     // These make the connections kept ones.
-    (1..=3).for_each(|host| _ = runtime.block_on(ask(host)).unwrap());
+    hosts.iter().for_each(|&host| _ = runtime.block_on(ask(host, "/v1/key")).unwrap());
     let began = Instant::now();
-    let all = Vec::from_iter((0..1500).map(|index| runtime.spawn(ask(1 + index % 3))));
+    let all = hosts.repeat(each).into_iter().map(|host| runtime.spawn(ask(host, path)));
     let answers = runtime.block_on(futures_util::future::join_all(all));
     assert!(answers.into_iter().all(|answer| answer.unwrap().unwrap().status() == 200));
+    began.elapsed()
+}
+
+#[test]
+fn a_key_that_is_used_at_many_nodes_has_one_share_of_the_leader() {
+    let lab = Lab::new(false).with_cell("");
+    let id = lab.api(1).create_running("watched");
+    (1..=3).for_each(|host| lab.switch(host, "slow_disk on"));
+    let took = time_for_many(&lab, &[1, 2, 3], &format!("/v1/matches/{id}"), 500);
     // Each answer waits for a sync, and the leader took them in three rounds.
-    assert!(began.elapsed() >= 3 * SLOW_SYNC, "they took {:?}", began.elapsed());
+    assert!(took >= 3 * SLOW_SYNC, "they took {took:?}");
+}
+
+#[test]
+fn a_key_has_only_a_few_surveys_of_the_cell_under_way() {
+    let mut lab = Lab::new(false).with_cell("");
+    lab.signal(3, libc::SIGSTOP);
+    let took = time_for_many(&lab, &[1], "/v1/cluster", 256);
+    // They went in eight rounds. Each waits up to 0.9 s for the frozen host, and any two over a second.
+    assert!(took >= Duration::from_secs(3), "they took {took:?}");
 }
