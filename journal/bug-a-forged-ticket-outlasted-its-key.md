@@ -16,7 +16,7 @@ Having the leader refuse higher ones would not do, since an idle standby can wai
 
 An edge also keeps the generation that a host has confirmed. When a `ticket` key is retired it goes back to that, and closes the players and standbys that
 are ahead of it with `Unreachable`, so that they must show their tickets again. Other connections stay, since nothing tells an honest pass from
-a forged one with the same key. A reissue then puts a player out, and a restart of the node a spectator.
+a forged one with the same key. A reissue then puts a player out, and a restart of the node a spectator, or a generation that the stolen host itself has confirmed.
 
 ## Test
 
@@ -24,4 +24,4 @@ a forged one with the same key. A reissue then puts a player out, and a restart 
 
 ## Cost
 
-A substitute's idle standby reconnects once when a key is retired.
+A substitute's idle standby reconnects once when a key is retired, and needs a new pass if that key signed its own.

@@ -50,7 +50,7 @@ impl Edge {
 
     /// Forgets the generations that only a ticket has spoken of, and has those tickets shown again.
     /// Whoever stole a key that is now retired may have signed itself one that is ahead of the next
-    /// reissue. An honest client only reconnects.
+    /// reissue. An honest client reconnects, unless its pass has gone with that key too.
     pub(crate) fn doubt_unconfirmed_generations(&mut self, now: Time) {
         let mut doubted = Vec::new();
         for (&(match_id, grant, generation), &conn) in &self.standbys {

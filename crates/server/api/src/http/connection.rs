@@ -181,19 +181,19 @@ async fn connect(
         rest: None,
     };
     if !tls {
-        return serve_http(socket, router, caller, &node.keys).await;
+        return serve_http(socket, router, caller, &node).await;
     }
     let local = socket.tcp.local_addr()?.ip();
     let handshake = super::tls::accept(&node.keys, socket, local);
     let (stream, certificate) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
     let Some(certificate) = certificate else {
-        return serve_http(stream, router, caller, &node.keys).await;
+        return serve_http(stream, router, caller, &node).await;
     };
     caller.note_peer();
     tokio::select! {
         biased;
         error = super::tls::until_retired(&node.keys, &certificate) => Err(error),
-        served = serve_http(stream, router, caller, &node.keys) => served,
+        served = serve_http(stream, router, caller, &node) => served,
     }
 }
 
@@ -201,7 +201,7 @@ async fn serve_http(
     socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     router: Router,
     caller: Arc<Caller>,
-    keys: &Keys,
+    node: &Node,
 ) -> io::Result<()> {
     let mut builder = auto::Builder::new(Streams::of(caller.clone()));
     builder
@@ -211,13 +211,18 @@ async fn serve_http(
         .max_buf_size(64 << 10);
     builder.http2().timer(TokioTimer::new()).keep_alive_interval(IDLE_TIMEOUT);
     builder.http2().max_concurrent_streams(STREAMS_MAX);
+    // A node cancels the calls of every request whose caller hangs up, and that must not close the link.
+    // Without TLS, a node is not yet known for one.
+    if caller.is_peer() || !node.tls {
+        builder.http2().max_pending_accept_reset_streams(usize::MAX);
+    }
     let service = TowerToHyperService::new(AddExtension::new(router, caller.clone()));
     let mut connection = pin!(builder.serve_connection(TokioIo::new(socket), service));
     loop {
         if let Ok(result) = tokio::time::timeout(AUTHENTICATION_TIMEOUT, &mut connection).await {
             return result.map_err(io::Error::other);
         }
-        caller.release_if_retired(keys);
+        caller.release_if_retired(&node.keys);
         if !caller.is_kept() {
             break;
         }

@@ -7,6 +7,7 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 const HEADERS: u8 = 1;
+const RESET: u8 = 3;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
 
@@ -91,4 +92,20 @@ fn a_connection_with_no_key_is_read_a_little_at_a_time_and_not_for_long() {
     assert!(!await_pong(&mut flood(&lab, "/healthz", 450)));
     // It rested for a millisecond after each 4 KiB, and the other connections had that time.
     assert!(began.elapsed() > Duration::from_millis(30));
+}
+
+/// As when a node has forwarded the requests of a client that then hangs up.
+#[test]
+fn a_link_between_nodes_outlasts_many_cancelled_calls() {
+    let lab = Lab::new(false).with_cell("");
+    let mut bytes =
+        [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[])].concat();
+    for stream in (1..200).step_by(2) {
+        bytes.extend(frame(HEADERS, 5, stream, &[0x82, 0x86, 0x84, 1, 1, b'x']));
+        bytes.extend(frame(RESET, 0, stream, &[0, 0, 0, 8]));
+    }
+    bytes.extend(frame(PING, 0, 0, &[0; 8]));
+    let mut socket = connect(&lab);
+    socket.write_all(&bytes).unwrap();
+    assert!(await_pong(&mut socket));
 }
