@@ -22,6 +22,7 @@ A seat whose inputs are waiting in a pause still waits with them, since its `Lea
 ## Test
 
 `each_connection_of_a_seat_that_is_given_up_is_told_so_even_in_a_pause`, `a_departure_is_told_once_and_only_to_a_player_that_asks`,
+`an_edge_hears_of_a_departure_in_a_pause_only_once_it_is_saved`,
 `a_seat_that_has_left_before_watches_and_then_leaves_at_once`, `a_player_whose_snapshot_has_skipped_its_left_is_told`,
 `leaving_ends_with_no_left_once_the_turns_before_its_departure_have_come`, and their twins in `client.test.ts`.
 

@@ -85,6 +85,7 @@ pub struct Cell {
     /// For each revocation that came by relay, how many turns had been relayed before it.
     pub relayed_before_revocations: Vec<usize>,
     pub receipts: Vec<u64>,
+    pub departures: usize,
     pub confirmations: usize,
     /// The turns of each page.
     pub pages: Vec<Vec<Vec<u8>>>,
@@ -417,7 +418,10 @@ impl Cell {
                 self.attached.push(feed);
                 self.first_seqs.push(first_seq);
             }
-            ToEdge::Receipt { reports, .. } => self.receipts.push(reports),
+            ToEdge::Receipt { reports, departure, .. } => {
+                self.receipts.push(reports);
+                self.departures += usize::from(departure.is_some());
+            }
             ToEdge::UploadWanted { seat, .. } => self.asked_to_upload.push(seat),
             ToEdge::Confirmed { .. } => self.confirmations += 1,
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),

@@ -158,6 +158,20 @@ fn a_leader_gives_receipts_and_confirms_only_while_it_can_save_even_in_a_pause()
 }
 
 #[test]
+fn an_edge_hears_of_a_departure_in_a_pause_only_once_it_is_saved() {
+    let (mut cell, room, [leader, followers @ ..]) = playing();
+    cell.call(leader, Call::Officiate(room, Order::Pause { limit_s: 60, after: 0 })).unwrap();
+    cell.run_ms(200);
+    cell.stalled.extend(followers);
+    cell.tell(leader, &ToHost::Act { feed: FEED, seat: SEAT, action: Action::Leave });
+    cell.run_ms(150);
+    assert_eq!(cell.departures, 0);
+    cell.release();
+    cell.run_ms(300);
+    assert_eq!(cell.departures, 1);
+}
+
+#[test]
 fn a_follower_tells_of_a_revocation_once_and_ahead_of_the_later_turns_that_it_relays() {
     for is_relaying_already in [true, false] {
         let (mut cell, room, [leader, follower, _]) = playing();
