@@ -58,7 +58,8 @@ impl Group {
     pub fn found(id: GroupId, members: Members, cx: &mut Context) -> Option<Group> {
         let key_group = cx.cell.register.key_group_id() == Some(id);
         let (at, state) = (Position::FOUNDING, cx.formats.in_use.tagged(&State::default()).into());
-        let checkpoint = Checkpoint { at, members, key_group, segments: Vec::new(), state };
+        let (lineage, segments) = Default::default();
+        let checkpoint = Checkpoint { at, members, lineage, key_group, segments, state };
         let hard_state = HardState { term: at.term, vote: 0, commit: at.index };
         let log = Log::from_image(Image { hard_state, checkpoint, entries: Vec::new() })?;
         Group::resume(id, log, cx).ok()
@@ -246,18 +247,11 @@ impl Group {
             if let Some(mut leading) = self.leading(cx) {
                 leading.on_applied(at.index, &outcome);
             }
-            if let Outcome::Compacted { number, blocks } = outcome {
+            if let Outcome::Compacted(compacted) = outcome {
                 self.uncompacted_bytes = 0;
                 // The checkpoint is encoded in the format of the `Compact` entry, so that every
                 // replica writes the same bytes.
-                self.compaction.begin(
-                    at,
-                    (number, blocks),
-                    &self.consensus,
-                    &self.state,
-                    format,
-                    cx,
-                );
+                self.compaction.begin(at, compacted, &self.consensus, &self.state, format, cx);
             }
         }
         Ok(())
@@ -293,6 +287,7 @@ impl Group {
             }),
             recent_elections: self.elections_won.iter().filter(is_recent).count() as u32,
             log_lost: false,
+            rival: None,
             waits_for_archive: self
                 .archive_check
                 .as_ref()

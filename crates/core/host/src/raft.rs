@@ -4,6 +4,7 @@ pub mod backoff;
 pub mod catch_up;
 pub mod consensus;
 pub mod election;
+pub mod lineage;
 pub mod log;
 pub mod members;
 pub mod position;

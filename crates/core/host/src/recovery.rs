@@ -21,7 +21,7 @@ pub mod transfers;
 use crate::cell::incarnation::Incarnations;
 use crate::context::Context;
 use crate::raft::log::{Image, Log};
-use crate::raft::position::{Position, new_era};
+use crate::raft::position::{Position, era, new_era};
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::damage::{Damage, Extent, Remains};
 use crate::recovery::repair::{Findings, Repair, Verdict};
@@ -73,7 +73,7 @@ impl Step {
 #[derive(Clone, Copy)]
 struct Requested {
     at_least: Position,
-    after_loss: bool,
+    after_loss: Option<u64>,
 }
 
 /// The nonce of every replica that only fell behind. It has forgotten nothing, so a copy that it
@@ -104,8 +104,12 @@ pub struct Recovery {
     /// Set if this replica has been running all along, and only fell behind. Its own log is then
     /// still safe to vote with.
     only_fell_behind: bool,
-    /// Set if it goes on without a host that it needed, because an operator has accepted the loss.
-    after_loss: bool,
+    /// Set if it goes on without something that it needed, to the time when an operator accepted the loss.
+    after_loss: Option<u64>,
+    /// A host that is in a later era, and may be no member of any log that this replica knows.
+    newcomer: Option<NodeId>,
+    /// The end of the best log that a complete survey has approved.
+    approved: Position,
     /// The incarnations that answered the last complete survey.
     answered: Incarnations,
     step: Step,
@@ -122,6 +126,7 @@ pub fn answer(group: GroupId, log: Option<&Log>, damage: Option<&Damage>, cx: &C
         term: log.hard_state.term,
         last: log.last(),
         members: log.possible_members(),
+        lineage: log.lineage(),
         has_taken_part: notes.has_taken_part(group),
     });
     let doubt = cx.wal.doubt_about(group).filter(|_| log.is_none());
@@ -160,7 +165,9 @@ impl Recovery {
             log,
             repair: Repair::new(damage),
             only_fell_behind: false,
-            after_loss: false,
+            after_loss: None,
+            newcomer: None,
+            approved: Position::default(),
             answered: Incarnations::default(),
             step: Step::asking(cx.now),
             waiting_for: BTreeSet::new(),
@@ -174,7 +181,7 @@ impl Recovery {
     /// It copies the leader's log, and need not ask anyone else.
     pub fn behind(group: GroupId, log: Log, leader: NodeId, cx: &mut Context) -> Box<Recovery> {
         let step = Step::Transferring { source: leader, until: None };
-        let requested = Some(Requested { at_least: log.last(), after_loss: false });
+        let requested = Some(Requested { at_least: log.last(), after_loss: None });
         let recovery = Recovery::new(group, Some(log), None, cx);
         Box::new(Recovery {
             only_fell_behind: true,
@@ -198,6 +205,11 @@ impl Recovery {
         &self.repair
     }
 
+    /// Whether a survey has found that this replica's log is to give way to one of a later era.
+    pub fn has_given_way(&self) -> bool {
+        self.log.as_ref().is_some_and(|log| era(log.last().term) < era(self.approved.term))
+    }
+
     /// The hosts without whose answer it is not safe to go on.
     pub fn waiting_for(&self) -> &BTreeSet<NodeId> {
         &self.waiting_for
@@ -211,9 +223,13 @@ impl Recovery {
     /// Goes on from the longest log that can be assembled, because an operator has accepted the
     /// damage.
     pub fn accept_damage(&mut self, cx: &mut Context) {
-        cx.cell.register.decisions.date_loss(cx.unix_s);
-        self.repair.accept_loss();
+        self.repair.accept_loss(cx.unix_s);
         self.ask_again(cx.now, cx);
+    }
+
+    /// Has the survey wait for this host too, for as long as that seems about to answer.
+    pub fn also_ask(&mut self, host: NodeId) {
+        self.newcomer = Some(host);
     }
 
     /// Takes a peer's answer to the survey.
@@ -293,6 +309,10 @@ impl Recovery {
             false => Absence::Unexplained,
         };
         let mut missing = survey.needed(cx.cell.others().map(|host| (host, absence(host))));
+        let is_left_behind = era(cx.cell.last_term(self.group)) > era(survey.log_term());
+        let leader = cx.cell.last_leader(self.group).filter(|_| is_left_behind);
+        let in_a_later_era = leader.into_iter().chain(self.newcomer);
+        missing.extend(in_a_later_era.filter(|&host| absence(host) == Absence::Brief));
         missing.retain(|host| !survey.answers.contains_key(host));
         // If no host knows anything of the group, there is nothing to protect. Should it exist, its
         // members will get in touch again.
@@ -303,7 +323,7 @@ impl Recovery {
             cx.cell.may_be_alive(cx.now, host) || !(is_unknown || cx.cell.is_lost(host))
         };
         self.waiting_for = missing.iter().copied().filter(is_awaited).collect();
-        self.after_loss = !missing.is_empty();
+        self.after_loss = (!missing.is_empty()).then(|| last_loss_unix_s(cx));
         if self.waiting_for.is_empty() && cx.cell.get(cx.me()).is_some() {
             return true;
         }
@@ -345,8 +365,8 @@ impl Recovery {
         let (group, nonce, own) = (self.group, self.copy_nonce, self.log.as_ref());
         match self.repair.judge(&Findings { group, nonce, survey, own }, cx) {
             Verdict::Proceed => return true,
-            Verdict::ProceedAfterLoss => {
-                self.after_loss = true;
+            Verdict::ProceedAfterLoss(ordered_at) => {
+                self.after_loss = self.after_loss.max(Some(ordered_at));
                 return true;
             }
             Verdict::Wait => {}
@@ -356,13 +376,24 @@ impl Recovery {
             }
             Verdict::AskAgain { at } => self.ask_again(at, cx),
         }
+        if self.repair.rival().is_some() {
+            self.save_dispute(cx);
+        }
         self.requested = None;
         false
+    }
+
+    fn save_dispute(&mut self, cx: &mut Context) {
+        if let Some(log) = self.log.as_mut().filter(|log| !log.checkpoint.lineage.is_disputed) {
+            log.checkpoint.lineage.is_disputed = true;
+            cx.wal.remains(cx.now, self.group, Some(log), self.repair.damage());
+        }
     }
 
     /// Decides which log to go on from. Returns false if this host has no part in the group.
     fn choose_log(&mut self, survey: &Survey, cx: &mut Context) -> bool {
         let Some(best) = survey.best() else { return false };
+        self.approved = best.last;
         self.answered.merge(survey.answers.iter().map(|(&host, it)| (host, it.incarnation)));
         let earlier = self.requested.take().filter(|it| it.after_loss == self.after_loss);
         let is_member = best.members.contains(cx.me());
@@ -402,7 +433,7 @@ impl Recovery {
         };
         cov_mark::hit!(members_were_forced);
         tracing::warn!(group = %self.group, ?changes, "going on without a lost majority");
-        self.after_loss = true;
+        self.after_loss = self.after_loss.max(Some(last_loss_unix_s(cx)));
         if let Some(log) = self.log.take() {
             self.adopt(log, cx);
         }
@@ -468,10 +499,9 @@ impl Recovery {
         // This replica may have voted in the highest term and forgotten it. So it records a vote
         // for itself in that term, which nobody counts and which stops it from voting again.
         log.hard_state.term = log.hard_state.term.max(self.term);
-        if self.after_loss {
+        if let Some(ordered_at) = self.after_loss {
             cov_mark::hit!(recovered_after_a_loss);
             cx.forgiven.insert(self.group, self.answered.clone());
-            let ordered_at = cx.cell.register.decisions.last_loss_unix_s();
             log.hard_state.term = new_era(log.hard_state.term, ordered_at, cx.rng.u8(..));
         }
         log.hard_state.vote = cx.me().0.into();
@@ -485,6 +515,10 @@ impl Recovery {
         self.log = Some(log);
         self.step = Step::Fetching;
     }
+}
+
+fn last_loss_unix_s(cx: &Context) -> u64 {
+    cx.cell.register.decisions.last_loss_unix_s()
 }
 
 fn is_learner(log: &Log, cx: &Context) -> bool {

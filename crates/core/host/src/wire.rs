@@ -6,6 +6,7 @@ use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
 use crate::cell::status::{Status, Support};
 use crate::ids::SegmentId;
+use crate::raft::lineage::Lineage;
 use crate::raft::log::{Entry, Image};
 use crate::raft::members::Members;
 use crate::raft::position::Position;
@@ -111,9 +112,10 @@ pub enum GroupMessage {
     },
     /// A replica that has no vote, and hears from no leader, asks whether it is still a member.
     Stray,
-    /// The receiver is no member as of this committed entry.
+    /// The receiver is no member as of this committed entry, of a log with this lineage.
     NotAMember {
         at: Position,
+        lineage: Lineage,
     },
     /// This entry is committed. The receiver may have it, and no leader to tell it so.
     Committed(Position),

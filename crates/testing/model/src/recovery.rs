@@ -147,6 +147,7 @@ impl Spec {
                 term: disk.term.into(),
                 last: disk.log.last(),
                 members: disk.log.possible_members(),
+                lineage: Default::default(),
                 has_taken_part: disk.has_taken_part,
             });
             for (member, invitation) in

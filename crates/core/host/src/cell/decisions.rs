@@ -20,8 +20,9 @@ pub enum Verdict {
 pub struct Decisions {
     /// The verdict on each host, with its version.
     hosts: BTreeMap<NodeId, (u64, Verdict)>,
-    /// When a loss was last accepted, by the wall clock. It dates the eras that follow.
-    last_loss_unix_s: u64,
+    /// For each host whose loss has been accepted, the version of the last such order and its time by the
+    /// wall clock. A later order replaces it even with an earlier time, since a clock may have been mended.
+    loss_dates: BTreeMap<NodeId, (u64, u64)>,
 }
 
 impl Decisions {
@@ -47,12 +48,14 @@ impl Decisions {
         self.hosts.iter().map(|(&host, &(version, _))| (host, version))
     }
 
-    pub fn date_loss(&mut self, unix_s: u64) {
-        self.last_loss_unix_s = self.last_loss_unix_s.max(unix_s);
+    pub fn date_loss(&mut self, host: NodeId, unix_s: u64) {
+        self.loss_dates.insert(host, (self.version(host), unix_s));
     }
 
+    /// When the last of the losses that stand was accepted. It dates the eras that follow.
     pub fn last_loss_unix_s(&self) -> u64 {
-        self.last_loss_unix_s
+        let standing = self.loss_dates.iter().filter(|it| self.verdict(*it.0) == Verdict::Lost);
+        standing.map(|(_, &(_, unix_s))| unix_s).max().unwrap_or(0)
     }
 
     /// Withdraws an accepted loss when the host is heard again. The host may save turns again, so
@@ -74,7 +77,10 @@ impl Decisions {
 
     /// Adds a peer's decisions to these, keeping the newer verdict on each host.
     pub fn merge(&mut self, other: Decisions) {
-        self.date_loss(other.last_loss_unix_s);
+        for (host, theirs) in other.loss_dates {
+            let ours = self.loss_dates.entry(host).or_insert(theirs);
+            *ours = theirs.max(*ours);
+        }
         for (host, theirs) in other.hosts {
             let ours = self.hosts.entry(host).or_insert(theirs);
             *ours = theirs.max(*ours);

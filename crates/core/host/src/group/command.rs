@@ -47,6 +47,8 @@ pub enum Command<'a> {
     /// entry.
     Compact {
         elapsed_s: u32,
+        /// The leader's wall clock. It dates the checkpoint, and changes nothing in the state.
+        unix_s: u64,
     },
     /// Changes nothing. Once it is committed, the leader knows that it still led when it proposed
     /// it.

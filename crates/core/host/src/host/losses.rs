@@ -2,9 +2,11 @@
 
 use crate::cell::Cell;
 use crate::group::Group;
+use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::raft::position::era;
 use crate::recovery::lost_majority;
+use ironfield_protocol::{GroupId, NodeId};
 
 impl Host {
     /// Sends replicas back into recovery if they are stranded: their group has lost its majority
@@ -15,6 +17,15 @@ impl Host {
         for id in stranded {
             cov_mark::hit!(replica_was_stranded);
             self.replicas.recover_again(id, &mut self.cx);
+        }
+    }
+
+    /// Sends a replica back into recovery because `peer` is in a later era. Raft cannot take it there,
+    /// since that era may lack entries which this replica has committed.
+    pub(super) fn catch_up_with_era(&mut self, id: GroupId, peer: NodeId) {
+        self.replicas.recover_again(id, &mut self.cx);
+        if let Some(Replica::Recovering(recovery)) = self.replicas.wake(id) {
+            recovery.also_ask(peer);
         }
     }
 }

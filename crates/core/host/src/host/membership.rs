@@ -5,6 +5,7 @@
 
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
+use crate::raft::lineage::Lineage;
 use crate::raft::position::{Position, era};
 use crate::recovery::Recovery;
 use crate::recovery::answer::Tombstone;
@@ -32,14 +33,21 @@ impl Host {
         if let Some(group) = self.replicas.get(id).and_then(Replica::active)
             && !group.consensus.members.contains(host)
         {
-            self.cx.out.group(host, id, GroupMessage::NotAMember { at: group.applied() });
+            let at = group.applied();
+            let lineage = group.consensus.log().lineage_up_to(at.index);
+            self.cx.out.group(host, id, GroupMessage::NotAMember { at, lineage });
         }
     }
 
     /// Drops this host's replica, unless it was invited after `at`, or has entries of a later era than
-    /// the sender's.
-    pub(super) fn on_dismissed(&mut self, id: GroupId, at: Position) {
+    /// the sender's. A rival of the sender's log is dropped only once a survey has allowed that.
+    pub(super) fn on_dismissed(&mut self, id: GroupId, at: Position, theirs: &Lineage) {
         let Some(replica) = self.replicas.get(id) else { return };
+        if replica.log().is_some_and(|log| log.lineage().is_rival_of(theirs, self.cx.unix_s))
+            && !matches!(replica, Replica::Recovering(recovery) if recovery.has_given_way())
+        {
+            return;
+        }
         let is_out_by_its_log = replica.log().map(|log| {
             let invitation = log.possible_members().invitations.remove(&self.cx.me());
             invitation.is_none_or(|it| it.number < at) && era(log.last().term) <= era(at.term)

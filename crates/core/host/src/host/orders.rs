@@ -59,7 +59,7 @@ impl Host {
         }
         decisions.decide_after(version, host, verdict);
         if verdict == Verdict::Lost {
-            decisions.date_loss(self.cx.unix_s);
+            decisions.date_loss(host, self.cx.unix_s);
             // Should the host come back, it then counts only once every voter has heard it, and so
             // has withdrawn the loss.
             let has_run = cell.register.incarnations.has(host);

@@ -84,6 +84,7 @@ fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut RoomCounts) ->
         commits: false,
         recent_elections: 0,
         log_lost: recovery.repair().is_blocked(),
+        rival: recovery.repair().rival(),
         waits_for_archive: false,
         turns_lost: Vec::new(),
         waiting_for: recovery.waiting_for().iter().copied().collect(),

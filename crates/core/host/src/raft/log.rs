@@ -1,6 +1,7 @@
 //! One replica's copy of its group's log, in memory: a checkpoint, and the entries after it.
 
 use crate::ids::SegmentNumber;
+use crate::raft::lineage::Lineage;
 use crate::raft::members::{Change, Members};
 use crate::raft::position::{NUMBER_MAX, Position};
 use bytes::Bytes;
@@ -40,6 +41,7 @@ pub enum Body {
 pub struct Checkpoint {
     pub at: Position,
     pub members: Members,
+    pub lineage: Lineage,
     /// Whether this is the group that holds the cell's idempotency keys.
     pub key_group: bool,
     /// The segments that its rooms have turns in, in order.
@@ -156,6 +158,19 @@ impl Log {
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.at.index <= index) {
             self.base = entry.at;
         }
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.lineage_up_to(self.last().index)
+    }
+
+    pub fn lineage_up_to(&self, index: u64) -> Lineage {
+        let mut lineage = self.checkpoint.lineage.clone();
+        let positions = self.after(self.checkpoint.at.index).map(|entry| entry.at);
+        for at in positions.take_while(|at| at.index <= index) {
+            lineage.extend(at, at.index <= self.hard_state.commit);
+        }
+        lineage
     }
 
     /// Every host that may be a member. Additions count as soon as they are in the log, and

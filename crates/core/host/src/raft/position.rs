@@ -19,6 +19,11 @@ pub fn era(term: u64) -> u64 {
     term / TERMS_PER_ERA
 }
 
+/// The time of the order that began this era, by the wall clock. It is too late if an earlier era's was.
+pub fn date_of_era(era: u64) -> u64 {
+    era / ERAS_PER_SECOND
+}
+
 /// The first term of an era that is later than that of `term`, for a loss that was accepted at this
 /// time of the wall clock.
 ///

@@ -2,6 +2,7 @@
 
 use crate::cell::ages::Past;
 use crate::cell::incarnation::{Incarnation, Incarnations};
+use crate::raft::lineage::Lineage;
 use crate::raft::members::Members;
 use crate::raft::position::Position;
 use crate::recovery::damage::Extent;
@@ -40,6 +41,7 @@ pub struct Holding {
     pub term: u64,
     pub last: Position,
     pub members: Members,
+    pub lineage: Lineage,
     /// Whether the replica has taken part under its host's present incarnation, and so has forgotten
     /// nothing.
     pub has_taken_part: bool,

@@ -31,6 +31,24 @@ impl Survey {
             || copies.len() == 1 && damaged.values().any(|only| is_last_copy_short(only, last))
     }
 
+    /// Whether the best log would replace one that may have followed a later order, and no operator has
+    /// accepted that.
+    pub fn has_a_rival_log(&self, now_unix_s: u64) -> bool {
+        let Some(best) = self.holdings().map(|(_, held)| held).max_by_key(|held| held.last) else {
+            return false;
+        };
+        let is_forgiven = |host| {
+            let incarnation = self.answers[&host].incarnation;
+            let mut on_its_side = self.answers.values().filter(|answer| {
+                answer.holding.as_ref().is_some_and(|held| era(held.term) >= era(best.last.term))
+            });
+            on_its_side.any(|answer| answer.forgiven.of(host) == incarnation)
+        };
+        self.holdings().any(|(host, held)| {
+            held.lineage.is_rival_of(&best.lineage, now_unix_s) && !is_forgiven(host)
+        })
+    }
+
     /// The extents of the replicas whose disks have lost something that still matters.
     pub fn damaged(&self) -> BTreeMap<NodeId, Extent> {
         let present_era = era(self.log_term());

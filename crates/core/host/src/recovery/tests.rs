@@ -19,7 +19,8 @@ fn restarted() -> Answer {
 
 fn answer(recovery: &mut Recovery, from: u32, nonce: u64, log: &Log, cx: &mut Context) {
     let (term, last, members) = (log.hard_state.term, log.last(), log.possible_members());
-    let holding = Some(Holding { term, last, members, has_taken_part: true });
+    let holding =
+        Some(Holding { term, last, members, lineage: Default::default(), has_taken_part: true });
     recovery.on_answer(NodeId(from), nonce, Answer { holding, ..restarted() });
     recovery.tick(cx);
 }
@@ -116,7 +117,13 @@ fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {
     if host_3_has_the_log {
         // After a power cut it is not current, so it cannot vouch for the log by itself.
         let (term, last, members) = (held.hard_state.term, held.last(), held.possible_members());
-        let holding = Some(Holding { term, last, members, has_taken_part: false });
+        let holding = Some(Holding {
+            term,
+            last,
+            members,
+            lineage: Default::default(),
+            has_taken_part: false,
+        });
         recovery.on_answer(NodeId(3), nonce, Answer { holding, ..restarted() });
     } else {
         recovery.on_answer(NodeId(3), nonce, restarted());

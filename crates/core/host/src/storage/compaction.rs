@@ -4,9 +4,9 @@
 //! entries are dropped. Each step waits until the one before is on disk.
 
 use crate::context::Context;
-use crate::group::state::State;
+use crate::group::state::{Compacted, State};
 use crate::ids::{BatchNumber, SegmentId, SegmentNumber};
-use crate::interface::{Block, Job};
+use crate::interface::Job;
 use crate::raft::consensus::Consensus;
 use crate::raft::log::Checkpoint;
 use crate::raft::position::Position;
@@ -67,7 +67,7 @@ impl Compaction {
     pub fn begin(
         &mut self,
         at: Position,
-        (number, blocks): (SegmentNumber, Vec<Block>),
+        Compacted { number, blocks, unix_s }: Compacted,
         consensus: &Consensus,
         state: &State,
         format: Format,
@@ -76,6 +76,7 @@ impl Compaction {
         let checkpoint = Checkpoint {
             at,
             members: consensus.members.clone(),
+            lineage: consensus.log().lineage_up_to(at.index).checkpointed(unix_s),
             key_group: consensus.log().checkpoint.key_group,
             segments: state.segments(),
             state: format.tagged(state).into(),
@@ -134,6 +135,7 @@ impl Compaction {
 mod tests {
     use super::*;
     use crate::group::command::Command;
+    use crate::interface::Block;
     use crate::raft::consensus::rig::{GROUP, Rig, at, message};
     use crate::wire::Kind;
     use ironfield_protocol::MatchId;
@@ -166,7 +168,7 @@ mod tests {
             let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
             compaction.begin(
                 at(2, index),
-                (number, blocks),
+                Compacted { number, blocks, unix_s: 0 },
                 &rig.consensus,
                 state,
                 Format::FIRST,

@@ -329,9 +329,7 @@ fn the_later_of_two_orders_stands_after_a_loss_that_was_withdrawn() {
     take_each_other_for_lost_after_an_order(0);
 }
 
-/// A known bug: see `journal/bug-fast-clock-lets-an-earlier-order-prevail.md`.
 #[test]
-#[should_panic(expected = "the earlier order's log outranks the later one's")]
 fn the_later_of_two_orders_stands_though_a_clock_was_once_ahead() {
     take_each_other_for_lost_after_an_order(86_400);
 }

@@ -17,6 +17,7 @@ mod placement;
 mod reach;
 mod relays;
 mod revival;
+mod rivals;
 mod slow_apply;
 mod slow_copies;
 mod unanimity;

@@ -36,6 +36,7 @@ fn sound_cell() -> Evidence {
             commits: leads,
             recent_elections: 0,
             log_lost: false,
+            rival: None,
             waits_for_archive: false,
             turns_lost: Vec::new(),
             waiting_for: vec![],
@@ -98,6 +99,14 @@ fn an_absence_of_complaints_is_not_enough() {
 #[test]
 fn a_missing_segment_is_a_problem() {
     assert_reported("Segments that host 2 lacks", |cell| core(cell, 2).segments_missing = 1);
+}
+
+#[test]
+fn rival_logs_are_reported_with_the_side_that_the_order_would_keep() {
+    assert_reported("the set with host 3, run `ironfield admin accept-damage", |cell| {
+        let view = group(cell, 2);
+        (view.log_lost, view.rival) = (true, Some(NodeId(3)));
+    });
 }
 
 #[test]

@@ -39,7 +39,14 @@ fn context() -> Context {
 fn log(state: Vec<u8>, commands: &[Vec<u8>]) -> Log {
     let members = members();
     let (at, state) = (Position::FOUNDING, state.into());
-    let checkpoint = Checkpoint { at, members, key_group: false, segments: Vec::new(), state };
+    let checkpoint = Checkpoint {
+        at,
+        members,
+        lineage: Default::default(),
+        key_group: false,
+        segments: Vec::new(),
+        state,
+    };
     let entry = |(command, index): (&Vec<u8>, u64)| Entry {
         at: Position { term: 1, index },
         body: Body::Command(command.clone().into()),
@@ -57,7 +64,7 @@ fn start_on(batch: &[u8]) -> Host {
 
 #[test]
 fn a_committed_entry_that_cannot_be_read_stops_the_host() {
-    let compact = Format::FIRST.tagged(&Command::Compact { elapsed_s: 1 });
+    let compact = Format::FIRST.tagged(&Command::Compact { elapsed_s: 1, unix_s: 0 });
     for (command, why) in [
         (vec![OLD.0, 99], FormatError::Mismatch(OLD)),
         (OLD.tagged(&Command::Records(&[0, 5, 0])), FormatError::Mismatch(OLD)),

@@ -1,6 +1,7 @@
 //! Late and stray messages, which must neither take a replica from host 1 nor give it one.
 
 use crate::cell::register::Register;
+use crate::group::state::Compacted;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::interface::Config;
@@ -36,7 +37,7 @@ fn is_dropped(log: Log, damage: Option<Damage>, dismissed_at: Position) -> bool 
     let mut host = blank_host();
     let recovery = Recovery::new(GROUP, Some(log), damage, &mut host.cx);
     host.replicas.insert(GROUP, Replica::Recovering(recovery));
-    host.on_dismissed(GROUP, dismissed_at);
+    host.on_dismissed(GROUP, dismissed_at, &Default::default());
     host.replicas.get(GROUP).is_none()
 }
 
@@ -64,7 +65,8 @@ fn a_damaged_segment_is_not_deleted_while_a_compaction_is_writing() {
     host.replicas.each_active(|group| {
         group.state.skip_to_segment(1);
         let (consensus, state) = (&group.consensus, &group.state);
-        group.compaction.begin(Position::FOUNDING, (0, Vec::new()), consensus, state, format, cx);
+        let compacted = Compacted { number: 0, blocks: Vec::new(), unix_s: 0 };
+        group.compaction.begin(Position::FOUNDING, compacted, consensus, state, format, cx);
     });
     host.cx.segments.on_stored(id);
     host.on_segment_damaged(id);

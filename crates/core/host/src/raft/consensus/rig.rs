@@ -37,6 +37,7 @@ pub fn log(checkpoint: Position, terms: &[u64]) -> Log {
     let checkpoint = Checkpoint {
         at: checkpoint,
         members: members(),
+        lineage: Default::default(),
         key_group: false,
         segments: Vec::new(),
         state: Format::FIRST.tagged(&State::default()).into(),

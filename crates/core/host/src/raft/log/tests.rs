@@ -16,7 +16,14 @@ fn entries(term: u64, indexes: std::ops::RangeInclusive<u64>) -> Vec<Entry> {
 fn image(start: u64, last: u64) -> Image {
     let members = crate::raft::consensus::rig::members();
     let (segments, state) = Default::default();
-    let checkpoint = Checkpoint { at: at(2, start), members, key_group: false, segments, state };
+    let checkpoint = Checkpoint {
+        at: at(2, start),
+        members,
+        lineage: Default::default(),
+        key_group: false,
+        segments,
+        state,
+    };
     let hard_state = HardState { term: 2, vote: 3, commit: start };
     Image { hard_state, checkpoint, entries: entries(2, start + 1..=last) }
 }

@@ -32,7 +32,13 @@ fn absent() -> Answer {
 }
 
 fn holder(has_taken_part: bool) -> Answer {
-    let holding = Holding { term: 2, last: at(2, 10), members: founders(), has_taken_part };
+    let holding = Holding {
+        term: 2,
+        last: at(2, 10),
+        members: founders(),
+        lineage: Default::default(),
+        has_taken_part,
+    };
     Answer { holding: Some(holding), ..wiped() }
 }
 

@@ -24,7 +24,14 @@ fn entry(at: Position) -> Entry {
 fn log_from(start: Position) -> Log {
     let members = Members { voters: vec![NodeId(1)], ..Members::default() };
     let (segments, state) = Default::default();
-    let checkpoint = Checkpoint { at: start, members, key_group: false, segments, state };
+    let checkpoint = Checkpoint {
+        at: start,
+        members,
+        lineage: Default::default(),
+        key_group: false,
+        segments,
+        state,
+    };
     let hard_state = HardState { term: start.term, vote: 0, commit: start.index };
     Log::from_image(Image { hard_state, checkpoint, entries: Vec::new() }).unwrap()
 }

@@ -1,0 +1,96 @@
+//! The eras that a log has been through, which tell an earlier state of a group from a rival one.
+//!
+//! Two parts of a cell may each have the other accepted as lost, and go on. The later order is meant to
+//! prevail, and only wall clocks can say which that was. So the higher era replaces a rival by itself
+//! only if the clocks give no sign of being wrong. Otherwise an operator must choose.
+
+use crate::raft::position::{Position, date_of_era, era};
+use serde::{Deserialize, Serialize};
+
+/// How many eras are remembered. A log from before all of them is taken for an earlier state.
+const ERAS_KEPT: usize = 64;
+
+/// How far apart sound clocks may be.
+const CLOCKS_AGREE_WITHIN_S: u64 = 5;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The eras after the first in which the log has entries, in order.
+    eras: Vec<u64>,
+    /// The latest era in which it is known to have a committed entry.
+    committed: u64,
+    /// The era of its checkpoint, and when that was proposed by the leader's wall clock.
+    checkpoint: (u64, u64),
+    /// Set once it has stood still for a rival, so that the stop does not end when a wrong date comes.
+    pub is_disputed: bool,
+}
+
+impl Lineage {
+    /// Adds the log's next entry.
+    pub fn extend(&mut self, at: Position, is_committed: bool) {
+        let era = era(at.term);
+        if era > self.newest() {
+            self.eras.push(era);
+            self.eras.drain(..self.eras.len().saturating_sub(ERAS_KEPT));
+        }
+        if is_committed {
+            self.committed = era;
+        }
+    }
+
+    /// The lineage of a checkpoint that was proposed at this time, and ends this log.
+    pub fn checkpointed(self, unix_s: u64) -> Lineage {
+        Lineage { checkpoint: (self.newest(), unix_s), is_disputed: false, ..self }
+    }
+
+    fn newest(&self) -> u64 {
+        self.eras.last().copied().unwrap_or(0)
+    }
+
+    fn has_bypassed(&self, era: u64) -> bool {
+        let is_forgotten = self.eras.len() >= ERAS_KEPT && era < self.eras[0];
+        (1..self.newest()).contains(&era) && !self.eras.contains(&era) && !is_forgotten
+    }
+
+    /// Whether this log went on after an order of its own, which may have come later than that of the
+    /// `higher` log. That is so if the other's date has yet to come, or this log was in use after it.
+    pub fn is_rival_of(&self, higher: &Lineage, now_unix_s: u64) -> bool {
+        let (ordered_at, (era, in_use_at)) = (date_of_era(higher.newest()), self.checkpoint);
+        higher.has_bypassed(self.committed)
+            && (self.is_disputed
+                || higher.is_disputed
+                || ordered_at > now_unix_s.saturating_add(CLOCKS_AGREE_WITHIN_S)
+                || higher.has_bypassed(era) && in_use_at > ordered_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft::position::new_era;
+
+    /// A log with a committed entry in the era of an order at each of these times.
+    fn after(orders: impl IntoIterator<Item = u64>) -> Lineage {
+        let mut lineage = Lineage::default();
+        for unix_s in orders {
+            lineage.extend(Position { term: new_era(0, unix_s, 0), index: 1 }, true);
+        }
+        lineage
+    }
+
+    #[test]
+    fn an_earlier_state_of_a_log_is_no_rival_whatever_the_clocks_say() {
+        for higher in [after([100, 200]), after(100..200)] {
+            assert!(!after([]).checkpointed(900).is_rival_of(&higher, 0));
+            assert!(!after([100]).checkpointed(900).is_rival_of(&higher, 0));
+        }
+    }
+
+    #[test]
+    fn a_log_that_was_bypassed_is_a_rival_unless_it_was_idle_since_a_date_that_has_come() {
+        let higher = after([100, 200]);
+        assert!(!after([100, 150]).checkpointed(200).is_rival_of(&higher, 200));
+        assert!(after([100, 150]).checkpointed(201).is_rival_of(&higher, 300));
+        assert!(after([100, 150]).checkpointed(160).is_rival_of(&higher, 170));
+    }
+}

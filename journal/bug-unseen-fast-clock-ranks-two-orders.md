@@ -1,0 +1,25 @@
+# A wrong clock that has left no sign ranks two accepted losses
+
+**State:** open, no fix is possible. **Found by:** the work on an independent review's findings.
+
+## How it showed
+
+Two sides of a cell each have the other accepted as lost. The earlier order is given on a clock that is a day ahead. The later side stops
+before that date, and the two meet only after it, with right clocks. The earlier order's log prevails.
+
+## Cause
+
+Every disk and every clock is then exactly as if that order had been the later one, and in that case its log must prevail with no operator.
+
+## Fix
+
+None. [Whenever the wrong date shows](bug-fast-clock-lets-an-earlier-order-prevail.md), the group stops. Follow the runbook's first step
+for `accept-loss`, so that a host which was given up for lost cannot start on its old disk.
+
+## Test
+
+`an_order_on_a_fast_clock_does_not_prevail_though_all_were_down_until_its_date` is expected to fail.
+
+## Cost
+
+None.
