@@ -1,25 +1,28 @@
-# A lagging replica gives up the only entries that could make a lost segment
+# A lagging replica gave up the only entries that could make a lost segment
 
-**State:** open. **Found by:** an independent review of another fix.
+**State:** fixed. **Found by:** an independent review of another fix.
 
 ## How it showed
 
-A replica was cut off within a few milliseconds of a compaction, with its entry but without knowing it to be committed. The leader changed.
-The other two replicas then both lost that segment. The lagging one copied their log, and the segment was on no disk.
+A replica was cut off just at a compaction, with all of the segment's entries but without knowing them to be committed. The leader changed.
+The other two replicas then both lost that segment. The lagging one copied their log, and the segment was on no disk. The same happened if it
+copied the log after a reboot, or from a running leader.
 
 ## Cause
 
-It cannot tell that its last entries were committed, since its peers have compacted them away and their checkpoint is of a later term.
+It could not tell that its last entries were committed, since its peers had compacted them away.
 
 ## Fix
 
-None yet. It is [cured if the leader has not changed](bug-lagging-replica-held-its-group-up.md). Next to try: keep in the checkpoint the position of the entry that made
-each segment, and have a waiting voter name that.
+A checkpoint names the last entry that went into each of its segments. A replica that has that entry, and lacks the segment, writes the segment
+from its own log before it takes up a later one. That replaces the narrower [cure for an unchanged leader](bug-lagging-replica-held-its-group-up.md).
 
 ## Test
 
-`a_lagging_replica_makes_a_lost_segment_from_its_entries_though_the_leader_has_changed` is expected to fail.
+`a_lagging_replica_makes_a_lost_segment_from_its_entries_though_the_leader_has_changed`,
+`a_replica_makes_a_lost_segment_from_its_entries_whyever_it_copies_a_later_log` and
+`a_replica_makes_a_lost_segment_though_it_never_had_the_entry_that_ordered_it`.
 
 ## Cost
 
-None.
+A checkpoint has about four more bytes for each segment. Such a replica applies its old entries in one go, which takes a millisecond for each 128 KB.

@@ -15,8 +15,8 @@ log never grew.
 ## Fix
 
 A voter that waits for segments already tells its peers that its checkpoint is committed. A replica that has no leader and ends before that
-checkpoint first applies all that it can tell to be committed, which may make the segment. Then it copies that voter's log, as a replica that fell
-behind does. It takes only a log that is at least as far on as its own, so it gives up no committed entry.
+checkpoint copies that voter's log, as a replica that fell
+behind does, and [makes what segments it can](bug-lagging-replica-gives-up-a-segments-last-entries.md) from its own. It takes only a log that is at least as far on as its own, so it gives up no committed entry.
 
 A first fix acted on any request for a segment. A review showed that this took the vote from an active peer which could have been elected, and
 that it threw away entries which could have made the segment.
@@ -28,4 +28,4 @@ and `a_lagging_replica_makes_a_lost_segment_from_its_entries_before_it_gives_the
 
 ## Cost
 
-Such a replica does not vote while it copies the log. It was too far behind to be elected. [One rare case](bug-lagging-replica-gives-up-a-segments-last-entries.md) that used to hang now loses the segment.
+Such a replica does not vote while it copies the log. It was too far behind to be elected.

@@ -15,11 +15,13 @@ pub mod damage;
 pub mod lost_majority;
 pub mod missing;
 pub mod repair;
+mod salvage;
 pub mod survey;
 pub mod transfers;
 
 use crate::cell::incarnation::Incarnations;
 use crate::context::Context;
+use crate::ids::SegmentId;
 use crate::raft::log::{Image, Log};
 use crate::raft::position::{Position, era, new_era};
 use crate::recovery::answer::{Answer, Holding};
@@ -99,6 +101,8 @@ pub struct Recovery {
     /// What the surveys so far would have accepted, had a copy come in time.
     requested: Option<Requested>,
     log: Option<Log>,
+    /// The segments that it has made from a log which it gave up. That stays on disk until they are.
+    salvaged: Vec<SegmentId>,
     repair: Repair,
     term: u64,
     /// Set if this replica has been running all along, and only fell behind. Its own log is then
@@ -163,6 +167,7 @@ impl Recovery {
             requested: None,
             term: log.as_ref().map_or(0, |log| log.hard_state.term),
             log,
+            salvaged: Vec::new(),
             repair: Repair::new(damage),
             only_fell_behind: false,
             after_loss: None,
@@ -255,9 +260,23 @@ impl Recovery {
             return;
         };
         self.after_loss = requested.after_loss;
-        match self.log.take() {
-            Some(own) => self.adopt(log.grafted_onto(&own), cx),
-            None => self.adopt(log, cx),
+        let log = match &self.log {
+            Some(own) => log.grafted_onto(own),
+            None => log,
+        };
+        self.salvage(&log, cx);
+        self.adopt(log, cx);
+    }
+
+    /// Writes the segments that this replica's log can make, before `successor` takes its place.
+    fn salvage(&mut self, successor: &Log, cx: &mut Context) {
+        if let Some(own) = &self.log {
+            self.salvaged.extend(salvage::write_segments(
+                self.group,
+                own,
+                &successor.checkpoint,
+                cx,
+            ));
         }
     }
 
@@ -283,6 +302,7 @@ impl Recovery {
     /// own pieces away.
     fn waits_for_segments(&self, cx: &Context) -> bool {
         cx.segments.is_fetching(self.group, &cx.cell)
+            || self.salvaged.iter().any(|&id| cx.segments.is_storing(id))
             || cx.segments.may_be_mended(cx.now, self.group, &cx.cell)
                 && self.log.as_ref().is_some_and(|log| is_learner(log, cx))
     }
@@ -371,6 +391,7 @@ impl Recovery {
             }
             Verdict::Wait => {}
             Verdict::Assembled(log) => {
+                self.salvage(&log, cx);
                 self.log = Some(*log);
                 self.ask_again(cx.now, cx);
             }
@@ -511,7 +532,8 @@ impl Recovery {
             // Files left from an earlier stay may have rotted unseen, and are about to be relied on.
             cx.segments.distrust(self.group);
         }
-        cx.segments.require(self.group, &log.checkpoint.segments, &holders);
+        let numbers: Vec<_> = log.checkpoint.segments.keys().copied().collect();
+        cx.segments.require(self.group, &numbers, &holders);
         self.log = Some(log);
         self.step = Step::Fetching;
     }

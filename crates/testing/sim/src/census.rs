@@ -94,7 +94,7 @@ impl<'a> Census<'a> {
             let log = self.log(group, host).filter(|_| self.has_taken_part(group, host));
             let Some(log) = log else { return Some(format!("node {host} lacks group {group}")) };
             let mut segments =
-                log.checkpoint.segments.iter().map(|&number| SegmentId { group, number });
+                log.checkpoint.segments.keys().map(|&number| SegmentId { group, number });
             let disk = &self.hosts[machine_of(host)].disk;
             segments.find(|&id| !disk.has_whole(id)).map(|id| format!("node {host} lacks {id:?}"))
         })

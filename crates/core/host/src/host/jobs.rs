@@ -59,7 +59,7 @@ impl Host {
     pub(super) fn on_segment_damaged(&mut self, id: SegmentId) {
         self.cx.segments.on_damaged(id);
         if let Some(log) = self.replicas.get(id.group).and_then(Replica::log)
-            && log.checkpoint.segments.contains(&id.number)
+            && log.checkpoint.segments.contains_key(&id.number)
         {
             let holders: Vec<_> = log.possible_members().all().collect();
             self.cx.segments.require(id.group, &[id.number], &holders);

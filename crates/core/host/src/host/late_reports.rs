@@ -107,6 +107,6 @@ impl Host {
         };
         let on_disk = &group.consensus.log().checkpoint.segments;
         let all = group.state.find(room).into_iter().flat_map(|(_, it)| it.history.segments());
-        all.filter(|later| *later > number && on_disk.contains(later)).collect()
+        all.filter(|later| *later > number && on_disk.contains_key(later)).collect()
     }
 }

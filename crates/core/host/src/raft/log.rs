@@ -9,7 +9,7 @@ use ironfield_protocol::format::Format;
 use raft::eraftpb::{self, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// The part of a replica's Raft state that must be on disk before it answers: its term, its vote in
 /// that term, and its commit index.
@@ -44,8 +44,8 @@ pub struct Checkpoint {
     pub lineage: Lineage,
     /// Whether this is the group that holds the cell's idempotency keys.
     pub key_group: bool,
-    /// The segments that its rooms have turns in, in order.
-    pub segments: Vec<SegmentNumber>,
+    /// The segments that its rooms have turns in, each with the last entry that went into it.
+    pub segments: BTreeMap<SegmentNumber, Position>,
     /// The encoded `State`, tagged with the format of that `Compact`.
     pub state: Bytes,
 }

@@ -6,7 +6,6 @@
 use crate::context::Context;
 use crate::group::state::{Compacted, State};
 use crate::ids::{BatchNumber, SegmentId, SegmentNumber};
-use crate::interface::Job;
 use crate::raft::consensus::Consensus;
 use crate::raft::log::Checkpoint;
 use crate::raft::position::Position;
@@ -73,20 +72,21 @@ impl Compaction {
         format: Format,
         cx: &mut Context,
     ) {
+        let log = consensus.log();
+        let earlier = self.writing.back().map_or(&log.checkpoint, |writing| &writing.checkpoint);
+        let end = |number| earlier.segments.get(&number).copied().unwrap_or(log.before(at.index));
         let checkpoint = Checkpoint {
             at,
             members: consensus.members.clone(),
-            lineage: consensus.log().lineage_up_to(at.index).checkpointed(unix_s),
-            key_group: consensus.log().checkpoint.key_group,
-            segments: state.segments(),
+            lineage: log.lineage_up_to(at.index).checkpointed(unix_s),
+            key_group: log.checkpoint.key_group,
+            segments: state.segments().into_iter().map(|number| (number, end(number))).collect(),
             state: format.tagged(state).into(),
         };
         let bytes = blocks.iter().map(|block| block.turns.len()).sum();
         self.writing.push_back(Writing { number, bytes, written: blocks.is_empty(), checkpoint });
         if !blocks.is_empty() {
-            let id = SegmentId { group: consensus.group, number };
-            cx.segments.begin_store(id);
-            cx.out.job(Job::WriteSegment { id, blocks });
+            cx.segments.write(SegmentId { group: consensus.group, number }, blocks, &mut cx.out);
         }
     }
 
@@ -99,7 +99,8 @@ impl Compaction {
         while let Some(Writing { number, bytes, checkpoint, .. }) =
             self.writing.pop_front_if(|w| w.written)
         {
-            let (index, needed) = (checkpoint.at.index, checkpoint.segments.clone());
+            let (index, needed) =
+                (checkpoint.at.index, checkpoint.segments.keys().copied().collect());
             consensus.log_mut().checkpoint = checkpoint;
             let batch = cx.wal.base(cx.now, consensus.group, consensus.log());
             self.cooling.push_back(Cooling {
@@ -135,7 +136,7 @@ impl Compaction {
 mod tests {
     use super::*;
     use crate::group::command::Command;
-    use crate::interface::Block;
+    use crate::interface::{Block, Job};
     use crate::raft::consensus::rig::{GROUP, Rig, at, message};
     use crate::wire::Kind;
     use ironfield_protocol::MatchId;

@@ -6,7 +6,7 @@
 use crate::cell::Cell;
 use crate::group::history::History;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Job, SegmentFile};
+use crate::interface::{Block, Job, SegmentFile};
 use crate::outbox::Outbox;
 use crate::wire::{Lack, PeerMessage};
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
@@ -144,6 +144,16 @@ impl Segments {
 
     pub fn groups(&self) -> BTreeSet<GroupId> {
         self.present.union(&self.damaged).map(|id| id.group).collect()
+    }
+
+    pub fn write(&mut self, id: SegmentId, blocks: Vec<Block>, out: &mut Outbox) {
+        self.begin_store(id);
+        out.job(Job::WriteSegment { id, blocks });
+    }
+
+    /// Whether a job that stores this segment is unfinished.
+    pub fn is_storing(&self, id: SegmentId) -> bool {
+        self.stores.contains_key(&id)
     }
 
     /// Notes that a job has been queued to write or install this segment.

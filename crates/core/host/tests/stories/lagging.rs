@@ -49,8 +49,20 @@ fn a_lagging_replica_votes_for_an_active_peer_that_wants_a_segment() {
     assert!(cell.longest_gap_since(turns) < Duration::from_secs(2));
 }
 
-/// It is cut off when it has the entry that makes the segment, but does not know that to be committed.
-fn lose_a_segment_that_only_a_lagging_replica_can_make(changes_leader: bool) {
+/// How the lagging replica comes to copy a later log.
+#[derive(Clone, Copy, PartialEq)]
+enum Copies {
+    ForTwoThatRebooted,
+    AfterItsOwnReboot,
+    FromARunningLeader,
+}
+
+/// It is cut off when it has all the entries of the segment, but does not know them to be committed.
+fn lose_a_segment_that_only_a_lagging_replica_can_make(
+    changes_leader: bool,
+    early_ms: u32,
+    copies: Copies,
+) {
     let mut rehearsal = Cell::new(3);
     let (_, [a, ..]) = rehearsal.play();
     let (had, mut compacts_at_ms) = (rehearsal.disks[&a].segments.len(), 0);
@@ -60,7 +72,7 @@ fn lose_a_segment_that_only_a_lagging_replica_can_make(changes_leader: bool) {
     }
     let mut cell = Cell::new(3);
     let (id, [a, b, lagging]) = cell.play();
-    cell.run_ms(compacts_at_ms);
+    cell.run_ms(compacts_at_ms - early_ms);
     cell.cut_off.insert(lagging);
     if changes_leader {
         cell.run_ms(1000);
@@ -72,26 +84,45 @@ fn lose_a_segment_that_only_a_lagging_replica_can_make(changes_leader: bool) {
     }
     cell.run_ms(25_000);
     let segment = first_lacked(&cell, a, lagging);
+    let blocks = cell.disks[&a].segments[&segment].clone();
     for host in [a, b] {
-        cell.stop(host);
         cell.disks.get_mut(&host).unwrap().segments.remove(&segment).unwrap();
     }
     cell.cut_off.clear();
-    [a, b].into_iter().for_each(|host| cell.start(host));
-    cell.run_ms(20_000);
+    match copies {
+        Copies::ForTwoThatRebooted => [a, b].into_iter().for_each(|host| cell.start(host)),
+        Copies::AfterItsOwnReboot => cell.start(lagging),
+        Copies::FromARunningLeader => {}
+    }
+    cell.run_ms(5000);
+    if copies != Copies::ForTwoThatRebooted {
+        [a, b].into_iter().for_each(|host| cell.give(host, Input::SegmentDamaged(segment)));
+    }
+    cell.run_ms(15_000);
     assert!(
-        cell.disks.values().all(|disk| disk.segments.contains_key(&segment)),
+        cell.disks.values().all(|disk| disk.segments.get(&segment) == Some(&blocks)),
         "the segment is lost"
     );
 }
 
 #[test]
 fn a_lagging_replica_makes_a_lost_segment_from_its_entries_before_it_gives_them_up() {
-    lose_a_segment_that_only_a_lagging_replica_can_make(false);
+    lose_a_segment_that_only_a_lagging_replica_can_make(false, 0, Copies::ForTwoThatRebooted);
 }
 
 #[test]
-#[should_panic(expected = "the segment is lost")]
 fn a_lagging_replica_makes_a_lost_segment_from_its_entries_though_the_leader_has_changed() {
-    lose_a_segment_that_only_a_lagging_replica_can_make(true);
+    lose_a_segment_that_only_a_lagging_replica_can_make(true, 0, Copies::ForTwoThatRebooted);
+}
+
+#[test]
+fn a_replica_makes_a_lost_segment_from_its_entries_whyever_it_copies_a_later_log() {
+    for copies in [Copies::AfterItsOwnReboot, Copies::FromARunningLeader] {
+        lose_a_segment_that_only_a_lagging_replica_can_make(true, 0, copies);
+    }
+}
+
+#[test]
+fn a_replica_makes_a_lost_segment_though_it_never_had_the_entry_that_ordered_it() {
+    lose_a_segment_that_only_a_lagging_replica_can_make(true, 3, Copies::ForTwoThatRebooted);
 }

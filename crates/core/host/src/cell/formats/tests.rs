@@ -44,7 +44,7 @@ fn log(state: Vec<u8>, commands: &[Vec<u8>]) -> Log {
         members,
         lineage: Default::default(),
         key_group: false,
-        segments: Vec::new(),
+        segments: Default::default(),
         state,
     };
     let entry = |(command, index): (&Vec<u8>, u64)| Entry {

@@ -39,7 +39,7 @@ pub fn log(checkpoint: Position, terms: &[u64]) -> Log {
         members: members(),
         lineage: Default::default(),
         key_group: false,
-        segments: Vec::new(),
+        segments: Default::default(),
         state: Format::FIRST.tagged(&State::default()).into(),
     };
     Log::from_image(Image { hard_state, checkpoint, entries }).unwrap()

@@ -1,0 +1,60 @@
+//! Making segments from a log that a replica is about to give up for a later one.
+//!
+//! A replica that fell behind may have every entry of a segment, and not know them to be committed. The
+//! later checkpoint shows that they were. Its holders may have lost the segment without knowing, so it is
+//! written here before the entries go.
+
+use crate::context::Context;
+use crate::group::command::Command;
+use crate::group::state::{Compacted, Outcome, read_checkpoint};
+use crate::ids::{SegmentId, SegmentNumber};
+use crate::raft::log::{Body, Checkpoint, Log};
+use ironfield_protocol::GroupId;
+
+/// Starts to write those segments of `later` that this host lacks and `own` can make, and returns them.
+pub fn write_segments(
+    group: GroupId,
+    own: &Log,
+    later: &Checkpoint,
+    cx: &mut Context,
+) -> Vec<SegmentId> {
+    let mut wanted = later.segments.clone();
+    wanted.retain(|&number, end| {
+        end.index > own.checkpoint.at.index
+            && own.contains(*end)
+            && !cx.segments.has(SegmentId { group, number })
+    });
+    let Some((&last, end)) = wanted.last_key_value() else { return Vec::new() };
+    let made = replay(group, own, (last, end.index), cx).unwrap_or_default();
+    let write = |Compacted { number, blocks, .. }| {
+        cov_mark::hit!(segment_made_from_a_replaced_log);
+        let id = SegmentId { group, number };
+        cx.segments.write(id, blocks, &mut cx.out);
+        id
+    };
+    made.into_iter().filter(|it| wanted.contains_key(&it.number)).map(write).collect()
+}
+
+/// The segments that the log makes, up to that of this number, which ends with the entry at this index.
+fn replay(
+    group: GroupId,
+    log: &Log,
+    (number, end): (SegmentNumber, u64),
+    cx: &Context,
+) -> Option<Vec<Compacted>> {
+    let mut state = read_checkpoint(group, &log.checkpoint, cx.formats.newest).ok()?;
+    let mut outcomes = Vec::new();
+    for entry in log.after(log.checkpoint.at.index).take_while(|entry| entry.at.index <= end) {
+        if let Body::Command(command) = &entry.body
+            && !command.is_empty()
+        {
+            let (format, command) = cx.formats.newest.read_tagged(command).ok()?;
+            state.skip_to_segment(entry.at.first_segment_of_era());
+            outcomes.push(format.scope(|| state.apply(command, |_, _| {})).ok()?);
+        }
+    }
+    state.skip_to_segment(number);
+    outcomes.push(state.apply(Command::Compact { elapsed_s: 0, unix_s: 0 }, |_, _| {}).ok()?);
+    let segment = |outcome| if let Outcome::Compacted(it) = outcome { Some(it) } else { None };
+    Some(outcomes.into_iter().filter_map(segment).collect())
+}
