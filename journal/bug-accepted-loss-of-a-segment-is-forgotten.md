@@ -1,6 +1,6 @@
-# `accept-damage` for a segment is forgotten at a restart
+# `accept-damage` for a segment was forgotten at a restart
 
-**State:** open. **Found by:** an independent review.
+**State:** fixed. **Found by:** an independent review.
 
 ## How it showed
 
@@ -8,16 +8,17 @@ After a host restarted, it asked for the order again.
 
 ## Cause
 
-Hosts keep that decision only in memory.
+Hosts kept that decision only in memory.
 
 ## Fix
 
-None yet. It should be committed to the group's log.
+The leader commits the list of such segments to the group's log, and answers the order once that is saved. A segment that is found again
+leaves the list, so a second loss needs a second order.
 
 ## Test
 
-`the_accepted_loss_of_a_segment_outlasts_a_restart` is expected to fail.
+`the_accepted_loss_of_a_segment_outlasts_a_restart` and `the_order_does_not_cover_a_segment_that_was_found_and_is_lost_again`.
 
 ## Cost
 
-None yet.
+The log has a new command, and the checkpoint a new field.

@@ -68,6 +68,7 @@ impl Group {
     /// Makes a replica from a log that recovery has approved. It starts as a follower.
     pub fn resume(id: GroupId, log: Log, cx: &mut Context) -> Result<Group, Unreadable> {
         let state = read_checkpoint(id, &log.checkpoint, cx.formats.newest)?;
+        cx.segments.set_given_up(id, &state.segments_given_up);
         Ok(Group {
             applied: log.checkpoint.at,
             consensus: Consensus::new(id, log, cx),
@@ -243,6 +244,9 @@ impl Group {
             }
             if let Outcome::Released(slot) = outcome {
                 self.relays.release(slot);
+            }
+            if let Outcome::SegmentsGivenUp = outcome {
+                cx.segments.set_given_up(self.consensus.group, &self.state.segments_given_up);
             }
             if let Some(mut leading) = self.leading(cx) {
                 leading.on_applied(at.index, &outcome);

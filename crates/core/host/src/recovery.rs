@@ -21,6 +21,7 @@ pub mod transfers;
 
 use crate::cell::incarnation::Incarnations;
 use crate::context::Context;
+use crate::group::state::read_checkpoint;
 use crate::ids::SegmentId;
 use crate::raft::log::{Image, Log};
 use crate::raft::position::{Position, era, new_era};
@@ -531,6 +532,9 @@ impl Recovery {
         if !self.only_fell_behind && is_learner(&log, cx) {
             // Files left from an earlier stay may have rotted unseen, and are about to be relied on.
             cx.segments.distrust(self.group);
+            if let Ok(state) = read_checkpoint(self.group, &log.checkpoint, cx.formats.newest) {
+                cx.segments.set_given_up(self.group, &state.segments_given_up);
+            }
         }
         let numbers: Vec<_> = log.checkpoint.segments.keys().copied().collect();
         cx.segments.require(self.group, &numbers, &holders);

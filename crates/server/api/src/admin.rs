@@ -182,7 +182,9 @@ impl Node {
             match answer {
                 Ok(Ok(_)) => acted = true,
                 Ok(Err(Refusal::NoEffect(why))) => no_effect = Some(why),
-                Err(_) | Ok(Err(Refusal::Unavailable)) => missed.push(host),
+                Err(_) | Ok(Err(Refusal::Unavailable | Refusal::NotLeader { .. })) => {
+                    missed.push(host)
+                }
                 Ok(Err(why)) => {
                     return Err(Error::conflict(format_args!("host {host} refused: {why}")));
                 }

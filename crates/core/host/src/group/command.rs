@@ -1,12 +1,13 @@
 //! The commands that a leader puts in its group's log.
 
 use crate::api::keys::{KeyRequest, OtherKeys};
+use crate::ids::SegmentNumber;
 use ironfield_protocol::format::{Needs, REHEARSAL};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, frame};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A room's short name within its group. It is reused once the room is released.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -63,6 +64,8 @@ pub enum Command<'a> {
     /// Looks for an idempotency key. This read goes through the log because the cell must remember
     /// the asking cell from then on.
     FindKey(KeyRequest),
+    /// The segments without which an operator has said to go on. It replaces the earlier list.
+    GiveUpSegments(BTreeSet<SegmentNumber>),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

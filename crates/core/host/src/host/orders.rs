@@ -16,10 +16,7 @@ impl Host {
             Call::GiveUp { host, given_up: true } => self.decide(host, Verdict::GivenUp, as_of),
             Call::GiveUp { host, given_up: false } => self.decide(host, Verdict::InService, as_of),
             Call::AcceptLoss(host) => self.decide(host, Verdict::Lost, as_of),
-            Call::AcceptDamage(group) => {
-                let reply = self.accept_damage(group, as_of);
-                return self.cx.out.reply(id, reply);
-            }
+            Call::AcceptDamage(group) => return self.accept_damage(id, group, as_of),
             _ => Err(Refusal::Invalid("that call has no version".into())),
         };
         match decided {
@@ -70,19 +67,26 @@ impl Host {
     }
 
     /// The order covers only what is known to be lost now, and not any later loss.
-    fn accept_damage(&mut self, group: GroupId, as_of: Option<u64>) -> Result<Reply, Refusal> {
-        match self.replicas.wake(group) {
+    fn accept_damage(&mut self, call: CallId, group: GroupId, as_of: Option<u64>) {
+        let reply = match self.replicas.wake(group) {
             Some(Replica::Recovering(recovery)) if recovery.repair().is_blocked() => {
                 if as_of.is_some_and(|term| era(term) < era(recovery.term())) {
-                    return Err(Refusal::NoEffect(format!("group {group} has gone on since")));
+                    Err(Refusal::NoEffect(format!("group {group} has gone on since")))
+                } else {
+                    recovery.accept_damage(&mut self.cx);
+                    Ok(Reply::Done)
                 }
-                recovery.accept_damage(&mut self.cx);
-                Ok(Reply::Done)
             }
-            _ if self.cx.segments.accept_loss(group) => Ok(Reply::Done),
+            _ if self.cx.segments.accept_loss(group) => {
+                match self.replicas.leading(group, &mut self.cx) {
+                    Some(mut leading) => return leading.on_call(call, Call::AcceptDamage(group)),
+                    None => Ok(Reply::Done),
+                }
+            }
             _ => {
                 Err(Refusal::NoEffect(format!("group {group} is not known to have lost anything")))
             }
-        }
+        };
+        self.cx.out.reply(call, reply);
     }
 }

@@ -87,6 +87,9 @@ impl Leading<'_> {
                 self.tell_sequencer(id, |sequencer, _| sequencer.request_end());
                 (None, Operation::Ended(id))
             }
+            Call::AcceptDamage(group) => {
+                (Some(Command::GiveUpSegments(self.cx.segments.given_up(group))), Operation::Done)
+            }
             Call::Inspect(id) => (None, Operation::Status(id)),
             Call::Recording(id) => (None, Operation::Recording(id)),
             _ => return Err(Refusal::Invalid("that call is not for a group".into())),
@@ -228,6 +231,7 @@ impl Leading<'_> {
                 hosted if hosted.room.has_pending_order() => return Ok(None),
                 hosted => status(hosted),
             },
+            Operation::Done => Reply::Done,
             Operation::Refuse(ref refusal) => return Err(refusal.clone()),
             Operation::Key => return Err(Refusal::Unavailable),
         }))

@@ -42,6 +42,7 @@ impl Leading<'_> {
             self.leader.maintenance.next_review = self.cx.now + REVIEW_EVERY;
             self.disband_if_unused();
             self.review_rooms();
+            self.save_given_up_segments();
         } else if members.voters.len() <= REPLICAS && members.leaving.is_none() {
             // With four voters, one of them lost, every survivor is needed for each turn, and while
             // one is leaving, surveys wait for it. So those cases do not wait for the next review.
@@ -85,6 +86,15 @@ impl Leading<'_> {
             && !self.consensus.log().checkpoint.key_group
         {
             maintenance.disbanding = self.consensus.propose(&Command::Disband, self.cx).is_some();
+        }
+    }
+
+    /// Proposes this host's list of accepted losses if the log's differs. It does if the order came before
+    /// this replica led, or a segment has since been found or deleted.
+    fn save_given_up_segments(&mut self) {
+        let numbers = self.cx.segments.given_up(self.consensus.group);
+        if numbers != self.state.segments_given_up {
+            self.consensus.propose(&Command::GiveUpSegments(numbers), self.cx);
         }
     }
 

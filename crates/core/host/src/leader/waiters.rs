@@ -68,6 +68,8 @@ pub(super) enum Operation {
     Recording(MatchId),
     /// The status, once the turn that follows from an official's order is saved.
     Ordered(MatchId),
+    /// Only that the entry is saved.
+    Done,
     /// This refusal. It rests on the leader's own state, so only a confirmed leader may give it.
     Refuse(Refusal),
     /// The call is about an idempotency key, and applying its command gives the answer.

@@ -53,7 +53,6 @@ struct Missing {
     /// The rooms whose blocks this host has tried to read since the last round.
     probed: BTreeSet<MatchId>,
     unreadable: BTreeSet<MatchId>,
-    loss_accepted: bool,
     /// Whether some holder has sent a damaged copy.
     has_pieces: bool,
 }
@@ -113,6 +112,8 @@ pub struct Segments {
     /// any other.
     damaged: BTreeSet<SegmentId>,
     missing: BTreeMap<SegmentId, Missing>,
+    /// The segments whose loss an operator has accepted. Each group's leader saves these in its log.
+    given_up: BTreeSet<SegmentId>,
     fetches: BTreeMap<SegmentId, Fetch>,
     stores: BTreeMap<SegmentId, Stores>,
     exports: usize,
@@ -124,8 +125,8 @@ fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
 
 impl Segments {
     pub fn new(present: BTreeSet<SegmentId>) -> Segments {
-        let (damaged, missing, fetches, stores) = Default::default();
-        Segments { present, damaged, missing, fetches, stores, exports: 0 }
+        let (damaged, missing, given_up, fetches, stores) = Default::default();
+        Segments { present, damaged, missing, given_up, fetches, stores, exports: 0 }
     }
 
     pub fn missing(&self) -> usize {
@@ -176,6 +177,7 @@ impl Segments {
         self.present.insert(id);
         self.damaged.remove(&id);
         self.missing.remove(&id);
+        self.given_up.remove(&id);
         self.fetches.remove(&id);
     }
 
@@ -213,10 +215,10 @@ impl Segments {
     /// Whether the group lacks a segment that its holders may yet mend from their damaged copies.
     pub fn may_be_mended(&self, now: Time, group: GroupId, cell: &Cell) -> bool {
         let is_absent = |&host: &NodeId| cell.is_silent(now, host) && !cell.is_lost(host);
-        let missing = self.missing.range(all_of(group)).map(|(_, missing)| missing);
-        missing
-            .filter(|it| it.has_pieces && !it.loss_accepted)
-            .any(|missing| missing.is_being_mended() || missing.holders.iter().any(is_absent))
+        self.missing
+            .range(all_of(group))
+            .filter(|(id, it)| it.has_pieces && !self.given_up.contains(id))
+            .any(|(_, missing)| missing.is_being_mended() || missing.holders.iter().any(is_absent))
     }
 
     /// Notes whether a room's block could be read from a segment that is not whole.
@@ -244,19 +246,32 @@ impl Segments {
     /// Whether this room has turns that no running host can read, and whether an operator has
     /// accepted that.
     pub fn loss(&self, room: MatchId) -> Option<Loss> {
-        let missing = self.missing.range(all_of(room.group())).map(|(_, missing)| missing);
-        let lost = missing.filter(|it| it.is_lost() && it.unreadable.contains(&room));
-        lost.map(|it| if it.loss_accepted { Loss::Accepted } else { Loss::Unresolved }).max()
+        let missing = self.missing.range(all_of(room.group()));
+        let lost = missing.filter(|(_, it)| it.is_lost() && it.unreadable.contains(&room));
+        lost.map(
+            |(id, _)| if self.given_up.contains(id) { Loss::Accepted } else { Loss::Unresolved },
+        )
+        .max()
     }
 
     /// Accepts the loss of the group's lost segments. Returns false if there was none left to
     /// accept.
     pub fn accept_loss(&mut self, group: GroupId) -> bool {
         let mut changed = false;
-        for (_, missing) in self.missing.range_mut(all_of(group)).filter(|(_, it)| it.is_lost()) {
-            changed |= !std::mem::replace(&mut missing.loss_accepted, true);
+        for (&id, _) in self.missing.range(all_of(group)).filter(|(_, it)| it.is_lost()) {
+            changed |= self.given_up.insert(id);
         }
         changed
+    }
+
+    pub fn given_up(&self, group: GroupId) -> BTreeSet<SegmentNumber> {
+        self.given_up.range(all_of(group)).map(|id| id.number).collect()
+    }
+
+    /// Takes the group's own list of the segments whose loss is accepted.
+    pub fn set_given_up(&mut self, group: GroupId, numbers: &BTreeSet<SegmentNumber>) {
+        self.given_up.extract_if(all_of(group), |_| true).for_each(drop);
+        self.given_up.extend(numbers.iter().map(|&number| SegmentId { group, number }));
     }
 
     /// Deletes those segments of a group that `unneeded` picks.
@@ -266,6 +281,7 @@ impl Segments {
         out: &mut Outbox,
         unneeded: impl Fn(SegmentNumber) -> bool,
     ) {
+        self.given_up.extract_if(all_of(group), |id| unneeded(id.number)).for_each(drop);
         let mut doomed = BTreeSet::new();
         for files in [&mut self.present, &mut self.damaged] {
             doomed.extend(files.extract_if(all_of(group), |id| unneeded(id.number)));

@@ -1,35 +1,66 @@
-//! A segment is on no disk. These are known issues, and are expected to fail.
+//! A segment is on no disk.
 
-use crate::cell::Cell;
-use ironfield_core_host::{Call, Input, Refusal, Reply};
+use crate::cell::{Cell, Disk};
+use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{MatchId, NodeId};
+
+fn first_segment(id: MatchId) -> SegmentId {
+    SegmentId { group: id.group(), number: 0 }
+}
+
+/// Takes a segment from every running host, and gives them the time to look for it.
+fn lose(cell: &mut Cell, segment: SegmentId) {
+    for host in (1..=3).map(NodeId) {
+        cell.disks.get_mut(&host).unwrap().segments.remove(&segment).unwrap();
+        cell.give(host, Input::SegmentDamaged(segment));
+    }
+    cell.run_ms(25_000);
+}
 
 /// A running match whose first segment every host has found to be gone.
 fn match_with_a_lost_segment() -> (Cell, MatchId, [NodeId; 3]) {
     let mut cell = Cell::new(3);
     let (id, hosts) = cell.play();
     cell.run_ms(20_000);
-    let segments = cell.disks[&hosts[0]].segments.keys();
-    let first = segments.copied().find(|it| it.group == id.group()).unwrap();
-    for host in hosts {
-        cell.disks.get_mut(&host).unwrap().segments.remove(&first).unwrap();
-        cell.give(host, Input::SegmentDamaged(first));
-    }
-    cell.run_ms(30_000);
+    lose(&mut cell, first_segment(id));
     (cell, id, hosts)
 }
 
+fn asks_for_the_order(cell: &mut Cell, host: NodeId, id: MatchId) -> bool {
+    cell.overview(host).groups.iter().any(|view| view.turns_lost.contains(&id))
+}
+
 #[test]
-#[should_panic(expected = "the order has been forgotten")]
 fn the_accepted_loss_of_a_segment_outlasts_a_restart() {
-    let (mut cell, id, hosts) = match_with_a_lost_segment();
-    let accept = || Call::AcceptDamage(id.group());
-    hosts.into_iter().for_each(|host| assert_eq!(cell.call(host, accept()), Ok(Reply::Done)));
+    for after_ms in [0, 10_000] {
+        let (mut cell, id, hosts) = match_with_a_lost_segment();
+        let (accept, lost) = (|| Call::AcceptDamage(id.group()), first_segment(id));
+        assert!(asks_for_the_order(&mut cell, hosts[0], id));
+        assert_eq!(cell.call(hosts[0], accept()), Ok(Reply::Done));
+        cell.run_ms(after_ms);
+        cell.disks.insert(hosts[1], Disk::default());
+        hosts.into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(30_000);
+        for host in hosts {
+            assert!(!cell.disks[&host].segments.contains_key(&lost));
+            assert!(!asks_for_the_order(&mut cell, host, id), "the order has been forgotten");
+            assert!(matches!(cell.call(host, accept()), Err(Refusal::NoEffect(_))));
+        }
+    }
+}
+
+#[test]
+fn the_order_does_not_cover_a_segment_that_was_found_and_is_lost_again() {
+    let (mut cell, id, hosts @ [leader, ..]) = match_with_a_lost_segment();
+    let (lost, mut blocks) = (first_segment(id), cell.disks[&leader].segments.values());
+    let stand_in = blocks.next().unwrap().clone();
+    assert_eq!(cell.call(leader, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+    cell.disks.get_mut(&hosts[1]).unwrap().segments.insert(lost, stand_in);
     cell.restart(hosts[1]);
-    cell.run_ms(30_000);
-    let again = cell.call(hosts[1], accept());
-    assert!(matches!(again, Err(Refusal::NoEffect(_))), "the order has been forgotten");
+    cell.run_ms(15_000);
+    lose(&mut cell, lost);
+    assert!(asks_for_the_order(&mut cell, leader, id));
 }
 
 #[test]
