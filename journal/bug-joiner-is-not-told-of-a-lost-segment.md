@@ -1,23 +1,25 @@
-# A joiner who needs a lost segment is never told why it gets no turns
+# A joiner who needed a lost segment was never told why it got no turns
 
-**State:** open. **Found by:** an independent review.
+**State:** fixed. **Found by:** an independent review.
 
 ## How it showed
 
-The leader answers each request for those turns with an empty page, so the edge asks again until it sends the client away as `Overloaded`.
+The leader answered each request for those turns with an empty page, so the edge asked again until it sent the client away as `Overloaded`.
 
 ## Cause
 
-A page cannot say that its turns are lost.
+A page could not say that its turns were lost.
 
 ## Fix
 
-None yet. The edge should be told, and end the connection with a final `Bye`.
+The leader answers `TurnsLost`, and the edge ends the connections that need that turn with a final `Bye` of the same name. That is said only once
+every holder has failed to supply the segment, or an operator has accepted the loss. While a host that may have it is down, clients keep trying.
 
 ## Test
 
-`a_joiner_who_needs_a_lost_segment_is_told_so` is expected to fail.
+`a_joiner_who_needs_a_lost_segment_is_told_so`, `a_joiner_is_not_sent_away_while_a_host_that_is_down_may_have_the_segment` and
+`only_those_who_need_a_lost_turn_are_sent_away_and_they_are_told_why`.
 
 ## Cost
 
-None yet.
+`Bye` has a new reason, 10. A client that does not know it closes the connection as malformed, and tries the next edge as it did before.

@@ -117,7 +117,7 @@ MESSAGE = tagged(
     row("Pong", token=v32),
     row("Move", edges=list_of(EDGE)),
     row("Bye", why=one_of("Ended Unreachable Overloaded TimedOut Displaced Malformed BadVersion "
-                          "BadTicket ExpiredTicket NoSuchMatch"), detail=text))
+                          "BadTicket ExpiredTicket NoSuchMatch TurnsLost"), detail=text))
 
 ITEM = tagged(
     row("Input", seat=u8, seq=v32, payload=blob),

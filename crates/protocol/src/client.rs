@@ -272,6 +272,9 @@ pub enum CloseReason {
     /// The match never existed, or has gone to the archive.
     #[error("there is no such match, or it has gone to the archive")]
     NoSuchMatch,
+    /// The next turns that the client needs are damaged or missing on every disk.
+    #[error("the turns that the client needs are lost")]
+    TurnsLost,
 }
 
 impl CloseReason {

@@ -171,6 +171,8 @@ pub enum ToEdge<'a> {
         #[serde(with = "serde_bytes")]
         turns: &'a [u8],
     },
+    /// The answer to a `Fetch` of turns that are on no disk.
+    TurnsLost { feed: FeedId, from: TurnNumber },
     /// The answer to `FindSnapshot`. With no snapshot, the client starts from the seed.
     Snapshot { feed: FeedId, before: TurnNumber, snapshot: Option<StoredSnapshot> },
     /// A snapshot has lost its backing, for good. A feed is told when that happens,

@@ -43,6 +43,7 @@ const FAILURES: Record<CloseReason | "broken_chain" | "no_edges", string> = {
   bad_ticket: "the ticket is not valid",
   expired_ticket: "the ticket has expired",
   no_such_match: "there is no such match, or it has gone to the archive",
+  turns_lost: "the turns that the client needs are lost",
   broken_chain: "no edge sends a turn that follows from the turns before it",
   no_edges: "the pass lists no edge with a WebSocket address",
 };

@@ -69,6 +69,7 @@ impl Edge {
             | ToEdge::Confirmed { feed }
             | ToEdge::Receipt { feed, .. }
             | ToEdge::Page { feed, .. }
+            | ToEdge::TurnsLost { feed, .. }
             | ToEdge::Snapshot { feed, .. }
             | ToEdge::SnapshotWithdrawn { feed, .. }
             | ToEdge::SnapshotPart { feed, .. }
@@ -129,6 +130,10 @@ impl Edge {
                     self.counts.pages_received += 1;
                     self.wake_waiters(now, key);
                 }
+            }
+            ToEdge::TurnsLost { feed, from } => {
+                self.upstream(route).fetches.answered(Fetch::Page { feed, from });
+                self.dismiss_waiters_for(now, key, from);
             }
             ToEdge::Snapshot { before, snapshot, .. } => {
                 self.feeds[key].snapshot_lookups.answer(now, before, snapshot);
@@ -292,6 +297,16 @@ impl Edge {
     fn seated(&mut self, key: FeedKey, seat: Seat, serial: u64) -> Option<(ConnId, &mut Client)> {
         let id = self.feeds[key].player(seat)?;
         Some((id, self.conns.client(id).filter(|client| client.claim.serial == serial)?))
+    }
+
+    /// Disconnects the clients whose next turn is this lost one.
+    fn dismiss_waiters_for(&mut self, now: Time, key: FeedKey, lost: TurnNumber) {
+        for conn in self.feeds[key].waiters.clone() {
+            if self.conns.client(conn).is_some_and(|client| client.cursor == Cursor::Turn(lost)) {
+                let detail = format!("turn {lost} is damaged or missing on every disk");
+                self.disconnect(now, conn, CloseReason::TurnsLost, &detail);
+            }
+        }
     }
 
     fn wake_waiters(&mut self, now: Time, key: FeedKey) {

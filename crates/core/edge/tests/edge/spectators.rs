@@ -323,3 +323,15 @@ fn no_delay_holds_for_one_who_comes_after_the_end() {
     rig.wait_ms(200);
     assert_eq!(rig.clients[viewer].turns(), run(951..1001));
 }
+
+#[test]
+fn only_those_who_need_a_lost_turn_are_sent_away_and_they_are_told_why() {
+    let mut rig = delayed(1000);
+    rig.hosts[0].ignores = Some(|message| matches!(message, ToHost::Fetch { from: 0, .. }));
+    let [early, late] = [0, 500].map(|turn| rig.spectator(Start::Turn(turn)));
+    rig.wait_ms(200);
+    let feed = rig.hosts[0].feed.unwrap();
+    rig.host_says(0, &ToEdge::TurnsLost { feed, from: 0 });
+    rig.wait_ms(200);
+    assert_eq!([early, late].map(|it| rig.clients[it].bye()), [Some(CloseReason::TurnsLost), None]);
+}

@@ -143,6 +143,14 @@ impl Segments {
         self.missing.get(&id).is_some_and(Missing::is_lost)
     }
 
+    /// Whether the segment is lost, and nobody is still waiting for a host that may bring it back.
+    pub fn is_gone(&self, id: SegmentId, cell: &Cell) -> bool {
+        self.missing.get(&id).filter(|it| it.is_lost()).is_some_and(|missing| {
+            let is_awaited = missing.may_have.iter().any(|&it| it != cell.me && !cell.is_lost(it));
+            self.given_up.contains(&id) || !is_awaited && !missing.is_being_mended()
+        })
+    }
+
     pub fn groups(&self) -> BTreeSet<GroupId> {
         self.present.union(&self.damaged).map(|id| id.group).collect()
     }

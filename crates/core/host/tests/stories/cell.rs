@@ -86,6 +86,8 @@ pub struct Cell {
     pub confirmations: usize,
     /// The turns of each page.
     pub pages: Vec<Vec<Vec<u8>>>,
+    /// The first turn of each page that was said to be lost.
+    pub lost_pages: Vec<u32>,
     /// For each feed that was opened, how many old turns came with it.
     pub backlogs: Vec<u32>,
     /// The feeds that hosts have closed or refused.
@@ -407,6 +409,7 @@ impl Cell {
             ToEdge::Page { turns, .. } => {
                 self.pages.push(frame::each(turns).flatten().map(Vec::from).collect());
             }
+            ToEdge::TurnsLost { from, .. } => self.lost_pages.push(from),
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
             ToEdge::Attached { feed, first_seq, .. } => {
                 self.attached.push(feed);

@@ -63,13 +63,29 @@ fn the_order_does_not_cover_a_segment_that_was_found_and_is_lost_again() {
     assert!(asks_for_the_order(&mut cell, leader, id));
 }
 
-#[test]
-#[should_panic(expected = "the edge is told only to ask again")]
-fn a_joiner_who_needs_a_lost_segment_is_told_so() {
-    let (mut cell, match_id, [leader, ..]) = match_with_a_lost_segment();
+fn fetch_the_first_turn(cell: &mut Cell, leader: NodeId, match_id: MatchId) {
     let (feed, urgency) = (FeedId(1000), Urgency::Spectator);
     cell.tell(leader, &ToHost::Open { feed, match_id, from: None, urgency });
     cell.tell(leader, &ToHost::Fetch { feed, from: 0, urgency });
     cell.run_ms(1000);
+}
+
+#[test]
+fn a_joiner_who_needs_a_lost_segment_is_told_so() {
+    let (mut cell, id, [leader, ..]) = match_with_a_lost_segment();
+    fetch_the_first_turn(&mut cell, leader, id);
     assert!(!cell.pages.iter().any(Vec::is_empty), "the edge is told only to ask again");
+    assert_eq!(cell.lost_pages, [0]);
+}
+
+#[test]
+fn a_joiner_is_not_sent_away_while_a_host_that_is_down_may_have_the_segment() {
+    let mut cell = Cell::new(3);
+    let (id, [leader, _, down]) = cell.play();
+    cell.run_ms(20_000);
+    cell.stop(down);
+    lose(&mut cell, first_segment(id));
+    assert!(asks_for_the_order(&mut cell, leader, id));
+    fetch_the_first_turn(&mut cell, leader, id);
+    assert!(cell.lost_pages.is_empty() && cell.pages.iter().any(Vec::is_empty));
 }
