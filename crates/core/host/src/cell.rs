@@ -17,6 +17,7 @@ pub mod reach;
 pub mod register;
 pub mod status;
 pub mod tombstones;
+pub mod untraced;
 
 use crate::api::call::{Health, HostView};
 use crate::cell::contact::{Contact, Probe};
@@ -377,9 +378,9 @@ impl Cell {
         calm && self.health(now, host) == Health::Up
     }
 
-    /// Whether that host is heard, and each of its replicas has had a leader for [`SETTLED_AFTER`].
-    pub fn has_led_replicas_only(&self, now: Time, host: NodeId) -> bool {
-        let calm = self.get(host).is_some_and(|peer| now - peer.last_unled >= SETTLED_AFTER);
+    /// Whether that host is heard, and each of its replicas has had a leader for this long.
+    pub fn has_led_replicas_only(&self, now: Time, host: NodeId, for_at_least: Duration) -> bool {
+        let calm = self.get(host).is_some_and(|peer| now - peer.last_unled >= for_at_least);
         calm && !self.is_silent(now, host)
     }
 

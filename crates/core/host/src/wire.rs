@@ -5,6 +5,7 @@ use crate::cell::contact::Probe;
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
 use crate::cell::status::{Status, Support};
+use crate::cell::untraced::Untraced;
 use crate::ids::SegmentId;
 use crate::raft::lineage::Lineage;
 use crate::raft::log::{Entry, Image};
@@ -12,6 +13,7 @@ use crate::raft::members::Members;
 use crate::raft::position::Position;
 use crate::recovery::answer::Answer;
 use crate::recovery::damage::Remains;
+use crate::storage::doubt::Loss;
 use crate::storage::late_reports_job::LateReportsJob;
 use ironfield_core_room::ScanResult;
 use ironfield_protocol::format::{Format, FormatError};
@@ -73,6 +75,8 @@ pub enum PeerMessage<'a> {
     },
     /// The edges of these nodes take clients, and reach the sender.
     Edges(Vec<NodeId>),
+    /// The sender's disk has forgotten something, and the receiver may have had the only other copy.
+    Forgot(Loss),
 }
 
 /// A message between two replicas of one group.
@@ -230,7 +234,7 @@ pub enum Location {
     At(NodeId),
     /// The sender knows nothing of the group. It lists the hosts that it does know, since the asker
     /// may have just started and not yet know them all.
-    Unknown { hosts: Vec<NodeId>, may_have_held_it: bool },
+    Unknown { hosts: Vec<NodeId>, may_have_held_it: bool, untraced: Untraced },
 }
 
 /// Why a host cannot send a segment.

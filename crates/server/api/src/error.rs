@@ -54,7 +54,7 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Error {
         let code = match refusal {
             Refusal::NotLeader { .. } | Refusal::Unavailable => ProblemCode::Unavailable,
-            Refusal::LogLost(_) => ProblemCode::Unavailable,
+            Refusal::LogLost(_) | Refusal::NoTrace(_) => ProblemCode::Unavailable,
             Refusal::TurnsLost => ProblemCode::Conflict,
             Refusal::Full => ProblemCode::Overloaded,
             Refusal::NoSuchMatch => ProblemCode::NotFound,

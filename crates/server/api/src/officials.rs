@@ -29,7 +29,7 @@ impl Rpc for Officiate {
         match AtLeader(Call::Officiate(id, order)).handle(node).await? {
             Ok(reply) => status_in(reply),
             // Its replicas have forgotten it, but the archive may still know that it is over.
-            Err(Refusal::NoSuchMatch) => {
+            Err(Refusal::NoSuchMatch | Refusal::NoTrace(_)) => {
                 Inspect(id).handle(node).await.and(Err(Refusal::Archived.into()))
             }
             Err(refusal) => Err(refusal.into()),

@@ -137,6 +137,11 @@ pub enum Refusal {
         "group {0} and its matches have stopped: the latest part of its log may be damaged or gone on every disk that saved it; see `ironfield admin health`"
     )]
     LogLost(GroupId),
+    /// No host knows the group, but it may have been on two disks that forgot together.
+    #[error(
+        "no disk has a trace of group {0}, but two disks that were wiped or restored together may have held it; to give its matches up, run `ironfield admin accept-damage {0}`"
+    )]
+    NoTrace(GroupId),
     #[error(
         "the match has no replay: some of its turns are damaged or missing on every disk that could be read"
     )]

@@ -7,10 +7,12 @@
 
 use crate::cell::ages::Ages;
 use crate::cell::decisions::Decisions;
-use crate::cell::incarnation::Incarnations;
+use crate::cell::incarnation::{Incarnation, Incarnations};
+use crate::cell::untraced::Untraced;
 use crate::raft::members::Members;
-use ironfield_protocol::{FoundingId, GroupId};
+use ironfield_protocol::{FoundingId, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// One host's copy of its cell's register.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +21,10 @@ pub struct Register {
     pub founding: Option<FoundingId>,
     pub key_group: Option<KeyGroup>,
     pub incarnations: Incarnations,
+    /// An early incarnation of each host, which tells a wiped one from a new one. Copies need not agree.
+    pub first_heard: BTreeMap<NodeId, Incarnation>,
     pub decisions: Decisions,
+    pub untraced: Untraced,
     pub ages: Ages,
 }
 
@@ -60,14 +65,28 @@ impl Register {
             self.key_group = other.key_group;
         }
         self.incarnations.merge(other.incarnations.iter());
+        for (host, incarnation) in other.first_heard {
+            self.first_heard.entry(host).or_insert(incarnation);
+        }
         self.decisions.merge(other.decisions);
+        self.untraced.merge(other.untraced);
         self.ages.merge(&other.ages);
     }
 
     /// Whether the two differ in more than their ages, which change all the time.
     pub fn differs_from(&self, other: &Register) -> bool {
-        let Register { founding, key_group, incarnations, decisions, ages: _ } = self;
-        (founding, key_group, incarnations, decisions)
-            != (&other.founding, &other.key_group, &other.incarnations, &other.decisions)
+        let Register {
+            founding,
+            key_group,
+            incarnations,
+            first_heard,
+            decisions,
+            untraced,
+            ages: _,
+        } = self;
+        (founding, key_group, incarnations)
+            != (&other.founding, &other.key_group, &other.incarnations)
+            || (first_heard, decisions, untraced)
+                != (&other.first_heard, &other.decisions, &other.untraced)
     }
 }

@@ -39,6 +39,8 @@ pub struct Status {
     pub founding_vote: Option<u64>,
     /// Its disk may have lost every record of a key group, and no operator has accepted that.
     pub may_lack_groups: bool,
+    /// Its disk was blank, and it does not yet know whether it is new or was wiped.
+    pub may_be_new: bool,
     /// It sends heartbeats often enough to be suspected after this much silence.
     pub failure_timeout: Option<Duration>,
 }

@@ -1,6 +1,14 @@
 //! How a running host comes to doubt its disk, and when it stops.
 
+use crate::cell::SETTLED_AFTER;
 use crate::host::state::Host;
+use crate::storage::doubt::Loss;
+use crate::wire::PeerMessage;
+use ironfield_protocol::NodeId;
+use std::time::Duration;
+
+/// A replica whose only peer has forgotten it is without a leader within this time.
+const LEADERLESS_WITHIN: Duration = Duration::from_secs(1);
 
 impl Host {
     /// Acts on a witness's word that this host once saved more than this disk has. A replica that
@@ -30,9 +38,42 @@ impl Host {
         // Once every replica in the cell has a leader, every group that counts on this host has
         // contacted it, unless that is an erased key group.
         let has_settled = cell.has_seen_its_key_group_led()
-            && cell.hosts_not_lost().all(|host| cell.has_led_replicas_only(now, host));
+            && cell
+                .hosts_not_lost()
+                .all(|host| cell.has_led_replicas_only(now, host, SETTLED_AFTER));
         if is_founder || has_settled {
+            if !is_founder && doubt.is_shared && doubt.loss != Loss::Unconfirmed {
+                cov_mark::hit!(two_disks_forgot_together);
+                tracing::warn!(
+                    "two disks have forgotten together, so a group may be gone without a trace"
+                );
+                self.cx.cell.register.untraced.is_possible = true;
+                self.save_register();
+            }
             self.cx.wal.end_doubt();
         }
+    }
+
+    /// Tells of this disk's loss each host that may have had the only other copy of a group. One that
+    /// has since had a leader for each of its replicas had no such copy, unless it tells of a loss too.
+    pub(super) fn share_doubt(&mut self) {
+        let cx = &mut self.cx;
+        let Some(doubt) = cx.wal.doubt().cloned() else { return };
+        let is_calm = |host| cx.cell.has_led_replicas_only(cx.now, host, LEADERLESS_WITHIN);
+        for host in cx.cell.others().filter(|host| !doubt.cleared.contains(host)) {
+            if doubt.loss != Loss::Unconfirmed {
+                cx.out.peer(host, &PeerMessage::Forgot(doubt.loss));
+            }
+            let may_be_new = cx.cell.get(host).is_some_and(|peer| peer.status.may_be_new);
+            if !may_be_new && is_calm(host) && is_calm(cx.cell.me) {
+                cx.wal.amend_doubt(|doubt| _ = doubt.cleared.insert(host));
+            }
+        }
+    }
+
+    pub(super) fn on_forgot(&mut self, host: NodeId, loss: Loss) {
+        self.cx.wal.amend_doubt(|doubt| {
+            doubt.is_shared |= loss == Loss::Undated || !doubt.cleared.contains(&host);
+        });
     }
 }

@@ -4,7 +4,7 @@
 //! group may be held up by one broken link. This host asks every other, after the call has arrived.
 //! It denies the match only if they all answer that they know nothing of its group. A silent host
 //! is never passed over, unless an operator has accepted its loss, since it may hold the only copy.
-//! Nor are two hosts believed whose disks may have forgotten the group.
+//! Nor are two hosts believed whose disks may have forgotten the group, even once they have recovered.
 
 use crate::api::call::{CallId, Refusal};
 use crate::host::state::{Host, Lookup};
@@ -27,7 +27,7 @@ impl Host {
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Locate { nonce, group });
         let until = cx.now + LOOKUP_TIMEOUT;
         let in_doubt = cx.wal.doubt().map(|_| cx.me()).into_iter().collect();
-        self.lookups.0.insert(nonce, Lookup { call, until, unanswered, hosts, in_doubt });
+        self.lookups.0.insert(nonce, Lookup { call, group, until, unanswered, hosts, in_doubt });
     }
 
     pub(super) fn on_locate(&mut self, from: NodeId, nonce: u64, group: GroupId) {
@@ -38,6 +38,7 @@ impl Host {
             None => Location::Unknown {
                 hosts: cx.cell.hosts().map(|(id, _)| id).collect(),
                 may_have_held_it: cx.wal.doubt().is_some(),
+                untraced: cx.cell.register.untraced.clone(),
             },
         };
         cx.out.peer(from, &PeerMessage::Located { nonce, location });
@@ -52,7 +53,8 @@ impl Host {
                 self.cx.out.reply(lookup.call, Err(Refusal::NotLeader { hint }));
                 self.lookups.0.remove(&nonce);
             }
-            Location::Unknown { hosts, may_have_held_it } => {
+            Location::Unknown { hosts, may_have_held_it, untraced } => {
+                self.cx.cell.register.untraced.merge(untraced);
                 lookup.in_doubt.extend(may_have_held_it.then_some(from));
                 lookup.unanswered.extend(hosts.into_iter().filter(|&id| lookup.hosts.insert(id)));
                 lookup.unanswered.remove(&from);
@@ -69,7 +71,10 @@ impl Host {
             let knows_the_cell = lookup.hosts.len() >= REPLICAS;
             let is_certain = knows_the_cell && lookup.in_doubt.len() < COPIES_TO_COMMIT;
             let refusal = if is_certain && awaited.clone().all(|host| cx.cell.is_lost(host)) {
-                Refusal::NoSuchMatch
+                match cx.cell.register.untraced.may_include(lookup.group) {
+                    true => Refusal::NoTrace(lookup.group),
+                    false => Refusal::NoSuchMatch,
+                }
             } else if cx.now >= lookup.until || awaited.all(|host| cx.cell.is_silent(cx.now, host))
             {
                 Refusal::NotLeader { hint: None }

@@ -68,7 +68,13 @@ impl Host {
 
     /// The order covers only what is known to be lost now, and not any later loss.
     fn accept_damage(&mut self, call: CallId, group: GroupId, as_of: Option<u64>) {
+        let cell = &mut self.cx.cell;
+        let is_known = cell.last_leader(group).is_some() || cell.tombstones().contains(group);
         let reply = match self.replicas.wake(group) {
+            None if !is_known && cell.register.untraced.may_include(group) => {
+                cell.register.untraced.given_up.insert(group);
+                return self.answer_when_saved(call);
+            }
             Some(Replica::Recovering(recovery)) if recovery.repair().is_blocked() => {
                 if as_of.is_some_and(|term| era(term) < era(recovery.term())) {
                     Err(Refusal::NoEffect(format!("group {group} has gone on since")))

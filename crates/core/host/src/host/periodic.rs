@@ -7,6 +7,7 @@ use crate::host::state::{Host, PeriodicTasks};
 use crate::interface::Stats;
 use crate::leader::room_effects::UPLOADING_BYTES_MAX;
 use crate::leader::state::Leader;
+use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::Time;
@@ -41,6 +42,7 @@ impl Host {
         self.periodic.next_status = now + STATUS_EVERY;
         self.cx.check_network();
         self.review_doubt();
+        self.share_doubt();
         self.cx.wal.add_ages(&self.cx.cell.register.ages);
         self.report_status();
         self.shed_uploads();
@@ -126,6 +128,7 @@ impl Host {
             awaits_a_group: self.awaits_a_group(),
             founding_vote: self.founding_vote(),
             may_lack_groups: self.may_have_erased_the_key_group(),
+            may_be_new: self.cx.wal.doubt().is_some_and(|it| it.loss == Loss::Unconfirmed),
             failure_timeout: Some(self.cx.config.failure_timeout),
         };
         let cx = &mut self.cx;

@@ -4,6 +4,7 @@
 use crate::api::call::{CallId, Reply};
 use crate::cell::register::Register;
 use crate::host::state::{Host, UnsavedOrder};
+use crate::storage::doubt::Doubt;
 use crate::wire::{PeerMessage, Sender};
 use ironfield_protocol::NodeId;
 use std::time::Duration;
@@ -29,6 +30,7 @@ impl Host {
             return false;
         }
         register.incarnations.merge([(from, sender.incarnation)]);
+        register.first_heard.entry(from).or_insert(sender.incarnation);
         register.ages.note(from, sender.incarnation, sender.age);
         register.decisions.on_heard(from);
         true
@@ -44,6 +46,11 @@ impl Host {
         let former = register.key_group_id();
         let (me, running) = (self.cx.config.id, self.cx.wal.notes.incarnation());
         let forgotten = register.ages.of(me).forgotten(other.ages.of(me), running);
+        if let Some((first, doubt)) = other.first_heard.get(&me).zip(self.cx.wal.doubt())
+            && !doubt.since.contains(first)
+        {
+            self.cx.wal.amend_doubt(Doubt::confirm_loss);
+        }
         register.merge(other);
         self.cx.out.sender.founding = register.founding;
         if forgotten.iter().any(|&it| it >= self.cx.wal.notes.owned_up()) {

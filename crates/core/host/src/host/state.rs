@@ -74,6 +74,7 @@ pub struct Lookups(pub(super) BTreeMap<u64, Lookup>);
 
 pub(super) struct Lookup {
     pub(super) call: CallId,
+    pub(super) group: GroupId,
     pub(super) until: Time,
     pub(super) unanswered: BTreeSet<NodeId>,
     /// Every host that this one, or any that has answered, knows to be in the cell.

@@ -8,7 +8,7 @@ use crate::ids::SegmentId;
 use crate::raft::log::{Entry, HardState, Log};
 use crate::raft::position::{NUMBER_MAX, Position};
 use crate::recovery::damage::{Damage, Extent};
-use crate::storage::doubt::Doubt;
+use crate::storage::doubt::{Doubt, Loss};
 use crate::storage::notes::{FoundNotes, Marker, Note};
 use crate::storage::wal::Record;
 use ironfield_protocol::format::{Format, FormatError, Unreadable};
@@ -142,8 +142,10 @@ impl Restored {
             self.leave_logs_open_ended();
         }
         let is_damage = self.has_lost_track || self.doubt.as_ref().is_some_and(|it| it.is_damage);
-        let is_new = is_old || self.has_lost_track || self.notes.is_blank();
-        is_new.then(|| Doubt { is_damage, since: Vec::new() }).or(self.doubt.clone())
+        let has_forgotten = is_old || self.has_lost_track;
+        let loss = if has_forgotten { Loss::BeforeTheDoubt } else { Loss::Unconfirmed };
+        let is_new = has_forgotten || self.notes.is_blank();
+        is_new.then(|| Doubt { is_damage, loss, ..Doubt::default() }).or(self.doubt.clone())
     }
 
     /// Adds the marker that an earlier run on this machine left, if the driver has found one.

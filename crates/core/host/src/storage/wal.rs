@@ -17,7 +17,7 @@ use crate::raft::log::{Entry, HardState, Image, Log};
 use crate::raft::position::Position;
 use crate::recovery::answer::Tombstone;
 use crate::recovery::damage::{Damage, Extent};
-use crate::storage::doubt::Doubt;
+use crate::storage::doubt::{Doubt, Loss};
 use crate::storage::notes::{Marker, Note, Notes};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId, Time, frame};
@@ -197,10 +197,24 @@ impl Wal {
 
     /// Writes that the disk lacks something from before the present incarnation.
     pub fn begin_doubt(&mut self) {
-        self.doubt.get_or_insert_default().since = vec![self.notes.incarnation()];
+        let undated = || Doubt { loss: Loss::Undated, ..Doubt::default() };
+        let doubt = self.doubt.get_or_insert_with(undated);
+        doubt.since = vec![self.notes.incarnation()];
+        doubt.confirm_loss();
         self.repeat_doubt();
         self.notes.host.owned_up = self.notes.incarnation();
         self.note_host();
+    }
+
+    /// Changes the doubt, if there is one, and writes it if it then differs.
+    pub fn amend_doubt(&mut self, amend: impl FnOnce(&mut Doubt)) {
+        let before = self.doubt.clone();
+        if let Some(doubt) = &mut self.doubt {
+            amend(doubt);
+        }
+        if self.doubt != before {
+            self.repeat_doubt();
+        }
     }
 
     /// Notes that this host knows of every group that counts on it. The next inventory says so.

@@ -412,9 +412,7 @@ fn a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back_without_a_r
     assert!(is_led(&mut cell, &hosts, id), "every disk is whole, and the group stands still");
 }
 
-/// A known bug: see `journal/bug-match-with-no-trace-is-denied.md`.
 #[test]
-#[should_panic(expected = "a match that never ended is said not to exist")]
 fn a_match_that_only_two_wiped_disks_held_is_not_denied_after_an_order_for_another_group() {
     let mut cell = Cell::new(3);
     let hosts @ [a, b, c] = [1, 2, 3].map(NodeId);

@@ -21,6 +21,7 @@ mod rivals;
 mod slow_apply;
 mod slow_copies;
 mod unanimity;
+mod untraced;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply};

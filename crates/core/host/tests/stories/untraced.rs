@@ -1,0 +1,85 @@
+//! Two disks forget together, and a whole group may have gone with them.
+
+use crate::cell::{Cell, Disk, create_call};
+use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
+
+fn wipe(cell: &mut Cell, host: NodeId) {
+    cell.disks.insert(host, Disk::default());
+    cell.start(host);
+}
+
+fn accept_all_that_health_names(cell: &mut Cell, host: NodeId) {
+    cell.run_ms(8000);
+    for view in cell.overview(host).groups {
+        _ = cell.call(host, Call::AcceptDamage(view.id));
+    }
+    cell.run_ms(20_000);
+}
+
+fn assert_all_say(cell: &mut Cell, id: MatchId, refusal: Refusal) {
+    for host in cell.disks.keys().copied().collect::<Vec<_>>() {
+        assert_eq!(cell.call(host, Call::Inspect(id)), Err(refusal.clone()));
+    }
+}
+
+#[test]
+fn a_group_with_no_trace_is_in_doubt_through_a_power_cut_until_its_own_order() {
+    for is_second_a_backup in [false, true] {
+        let mut cell = Cell::new(3);
+        let hosts @ [a, b, c] = [1, 2, 3].map(NodeId);
+        cell.run_ms(3000);
+        let backup = cell.disks[&b].clone();
+        cell.start(b);
+        cell.run_ms(3000);
+        cell.stop(c);
+        cell.run_ms(1000);
+        let (id, _) = cell.play();
+        cell.disks.insert(b, if is_second_a_backup { backup } else { Disk::default() });
+        cell.start(b);
+        wipe(&mut cell, a);
+        cell.run_ms(3000);
+        cell.restart(c);
+        accept_all_that_health_names(&mut cell, c);
+        hosts.into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(10_000);
+        assert_all_say(&mut cell, id, Refusal::NoTrace(id.group()));
+
+        let sound = cell.overview(c).groups[0].id;
+        assert!(matches!(cell.call(c, Call::AcceptDamage(sound)), Err(Refusal::NoEffect(_))));
+        assert_eq!(cell.call(c, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+        hosts.into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(3000);
+        assert_all_say(&mut cell, id, Refusal::NoSuchMatch);
+    }
+}
+
+/// No group stands still here, and the other hosts never heard these two save anything.
+#[test]
+fn two_hosts_that_joined_idle_do_not_pass_for_new_ones_when_they_are_wiped() {
+    let mut cell = Cell::new(3);
+    let (old, joined) = ([1, 2, 3].map(NodeId), [4, 5].map(NodeId));
+    cell.disks.extend(joined.map(|host| (host, Disk::default())));
+    joined.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(8000);
+    old.into_iter().for_each(|host| cell.stop(host));
+    cell.run_ms(1000);
+    let Ok(Reply::Id(id)) = cell.call(joined[0], Call::Allocate) else { panic!() };
+    cell.call(joined[0], create_call(id, Default::default())).unwrap();
+    joined.into_iter().for_each(|host| wipe(&mut cell, host));
+    old.into_iter().for_each(|host| cell.restart(host));
+    cell.run_ms(15_000);
+    assert_all_say(&mut cell, id, Refusal::NoTrace(id.group()));
+}
+
+#[test]
+fn disks_that_are_replaced_one_after_another_leave_no_doubt() {
+    let mut cell = Cell::new(3);
+    cell.play();
+    for host in [1, 2, 3, 1].map(NodeId) {
+        wipe(&mut cell, host);
+        cell.run_ms(1500);
+    }
+    cell.run_ms(10_000);
+    assert_all_say(&mut cell, MatchId::new(CellId(0), GroupId([1; _]), 1), Refusal::NoSuchMatch);
+}
