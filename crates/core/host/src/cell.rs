@@ -349,6 +349,11 @@ impl Cell {
         })
     }
 
+    /// Whether that host is heard and has a working disk, so that it answers a survey sooner or later.
+    pub fn can_answer(&self, now: Time, host: NodeId) -> bool {
+        !self.is_silent(now, host) && !self.refuses_writes(host)
+    }
+
     /// Whether this host hears from any other.
     pub fn is_connected(&self, now: Time) -> bool {
         self.others().any(|host| !self.is_silent(now, host))

@@ -233,7 +233,7 @@ impl Recovery {
         self.ask_again(cx.now, cx);
     }
 
-    /// Has the survey wait for this host too, for as long as that seems about to answer.
+    /// Has the survey wait for this host too, for as long as that can answer.
     pub fn also_ask(&mut self, host: NodeId) {
         self.newcomer = Some(host);
     }
@@ -333,7 +333,7 @@ impl Recovery {
         let is_left_behind = era(cx.cell.last_term(self.group)) > era(survey.log_term());
         let leader = cx.cell.last_leader(self.group).filter(|_| is_left_behind);
         let in_a_later_era = leader.into_iter().chain(self.newcomer);
-        missing.extend(in_a_later_era.filter(|&host| absence(host) == Absence::Brief));
+        missing.extend(in_a_later_era.filter(|&host| cx.cell.can_answer(cx.now, host)));
         missing.retain(|host| !survey.answers.contains_key(host));
         // If no host knows anything of the group, there is nothing to protect. Should it exist, its
         // members will get in touch again.

@@ -45,3 +45,8 @@ fn a_mix_with_an_unknown_name_is_refused() {
 fn a_group_whose_last_copy_is_on_a_former_host_goes_on_after_the_order() {
     play("churn,forget", [32_089_327]);
 }
+
+#[test]
+fn running_replicas_catch_up_with_the_era_of_a_degraded_one() {
+    play("plain,losses,forget", [41_014_284]);
+}

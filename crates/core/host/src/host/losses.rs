@@ -23,6 +23,9 @@ impl Host {
     /// Sends a replica back into recovery because `peer` is in a later era. Raft cannot take it there,
     /// since that era may lack entries which this replica has committed.
     pub(super) fn catch_up_with_era(&mut self, id: GroupId, peer: NodeId) {
+        if !self.cx.cell.can_answer(self.cx.now, peer) {
+            return;
+        }
         self.replicas.recover_again(id, &mut self.cx);
         if let Some(Replica::Recovering(recovery)) = self.replicas.wake(id) {
             recovery.also_ask(peer);
