@@ -223,7 +223,10 @@ impl Leading<'_> {
                 _ => return Ok(None),
             },
             Operation::Recording(id) => match find(id)? {
-                _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::TurnsLost),
+                _ if self.cx.segments.has_lost_turns(id, &self.cx.cell) => {
+                    return Err(Refusal::TurnsLost);
+                }
+                _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::Unavailable),
                 hosted if hosted.room.is_ended() => Reply::Recording(self.recording(hosted)),
                 _ => return Err(Refusal::NotEnded),
             },
@@ -245,7 +248,7 @@ impl Leading<'_> {
             spec: hosted.room.spec().clone(),
             leader: Some(self.cx.me()),
             replicas: self.consensus.members.voters.clone(),
-            turns_lost: self.cx.segments.loss(hosted.id).is_some(),
+            turns_lost: self.cx.segments.has_lost_turns(hosted.id, &self.cx.cell),
             room: hosted.room.status(),
             policy: hosted.room.policy(),
             result: Some(hosted.room.result()),

@@ -66,6 +66,11 @@ impl Missing {
         self.has_pieces && self.rounds_in_vain < ROUNDS_OF_MENDING
     }
 
+    /// Whether a host that may have the segment has yet to say, though it may be down.
+    fn is_awaited(&self, cell: &Cell) -> bool {
+        self.may_have.iter().any(|&host| host != cell.me && !cell.is_lost(host))
+    }
+
     /// Whether a host that may have the segment can still be asked. If this host hears nobody, it
     /// is more likely cut off than the last one running, so the others' silence proves nothing.
     fn has_hope(&self, now: Time, cell: &Cell) -> bool {
@@ -146,8 +151,16 @@ impl Segments {
     /// Whether the segment is lost, and nobody is still waiting for a host that may bring it back.
     pub fn is_gone(&self, id: SegmentId, cell: &Cell) -> bool {
         self.missing.get(&id).filter(|it| it.is_lost()).is_some_and(|missing| {
-            let is_awaited = missing.may_have.iter().any(|&it| it != cell.me && !cell.is_lost(it));
-            self.given_up.contains(&id) || !is_awaited && !missing.is_being_mended()
+            self.given_up.contains(&id) || !missing.is_awaited(cell) && !missing.is_being_mended()
+        })
+    }
+
+    /// Whether this room has turns that no host can read, with none left to ask or the loss accepted.
+    pub fn has_lost_turns(&self, room: MatchId, cell: &Cell) -> bool {
+        self.missing.range(all_of(room.group())).any(|(id, it)| {
+            it.is_lost()
+                && it.unreadable.contains(&room)
+                && (self.given_up.contains(id) || !it.is_awaited(cell))
         })
     }
 
@@ -215,9 +228,7 @@ impl Segments {
 
     /// Whether the group still lacks a segment that some peer may have.
     pub fn is_fetching(&self, group: GroupId, cell: &Cell) -> bool {
-        let mut hosts =
-            self.missing.range(all_of(group)).flat_map(|(_, missing)| &missing.may_have);
-        hosts.any(|&host| host != cell.me && !cell.is_lost(host))
+        self.missing.range(all_of(group)).any(|(_, missing)| missing.is_awaited(cell))
     }
 
     /// Whether the group lacks a segment that its holders may yet mend from their damaged copies.

@@ -89,3 +89,18 @@ fn a_joiner_is_not_sent_away_while_a_host_that_is_down_may_have_the_segment() {
     fetch_the_first_turn(&mut cell, leader, id);
     assert!(cell.lost_pages.is_empty() && cell.pages.iter().any(Vec::is_empty));
 }
+
+#[test]
+fn a_replay_is_not_called_lost_while_a_host_that_is_down_may_have_the_segment() {
+    let mut cell = Cell::new(3);
+    let (id, [leader, _, down]) = cell.play();
+    cell.run_ms(20_000);
+    cell.stop(down);
+    lose(&mut cell, first_segment(id));
+    let Ok(Reply::Status(status)) = cell.call(leader, Call::End(id)) else { panic!() };
+    assert!(!status.turns_lost);
+    assert_eq!(cell.call(leader, Call::Recording(id)), Err(Refusal::Unavailable));
+
+    cell.call(leader, Call::AcceptLoss(down)).unwrap();
+    assert_eq!(cell.call(leader, Call::Recording(id)), Err(Refusal::TurnsLost));
+}
