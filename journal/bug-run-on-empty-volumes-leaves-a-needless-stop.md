@@ -1,25 +1,28 @@
-# A run on empty volumes leaves a group stopped after the true ones are back
+# A run on empty volumes left a group stopped after the true ones were back
 
-**State:** open. **Found by:** an independent review (F11).
+**State:** fixed. **Found by:** an independent review (F11).
 
 ## How it showed
 
-Two hosts start on empty volumes, and their group rightly stops. They get their own volumes back without a reboot. Every
-disk is whole, but the group still stands still.
+Two hosts started on empty volumes, and their group rightly stopped. They got their own volumes back without a reboot. Every
+disk was whole, but the group still stood still.
 
 ## Cause
 
-The run on the empty volume overwrote the restart marker, so the true disk looks like a backup.
+The run on the empty volume overwrote the restart marker, so the true disk looked like a backup.
 
 ## Fix
 
-None yet. `accept-damage` starts the group, and loses nothing here. A run that began blank could leave the marker alone
-until it first takes part in a group.
+The marker names two batches: the newest, which proves a disk current, and the last that a disk must have in order not to count as old. A host that
+is in doubt moves the second only when one of its replicas saves something after taking part. The true disk then starts as after a reboot, and a
+backup is still found out.
+
+If the run on the empty volume did take part in some group, the true disk really lacks what that run saved, and is in doubt.
 
 ## Test
 
-`a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back_without_a_reboot` is expected to fail.
+`a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back_without_a_reboot` and `a_run_on_empty_volumes_does_not_let_backups_pass`.
 
 ## Cost
 
-None.
+The marker's file has two more numbers.

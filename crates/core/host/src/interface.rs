@@ -8,6 +8,7 @@
 use crate::api::call::{Call, CallId, Recording, Refusal, Reply};
 use crate::ids::{BatchNumber, EdgeId, SegmentId, SegmentNumber};
 use crate::storage::late_reports_job::{LateReportsError, LateReportsJob};
+use crate::storage::notes::Marker;
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
@@ -34,7 +35,7 @@ pub struct Config {
     /// The founding that the host's data directory names, if it names one.
     pub founding: Option<FoundingId>,
     /// The seed of the host's random numbers, which must differ from one start to the next. It also
-    /// names this run in a [`Marker`](crate::Marker).
+    /// names this run in a [`Marker`].
     pub seed: u64,
     /// The number of live rooms at which a group takes no more.
     pub rooms_per_group: usize,
@@ -133,7 +134,7 @@ pub enum Input<'a> {
     Edge { from: EdgeId, frame: &'a [u8] },
     /// The connection to this edge has ended.
     EdgeClosed(EdgeId),
-    /// This batch and all before it are on stable storage, and its [`Marker`](crate::Marker) is
+    /// This batch and all before it are on stable storage, and its [`Marker`] is
     /// stored if the driver keeps one.
     Logged(BatchNumber),
     /// The disk has begun (`true`) or stopped refusing writes, or is nearly full.
@@ -177,6 +178,8 @@ pub enum Effect {
         /// How far this batch took each group. The driver stores the summary apart from `bytes`,
         /// and passes it to `Restored::summary` if any of `bytes` are lost.
         summary: Vec<u8>,
+        /// What to store once the batch is synced.
+        marker: Marker,
     },
     /// Mark the data directory as needing this format, durably, before any later `Log` is written.
     Adopt(Format),

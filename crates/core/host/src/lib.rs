@@ -52,6 +52,6 @@ pub use ids::*;
 pub use interface::*;
 pub use ironfield_core_room::{Order, OrderError};
 pub use storage::late_reports_job::{LateReportsError, LateReportsJob};
-pub use storage::notes::Marker;
+pub use storage::notes::{Marker, Stamp};
 pub use storage::restored::Restored;
 pub use storage::wal::{Stored, contents, forgotten};

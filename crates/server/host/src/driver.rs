@@ -312,10 +312,10 @@ impl Driver {
                 self.peer_connections.send(ConnectionId(to.0), &frames)
             }
             Effect::CloseEdge(edge) => self.peer_connections.close(ConnectionId(edge.0)),
-            Effect::Log { batch, bytes, summary } => {
+            Effect::Log { batch, bytes, summary, marker } => {
                 self.last_batch += 1;
                 assert_eq!(batch, self.last_batch, "the core numbers its batches from 1");
-                self.order(Order::Append { bytes, summary });
+                self.order(Order::Append { bytes, summary, marker });
             }
             Effect::Adopt(format) => self.order(Order::Adopt(format)),
             Effect::Trim { before } => self.order(Order::Trim { before }),

@@ -134,7 +134,7 @@ fn open_marker(
     replica: &ironfield_core_host::Config,
     faults: &Faults,
 ) -> Option<(MarkerFile, Option<Marker>)> {
-    let opened = marker::path(data, replica.id).and_then(|it| MarkerFile::open(it, replica.seed));
+    let opened = marker::path(data, replica.id).and_then(MarkerFile::open);
     match &opened {
         Ok((file, _)) => {
             let path = file.path().to_owned();

@@ -5,7 +5,7 @@
 
 use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
 use crate::marker::MarkerFile;
-use ironfield_core_host::BatchNumber;
+use ironfield_core_host::{BatchNumber, Marker};
 use ironfield_protocol::Identity;
 use ironfield_protocol::format::Format;
 use ironfield_server_storage::DataDir;
@@ -24,6 +24,7 @@ pub enum Order {
     Append {
         bytes: Vec<u8>,
         summary: Vec<u8>,
+        marker: Marker,
     },
     /// Mark the data directory as needing this format, before any later batch is written.
     Adopt(Format),
@@ -48,6 +49,8 @@ struct LogThread {
     unsaved: Vec<Vec<u8>>,
     /// The summaries of the batches in `unsaved`, one after another.
     summary: Vec<u8>,
+    /// The marker of the last of them.
+    unsaved_marker: Option<Marker>,
     trim: Option<BatchNumber>,
     mailbox: Mailbox,
     alarm: Alarm,
@@ -77,6 +80,7 @@ pub fn spawn(
         orders,
         unsaved: Vec::new(),
         summary: Vec::new(),
+        unsaved_marker: None,
         trim: None,
         alarm: Alarm::new(DiskError::Log, mailbox.clone()),
         mailbox,
@@ -119,7 +123,8 @@ impl LogThread {
         match order {
             Order::Adopt(format) => self.unsaved_format = Some(format),
             Order::Own(owner) => self.unsaved_owner = Some(owner),
-            Order::Append { bytes, summary } => {
+            Order::Append { bytes, summary, marker } => {
+                self.unsaved_marker = Some(marker);
                 self.unsaved.push(bytes);
                 self.summary.extend(summary);
             }
@@ -146,7 +151,8 @@ impl LogThread {
         let batch = self.wal.next_batch() - 1 - self.offset;
         // The marker is stored first, because the core may make promises from a batch as soon as it
         // hears that the batch is logged.
-        self.marker = self.marker.take().and_then(|marker| marker.store(batch));
+        let kept = self.marker.take().zip(self.unsaved_marker.take());
+        self.marker = kept.and_then(|(file, marker)| file.store(marker));
         self.mailbox.post(Message::Logged(batch));
         self.fsync_seconds.record(took);
         self.bytes_saved.increment(self.unsaved.drain(..).map(|batch| batch.len() as u64).sum());
@@ -190,7 +196,9 @@ mod tests {
         let (orders, thread) = spawn(wal, None, dir.clone(), Duration::ZERO, mailbox).unwrap();
 
         full.store(true, Relaxed);
-        orders.send(Order::Append { bytes: vec![1], summary: Vec::new() }).unwrap();
+        let marker =
+            Marker { newest: ironfield_core_host::Stamp { run: 0, batch: 1 }, required: None };
+        orders.send(Order::Append { bytes: vec![1], summary: Vec::new(), marker }).unwrap();
         assert!(matches!(inbox.recv(), Ok(Message::Disk(DiskError::Log, true))));
         assert!(inbox.recv_timeout(3 * RETRY_AFTER).is_err());
         full.store(false, Relaxed);

@@ -5,7 +5,7 @@
 //! the data directory, and is valid for one boot only. A host that has no such place runs without
 //! it.
 
-use ironfield_core_host::{BatchNumber, Marker};
+use ironfield_core_host::{Marker, Stamp};
 use ironfield_protocol::NodeId;
 use rustix::fs::{FsWord, statfs};
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -26,12 +26,14 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A process that is exiting may let go of its data directory this long before its marker.
 const EXITS_WITHIN: Duration = Duration::from_millis(500);
 
+/// Batches are numbered from 1, so this names none.
+const NO_STAMP: Stamp = Stamp { run: 0, batch: 0 };
+
 /// The open marker file of a running host.
 pub struct MarkerFile {
     path: PathBuf,
     file: File,
     boot_id: String,
-    run: u64,
 }
 
 /// Where the marker of the host with this data directory is kept: in systemd's runtime directory if
@@ -44,8 +46,8 @@ pub fn path(data: &Path, host: NodeId) -> io::Result<PathBuf> {
 }
 
 impl MarkerFile {
-    /// Opens the file for the run `run`, and returns it with the marker that an earlier run left.
-    pub fn open(path: PathBuf, run: u64) -> io::Result<(MarkerFile, Option<Marker>)> {
+    /// Opens the file, and returns it with the marker that an earlier run left.
+    pub fn open(path: PathBuf) -> io::Result<(MarkerFile, Option<Marker>)> {
         let folder = path.parent().expect("a marker's path names its folder");
         prepare(folder)?;
         sweep(folder);
@@ -53,21 +55,23 @@ impl MarkerFile {
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
         lock(&file)?;
         let found = parse(&String::from_utf8_lossy(&fs::read(&path)?), &boot_id);
-        Ok((MarkerFile { path, file, boot_id, run }, found))
+        Ok((MarkerFile { path, file, boot_id }, found))
     }
 
     pub fn path(&self) -> &Path {
         &self.path
     }
 
-    /// Records that `batch` is synced. It is one write of a fixed length within one page, so a
+    /// Stores the marker of a batch that is synced. It is one write of a fixed length within one page, so a
     /// process that is killed leaves either the old marker or the new one.
     ///
     /// A marker that lags would let an old disk pass. So if it cannot be written it is removed, and
     /// `None` is returned. If it cannot even be removed, the host must not go on.
     #[must_use]
-    pub fn store(self, batch: BatchNumber) -> Option<MarkerFile> {
-        let line = format!("{} {:016x} {batch:016x}\n", self.boot_id, self.run);
+    pub fn store(self, marker: Marker) -> Option<MarkerFile> {
+        let stamps = [marker.newest, marker.required.unwrap_or(NO_STAMP)];
+        let [newest, required] = stamps.map(|it| format!("{:016x} {:016x}", it.run, it.batch));
+        let line = format!("{} {newest} {required}\n", self.boot_id);
         let Err(error) = self.file.write_all_at(line.as_bytes(), 0) else { return Some(self) };
         tracing::warn!(%error, "cannot store the restart marker; going on without it");
         let removed = self.file.set_len(0).or_else(|_| fs::remove_file(&self.path));
@@ -94,7 +98,8 @@ fn lock(file: &File) -> io::Result<()> {
 fn parse(text: &str, boot_id: &str) -> Option<Marker> {
     let mut numbers = text.strip_prefix(boot_id)?.split_whitespace();
     let mut next = || u64::from_str_radix(numbers.next()?, 16).ok();
-    Some(Marker { run: next()?, batch: next()? })
+    let mut stamp = || Some(Stamp { run: next()?, batch: next()? });
+    Some(Marker { newest: stamp()?, required: stamp().filter(|&it| it != NO_STAMP) })
 }
 
 /// Makes the folder, and checks that it is in memory and that no other user can write to it.
@@ -127,16 +132,21 @@ mod tests {
     use super::*;
     use std::os::unix::fs::PermissionsExt;
 
+    fn at(batch: u64, required: Option<u64>) -> Marker {
+        let required = required.map(|batch| Stamp { run: 6, batch });
+        Marker { newest: Stamp { run: 7, batch }, required }
+    }
+
     #[test]
     fn a_marker_is_read_back_in_the_same_boot_only() {
         let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         let path = folder.path().join("host.marker");
-        let (file, found) = MarkerFile::open(path.clone(), 7).unwrap();
+        let (file, found) = MarkerFile::open(path.clone()).unwrap();
         assert_eq!(found, None);
-        assert!(file.store(300).unwrap().store(301).is_some());
+        assert!(file.store(at(300, None)).unwrap().store(at(301, Some(9))).is_some());
 
-        let (_, found) = MarkerFile::open(path.clone(), 8).unwrap();
-        assert_eq!(found, Some(Marker { run: 7, batch: 301 }));
+        let (_, found) = MarkerFile::open(path.clone()).unwrap();
+        assert_eq!(found, Some(at(301, Some(9))));
         assert_eq!(parse(&fs::read_to_string(path).unwrap(), "another-boot"), None);
     }
 
@@ -144,16 +154,16 @@ mod tests {
     fn the_marker_of_a_living_process_proves_nothing_to_a_second_one() {
         let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         let path = folder.path().join("host.marker");
-        let first = MarkerFile::open(path.clone(), 7).unwrap().0.store(300);
-        assert!(MarkerFile::open(path.clone(), 8).is_err());
+        let first = MarkerFile::open(path.clone()).unwrap().0.store(at(300, None));
+        assert!(MarkerFile::open(path.clone()).is_err());
         drop(first);
-        assert_eq!(MarkerFile::open(path, 8).unwrap().1, Some(Marker { run: 7, batch: 300 }));
+        assert_eq!(MarkerFile::open(path).unwrap().1, Some(at(300, None)));
     }
 
     #[test]
     fn a_folder_that_others_can_write_to_is_refused() {
         let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o777)).unwrap();
-        assert!(MarkerFile::open(folder.path().join("host.marker"), 7).is_err());
+        assert!(MarkerFile::open(folder.path().join("host.marker")).is_err());
     }
 }

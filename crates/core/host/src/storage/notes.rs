@@ -16,22 +16,31 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// Names one batch of one run of a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The run's [`Config::seed`](crate::Config::seed), which differs at every start.
+    pub run: u64,
+    pub batch: BatchNumber,
+}
+
+/// How far a host's log has come.
 ///
 /// The driver keeps the marker of the newest synced batch in storage that outlives the process, is
 /// lost with the machine's memory, and is no part of any backup. It must store the marker *before*
 /// it reports the batch as logged, so that nothing is ever promised from a batch beyond it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Marker {
-    /// The run's [`Config::seed`](crate::Config::seed), which differs at every start.
-    pub run: u64,
-    pub batch: BatchNumber,
+    pub newest: Stamp,
+    /// A disk that lacks both this batch and the newest is old. While a host is in doubt, only a batch that
+    /// adds to its age counts here. So a run on the wrong disk does not make the right one seem old.
+    pub required: Option<Stamp>,
 }
 
 /// One note in the write-ahead log.
 #[derive(Serialize, Deserialize)]
 pub enum Note {
     /// The name of a batch. It is the last record of every batch, and of its summary.
-    Stamp(Marker),
+    Stamp(Stamp),
     /// A run has begun without a proof. No marker from before this note matches the disk any more,
     /// and no damage before it counts against the new incarnation.
     Unproven,
@@ -56,7 +65,7 @@ pub struct HostNote {
     /// whatever the earlier ones saved.
     pub owned_up: Incarnation,
     /// The last batch of each of the latest runs before this one.
-    pub earlier_runs: Vec<Marker>,
+    pub earlier_runs: Vec<Stamp>,
 }
 
 /// What the notes of a running host say, as they were last written.
@@ -64,6 +73,8 @@ pub struct HostNote {
 pub struct Notes {
     pub(super) me: NodeId,
     pub(super) run: u64,
+    /// The [`Marker::required`] of the last batch, which an earlier run may have written.
+    pub(super) required: Option<Stamp>,
     pub(super) host: HostNote,
     pub(super) took_part: BTreeMap<GroupId, Incarnation>,
     pub(crate) tombstones: BTreeMap<GroupId, Tombstone>,
@@ -117,7 +128,7 @@ pub struct FoundNotes {
     reached: BTreeMap<u64, BatchNumber>,
     /// Whether anything has been lost since that run began.
     has_gap: bool,
-    last_stamp: Option<Marker>,
+    last_stamp: Option<Stamp>,
 }
 
 impl FoundNotes {
@@ -125,7 +136,7 @@ impl FoundNotes {
         let notes = &mut self.notes;
         match note {
             Note::Stamp(stamp) => {
-                let follows = |last: Marker| last.run == stamp.run && last.batch + 1 == stamp.batch;
+                let follows = |last: Stamp| last.run == stamp.run && last.batch + 1 == stamp.batch;
                 // Otherwise files from two different histories of this disk have been put together.
                 self.has_gap |= stamp.batch != 1 && !self.last_stamp.is_none_or(follows);
                 self.reached.insert(stamp.run, stamp.batch);
@@ -160,12 +171,16 @@ impl FoundNotes {
         self.last_stamp.is_none()
     }
 
-    /// Whether the marker names a batch of which the log has no trace, not even a summary.
+    /// Whether the marker requires a batch of which the log has no trace, not even a summary.
     pub fn is_behind_its_marker(&self) -> bool {
-        let Some(marker) = self.marker else { return false };
+        let Some(Marker { newest, required: Some(required) }) = self.marker else { return false };
+        !self.has_a_trace_of(newest) && !self.has_a_trace_of(required)
+    }
+
+    fn has_a_trace_of(&self, stamp: Stamp) -> bool {
         let mut ends = self.notes.host.earlier_runs.iter().chain(&self.last_stamp);
-        !ends.any(|end| end.run == marker.run && end.batch >= marker.batch)
-            && self.reached.get(&marker.run) < Some(&marker.batch)
+        ends.any(|end| end.run == stamp.run && end.batch >= stamp.batch)
+            || self.reached.get(&stamp.run) >= Some(&stamp.batch)
     }
 
     /// The notes with which the run `run` of host `me` begins.
@@ -173,14 +188,15 @@ impl FoundNotes {
         let runs = &mut self.notes.host.earlier_runs;
         runs.extend(self.last_stamp);
         runs.drain(..runs.len().saturating_sub(INCARNATIONS_KEPT));
-        Notes { me, run, ..self.notes }
+        Notes { me, run, required: self.marker.and_then(|it| it.required), ..self.notes }
     }
 
     /// Whether the log holds everything that its last incarnation ever promised.
     pub fn is_proven(&self) -> bool {
         // The disk may hold more than the marker names, if the process died between a sync and
         // storing the marker. Nothing was promised from those batches, so they do not matter.
-        let is_on_disk = |marker: Marker| self.reached.get(&marker.run) >= Some(&marker.batch);
+        let is_on_disk =
+            |Marker { newest, .. }| self.reached.get(&newest.run) >= Some(&newest.batch);
         self.marker.is_some_and(is_on_disk) && !self.has_gap
     }
 }
@@ -200,10 +216,11 @@ mod tests {
 
     /// Whether a disk passes against the marker of this batch of this run.
     fn passes(disk: &[Found], run: u64, batch: BatchNumber) -> bool {
-        let mut notes = FoundNotes { marker: Some(Marker { run, batch }), ..FoundNotes::default() };
+        let marker = Some(Marker { newest: Stamp { run, batch }, required: None });
+        let mut notes = FoundNotes { marker, ..FoundNotes::default() };
         for found in disk {
             match *found {
-                Batch(run, batch) => notes.note(Note::Stamp(Marker { run, batch })),
+                Batch(run, batch) => notes.note(Note::Stamp(Stamp { run, batch })),
                 Unproven => notes.note(Note::Unproven),
                 Gap => notes.gap(),
             }

@@ -18,7 +18,7 @@ use crate::raft::position::Position;
 use crate::recovery::answer::Tombstone;
 use crate::recovery::damage::{Damage, Extent};
 use crate::storage::doubt::{Doubt, Loss};
-use crate::storage::notes::{Marker, Note, Notes};
+use crate::storage::notes::{Marker, Note, Notes, Stamp};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId, Time, frame};
 use serde::{Deserialize, Serialize};
@@ -387,13 +387,18 @@ impl Wal {
         }
         if !self.open.is_empty() {
             let (incarnation, age) = (self.notes.incarnation(), self.notes.age());
-            if std::mem::take(&mut self.is_aging) {
+            let is_aging = std::mem::take(&mut self.is_aging);
+            if is_aging {
                 self.add_age(self.notes.me, incarnation, age.saturating_add(1));
             }
             self.write_ages();
             self.issued += 1;
-            let stamp = Note::Stamp(Marker { run: self.notes.run, batch: self.issued });
-            self.put_with_summary(&Record::Note(stamp));
+            let newest = Stamp { run: self.notes.run, batch: self.issued };
+            self.put_with_summary(&Record::Note(Note::Stamp(newest)));
+            if is_aging || self.doubt.is_none() {
+                self.notes.required = Some(newest);
+            }
+            let marker = Marker { newest, required: self.notes.required };
             let (batch, bytes) = (self.issued, std::mem::take(&mut self.open));
             let groups = std::mem::take(&mut self.open_groups);
             self.unlogged_bytes += bytes.len();
@@ -406,7 +411,7 @@ impl Wal {
                 age,
             });
             let summary = std::mem::take(&mut self.open_summary);
-            out.push(Effect::Log { batch, bytes, summary });
+            out.push(Effect::Log { batch, bytes, summary, marker });
         }
         if let Some((before, _)) = self.trim.take_if(|(_, after)| *after <= self.logged) {
             out.push(Effect::Trim { before });

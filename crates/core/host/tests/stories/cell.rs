@@ -101,7 +101,6 @@ pub struct Cell {
     /// The feeds that were told of a revoked pass, once for each time.
     pub revoked: Vec<FeedId>,
     hosts: BTreeMap<NodeId, Host>,
-    runs: BTreeMap<NodeId, u64>,
     /// The segments that hosts have exported. An index into this stands for a file's bytes, which
     /// only the storage crate understands.
     exported: Vec<Exported>,
@@ -159,7 +158,6 @@ impl Cell {
             ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
         };
         self.configure.inspect(|configure| configure(&mut config));
-        self.runs.insert(id, config.seed);
         let mut host = Host::new(config, restored, self.now);
         let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: String::new() };
         host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
@@ -371,9 +369,9 @@ impl Cell {
                 frame::each(&frames).flatten().for_each(|body| self.at_edge(from, body));
             }
             Effect::Log { .. } if self.full_disks.contains(&from) => {}
-            Effect::Log { batch, bytes, summary } => {
+            Effect::Log { batch, bytes, summary, marker } => {
                 disk.summaries.insert(batch, summary);
-                disk.marker = Some(Marker { run: self.runs[&from], batch });
+                disk.marker = Some(marker);
                 disk.batches.push((batch, bytes));
                 if self.sync_time.is_zero() {
                     self.give(from, Input::Logged(batch));
