@@ -18,7 +18,7 @@ answers do not count until it has found that out. One counter for each host woul
 soon count past it.
 
 An incarnation ages only once one of its replicas has taken part. In a first version every start counted, so eight restarts
-pushed the evidence out of the register. A replica that has not recovered while its host aged in eight incarnations is in doubt.
+pushed the evidence out of the register. A replica that has not recovered while its host aged in [256 incarnations](bug-eight-reboots-stop-a-waiting-group.md) is in doubt.
 
 ## Test
 
@@ -27,6 +27,6 @@ pushed the evidence out of the register. A replica that has not recovered while 
 
 ## Cost
 
-A group stops for `accept-damage` if two of its hosts each reboot eight times while it waits and their other groups run.
+A group stops for `accept-damage` if two of its hosts each reboot 256 times while it waits and their other groups run.
 A few bytes in each frame between hosts, and about 70 in each batch. A host that is idle beside busy ones syncs once a
 second. The formats changed.

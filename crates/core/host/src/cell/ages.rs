@@ -12,8 +12,10 @@ use std::collections::BTreeMap;
 /// which has taken part. So a host that is idle, or has yet to recover, does not age.
 pub type Age = u64;
 
-/// How many of a host's incarnations are remembered.
+/// How many of a host's incarnations are always remembered. Earlier ones are kept for as long as a
+/// replica has not taken part since, up to [`INCARNATIONS_MAX`] in all.
 pub const INCARNATIONS_KEPT: usize = 8;
+const INCARNATIONS_MAX: usize = 256;
 
 /// The age that each of one host's latest incarnations reached.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,14 +32,23 @@ impl Past {
 
     /// Notes that this incarnation has reached `age`. Returns whether that is news.
     pub fn note(&mut self, incarnation: Incarnation, age: Age) -> bool {
-        if age <= self.age_of(incarnation) {
+        if age <= self.age_of(incarnation) || incarnation < self.horizon() {
             return false;
         }
         self.0.insert(incarnation, age);
-        if self.0.len() > INCARNATIONS_KEPT {
+        if self.0.len() > INCARNATIONS_MAX {
             self.0.pop_first();
         }
-        self.0.contains_key(&incarnation)
+        true
+    }
+
+    /// Drops the incarnations before `needed`, except those that are always remembered.
+    fn trim(&mut self, needed: Incarnation) {
+        while self.0.len() > INCARNATIONS_KEPT
+            && let Some(oldest) = self.0.first_entry().filter(|it| *it.key() < needed)
+        {
+            oldest.remove();
+        }
     }
 
     /// The incarnations before this one may have been dropped, so no witness can speak of them.
@@ -73,6 +84,17 @@ impl Ages {
         age > 0 && self.0.entry(host).or_default().note(incarnation, age)
     }
 
+    /// Drops what that host no longer needs, since each of its replicas has taken part in the
+    /// incarnation `needed` or a later one. Only the host itself can tell.
+    pub fn trim(&mut self, host: NodeId, needed: Incarnation) {
+        self.0.entry(host).and_modify(|past| past.trim(needed));
+    }
+
+    /// Drops the incarnations that `other` has dropped.
+    pub fn trim_like(&mut self, other: &Ages) {
+        self.0.iter_mut().for_each(|(&host, past)| past.trim(other.of(host).horizon()));
+    }
+
     pub fn merge(&mut self, other: &Ages) {
         other.iter().for_each(|(host, incarnation, age)| _ = self.note(host, incarnation, age));
     }
@@ -103,8 +125,20 @@ mod tests {
     }
 
     #[test]
+    fn an_incarnation_is_kept_while_it_is_needed_and_stays_dropped_afterwards() {
+        let mut own = past((1..20).map(|number| (number, 10)));
+        own.trim(incarnation(2));
+        assert_eq!(own.forgotten(&past([(2, 11)]), incarnation(19)), [incarnation(2)]);
+        own.trim(incarnation(19));
+        assert!(!own.note(incarnation(2), 11));
+        assert_eq!(own.iter().count(), INCARNATIONS_KEPT);
+        assert_eq!(past((1..1000).map(|number| (number, 10))).iter().count(), INCARNATIONS_MAX);
+    }
+
+    #[test]
     fn a_witness_that_has_been_away_for_many_reboots_accuses_nobody() {
-        let own = past((1..20).map(|number| (number, 10)));
+        let mut own = past((1..20).map(|number| (number, 10)));
+        own.trim(incarnation(19));
         assert_eq!(own.forgotten(&past([(1, 10), (2, 10)]), incarnation(19)), []);
     }
 }

@@ -43,6 +43,8 @@ impl Host {
         self.cx.check_network();
         self.review_doubt();
         self.share_doubt();
+        let needed = self.cx.wal.notes.oldest_incarnation_needed();
+        self.cx.cell.register.ages.trim(self.cx.config.id, needed);
         self.cx.wal.add_ages(&self.cx.cell.register.ages);
         self.report_status();
         self.shed_uploads();

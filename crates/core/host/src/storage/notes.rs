@@ -107,6 +107,11 @@ impl Notes {
         self.took_part.get(&group) == Some(&self.host.incarnation)
     }
 
+    /// The earliest incarnation in which some replica last took part.
+    pub fn oldest_incarnation_needed(&self) -> Incarnation {
+        self.took_part.values().copied().min().unwrap_or(self.host.incarnation)
+    }
+
     /// Whether the replica last took part so many incarnations ago that no witness could show it to be old.
     pub fn is_beyond_witnesses(&self, group: GroupId) -> bool {
         let horizon = self.host.register.ages.of(self.me).horizon();

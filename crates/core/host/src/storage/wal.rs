@@ -267,6 +267,7 @@ impl Wal {
     /// Has the next batch, whenever there is one, hold what is new in `ages`.
     pub fn add_ages(&mut self, ages: &Ages) {
         ages.iter().for_each(|(host, incarnation, age)| self.add_age(host, incarnation, age));
+        self.notes.host.register.ages.trim_like(ages);
     }
 
     fn add_age(&mut self, host: NodeId, incarnation: Incarnation, age: Age) {

@@ -465,9 +465,8 @@ fn a_waiting_group_goes_on_by_itself_after_two_hosts_have_rebooted_seven_times()
     reboot_beside_a_waiting_group(7);
 }
 
-/// A known bug: see `journal/bug-eight-reboots-stop-a-waiting-group.md`.
 #[test]
-#[should_panic(expected = "every disk is whole, and the group stands still")]
 fn a_waiting_group_goes_on_by_itself_after_two_hosts_have_rebooted_eight_times() {
     reboot_beside_a_waiting_group(8);
+    reboot_beside_a_waiting_group(40);
 }
