@@ -66,11 +66,21 @@ pub struct Losses {
     pub sole_copies: BTreeSet<GroupId>,
     /// The disks that have started with nothing to show that they are old, since the cell was whole.
     pub hidden: Vec<Rollback>,
-    /// Set once no disk knows the cell's founding. It is then founded anew, and knows no earlier key.
-    pub is_cell_erased: bool,
+    /// Set once no disk knows the cell's founding, and once none does but those of lost machines.
+    is_on_no_disk: bool,
+    is_on_no_live_disk: bool,
+    /// Set once `accept-loss` or `init` has let the cell go on without some host.
+    pub has_written_hosts_off: bool,
     /// Set once `init` has been given. It gives up keys, and no turn.
     pub are_keys_given_up: bool,
     next_orders: Time,
+}
+
+impl Losses {
+    /// Whether the cell may rightly be founded anew, and so know no earlier key.
+    pub fn is_cell_erased(&self) -> bool {
+        self.is_on_no_disk || self.is_on_no_live_disk && self.has_written_hosts_off
+    }
 }
 
 /// A disk that lacks what its host had saved.
@@ -117,8 +127,12 @@ impl Sim<'_> {
         let before = is_corruption.then(|| entries(&self.machines[at].disk.files));
         self.machines[at].disk.apply_damage(damage, &mut self.world.events.rng);
         let is_blank = |machine: &Machine| machine.disk.files.founding.is_none();
-        self.world.operator.losses.is_cell_erased |= self.world.scenario.harm == Harm::Anything
-            && self.machines.iter().all(|it| it.is_lost() || is_blank(it));
+        if self.world.scenario.harm == Harm::Anything {
+            let losses = &mut self.world.operator.losses;
+            losses.is_on_no_disk |= self.machines.iter().all(is_blank);
+            losses.is_on_no_live_disk |=
+                self.machines.iter().all(|it| it.is_lost() || is_blank(it));
+        }
         let Some(before) = before else { return };
         let live = self.machines.iter().filter(|machine| !machine.is_lost());
         let left: BTreeSet<_> = live.flat_map(|machine| entries(&machine.disk.files)).collect();
@@ -129,7 +143,9 @@ impl Sim<'_> {
                     && (entry.is_checkpoint || it.index >= entry.index)
             })
         };
-        let lost = before.difference(&left).filter(|it| !is_compacted(it));
+        // A group that never got beyond its founding has nothing to lose.
+        let has_begun = |group| before.union(&left).any(|it| it.group == group && it.index > 1);
+        let lost = before.difference(&left).filter(|it| !is_compacted(it) && has_begun(it.group));
         self.world.operator.losses.sole_copies.extend(lost.map(|entry| entry.group));
     }
 
@@ -157,7 +173,7 @@ impl Sim<'_> {
                 self.world.operator.losses.are_keys_given_up = true;
                 self.call_as_operator(at, Call::Init);
             }
-            if self.world.operator.losses.is_cell_erased {
+            if self.world.operator.losses.is_cell_erased() {
                 self.wipe_disks_of_a_former_cell();
             }
             for at in 0..hosts {

@@ -136,6 +136,8 @@ impl Cell {
 
     /// Starts a host on a machine that has stayed up, and so still has its restart marker.
     pub fn restart(&mut self, id: NodeId) {
+        // The new run numbers its batches from 1, and must not hear of the old run's syncs.
+        self.syncing.retain(|&(_, host, _)| host != id);
         let (disk, mut restored) = (self.disks.get_mut(&id).unwrap(), Restored::default());
         restored.marker(disk.marker);
         if std::mem::take(&mut disk.has_gap) {
