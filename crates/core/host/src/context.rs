@@ -186,7 +186,8 @@ impl Context {
         if self.reach.is_unreached(self.now, &edges) {
             cov_mark::hit!(host_found_that_no_edge_reaches_it);
             self.unreached = self.renewed(self.unreached);
-        } else if !edges.is_empty() {
+        }
+        if !edges.with_players.is_empty() || !edges.just_heard.is_empty() {
             self.cell.broadcast(&mut self.out, &PeerMessage::Edges(edges));
         }
     }
@@ -233,5 +234,12 @@ impl Context {
     pub fn should_not_lead(&self) -> bool {
         let mut marks = self.degraded.iter().chain(&self.unreached);
         self.is_leaving() || marks.any(|&(since, _)| self.now - since >= HAND_OVER_AFTER)
+    }
+
+    /// Whether this host accepts a group that `leader` hands over. Slow turns are better than none,
+    /// so a degraded host accepts one from a leader that no edge reaches.
+    pub fn may_take_over_from(&self, leader: NodeId) -> bool {
+        !self.should_not_lead()
+            || self.cell.is_unreached(leader) && !self.is_unreached() && !self.is_leaving()
     }
 }
