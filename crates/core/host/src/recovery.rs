@@ -344,7 +344,9 @@ impl Recovery {
             cx.cell.may_be_alive(cx.now, host) || !(is_unknown || cx.cell.is_lost(host))
         };
         self.waiting_for = missing.iter().copied().filter(is_awaited).collect();
-        self.after_loss = (!missing.is_empty()).then(|| last_loss_unix_s(cx));
+        // A replica that only follows a peer into its era begins none, or the two would take turns for ever.
+        let begins_an_era = !missing.is_empty() && self.newcomer.is_none();
+        self.after_loss = begins_an_era.then(|| last_loss_unix_s(cx));
         if self.waiting_for.is_empty() && cx.cell.get(cx.me()).is_some() {
             return true;
         }

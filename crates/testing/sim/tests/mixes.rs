@@ -50,3 +50,8 @@ fn a_group_whose_last_copy_is_on_a_former_host_goes_on_after_the_order() {
 fn running_replicas_catch_up_with_the_era_of_a_degraded_one() {
     play("plain,losses,forget", [41_014_284]);
 }
+
+#[test]
+fn two_replicas_that_go_on_without_a_lost_voter_settle_on_one_era() {
+    play("plain,forget", [41_021_452]);
+}
