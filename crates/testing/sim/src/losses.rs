@@ -173,7 +173,9 @@ impl Sim<'_> {
                 self.world.operator.losses.are_keys_given_up = true;
                 self.call_as_operator(at, Call::Init);
             }
-            if self.world.operator.losses.is_cell_erased() {
+            let losses = &self.world.operator.losses;
+            // Blank hosts also found a new cell once the loss of all the others has been accepted.
+            if losses.is_cell_erased() || losses.has_written_hosts_off {
                 self.wipe_disks_of_a_former_cell();
             }
             for at in 0..hosts {

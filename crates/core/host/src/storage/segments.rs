@@ -155,13 +155,10 @@ impl Segments {
         })
     }
 
-    /// Whether this room has turns that no host can read, with none left to ask or the loss accepted.
+    /// Whether this room has turns that cannot be read in a segment which [is gone](Self::is_gone).
     pub fn has_lost_turns(&self, room: MatchId, cell: &Cell) -> bool {
-        self.missing.range(all_of(room.group())).any(|(id, it)| {
-            it.is_lost()
-                && it.unreadable.contains(&room)
-                && (self.given_up.contains(id) || !it.is_awaited(cell))
-        })
+        let mut missing = self.missing.range(all_of(room.group()));
+        missing.any(|(&id, it)| it.unreadable.contains(&room) && self.is_gone(id, cell))
     }
 
     pub fn groups(&self) -> BTreeSet<GroupId> {
@@ -221,7 +218,10 @@ impl Segments {
                 let (untried, may_have) = (holders.to_vec(), holders.to_vec());
                 let new =
                     Missing { untried, may_have, timeout: FETCH_TIMEOUT_MIN, ..Missing::default() };
-                self.missing.entry(id).or_insert(new).holders = holders.to_vec();
+                let missing = self.missing.entry(id).or_insert(new);
+                // A former holder that may have the segment must still be asked, or hope would never end.
+                let former = missing.may_have.iter().filter(|host| !holders.contains(host));
+                missing.holders = former.chain(holders).copied().collect();
             }
         }
     }

@@ -9,13 +9,14 @@ fn first_segment(id: MatchId) -> SegmentId {
     SegmentId { group: id.group(), number: 0 }
 }
 
-/// Takes a segment from every running host, and gives them the time to look for it.
+/// Takes a segment from every host, and gives them the time to look for it.
 fn lose(cell: &mut Cell, segment: SegmentId) {
-    for host in (1..=3).map(NodeId) {
-        cell.disks.get_mut(&host).unwrap().segments.remove(&segment).unwrap();
-        cell.give(host, Input::SegmentDamaged(segment));
+    for host in cell.disks.keys().copied().collect::<Vec<_>>() {
+        if cell.disks.get_mut(&host).unwrap().segments.remove(&segment).is_some() {
+            cell.give(host, Input::SegmentDamaged(segment));
+        }
     }
-    cell.run_ms(25_000);
+    cell.run_ms(20_000);
 }
 
 /// A running match whose first segment every host has found to be gone.
@@ -103,4 +104,20 @@ fn a_replay_is_not_called_lost_while_a_host_that_is_down_may_have_the_segment() 
 
     cell.call(leader, Call::AcceptLoss(down)).unwrap();
     assert_eq!(cell.call(leader, Call::Recording(id)), Err(Refusal::TurnsLost));
+}
+
+#[test]
+fn a_lost_segment_is_reported_though_a_former_holder_comes_back_without_it() {
+    let mut cell = Cell::new(4);
+    let (id, [leader, _, replaced]) = cell.play();
+    cell.run_ms(20_000);
+    cell.stop(replaced);
+    lose(&mut cell, first_segment(id));
+    cell.call(leader, Call::AcceptLoss(replaced)).unwrap();
+    cell.run_ms(20_000);
+    assert!(!cell.possible_members(leader, id).contains(&replaced));
+    cell.disks.insert(replaced, Disk::default());
+    cell.start(replaced);
+    cell.run_ms(30_000);
+    assert!(asks_for_the_order(&mut cell, leader, id));
 }
