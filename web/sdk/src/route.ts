@@ -18,10 +18,10 @@ const STAGGER_MS = 250;
  */
 const RACE_WHEN_LATE_MS = 1400;
 /**
- * On a long path it begins sooner, so that it can still keep P8 (failover within 2 s): it is given
- * `ATTEMPT_ROUND_TRIPS` before the turn is this late.
+ * On a long path it begins sooner, so that it and a third can still keep P8 (failover within 2 s):
+ * it is given `ATTEMPT_ROUND_TRIPS` before the turn is this late.
  */
-const WELCOME_WHEN_LATE_MS = 1800;
+const WELCOME_WHEN_LATE_MS = 1700;
 const ATTEMPT_ROUND_TRIPS = 4;
 /**
  * How long a session's first attempt runs alone. Nobody is missing a turn yet, and thousands of clients
@@ -36,9 +36,9 @@ const OVERLOADED_MS = 500;
  */
 const ANSWERED_STAGGER_MS = 1000;
 /**
- * Once a turn is this late, P8 cannot be kept, and the cell is probably overloaded. An attempt that
- * has been answered then runs alone for as long again. Any other gets half of that, since a
- * WebSocket does not show whether its edge is busy or dead.
+ * Once a turn is this late and the edge has been gone for as long, P8 cannot be kept, and the cell
+ * is probably overloaded. An attempt that has been answered then runs alone for as long again. Any
+ * other gets half of that, since a WebSocket does not show whether its edge is busy or dead.
  */
 const OUTAGE_MS = 2000;
 /** How long an attempt runs alone at an edge that has reported a second displacement. */
@@ -73,6 +73,14 @@ export const EDGES_MAX = 16;
  * machine's whole crowd would otherwise move in one period, and delay everybody else.
  */
 const RESPITE_MS_MAX = 300;
+/** An edge that speaks with less than this left of the silence that it announced is slow. */
+const SLOW_WITHIN_MS = 100;
+/**
+ * For a while after that, an edge may be silent for this much longer. It is probably overloaded,
+ * and so are the others. Moving would only add to their work.
+ */
+const SLOW_PATIENCE_MS = 600;
+const SLOW_FOR_MS = 10_000;
 const SLACK_MS_MIN = 50;
 const SLACK_PART_MS_MAX = 300;
 
@@ -134,6 +142,8 @@ export class Route {
   /** When the next turn is due. While none is expected, it is when the edge was last heard. */
   private turnDue = performance.now();
   private expectsTurn = false;
+  /** When a connection that had been welcomed was last heard. */
+  private lastHeard = performance.now();
   /** Until when an attempt runs alone, however long that is. */
   private raceFrom = performance.now() + FIRST_STAGGER_MS;
   private nextDial = 0;
@@ -145,6 +155,8 @@ export class Route {
   private reloadGraceUntil = performance.now() + RELOAD_GRACE_MS;
   private firstRejection: number | null = null;
   private silenceMs = 0;
+  /** Until when edges count as slow. */
+  private slowUntil = -Infinity;
   private jitterMs = 0;
   private interrupted = false;
 
@@ -295,7 +307,7 @@ export class Route {
   }
 
   private isOutage(now: number): boolean {
-    return now >= this.turnDue + OUTAGE_MS;
+    return now >= Math.max(this.turnDue, this.lastHeard) + OUTAGE_MS;
   }
 
   /** Notes that an attempt's edge is alive, so that no other edge is dialled for a while. */
@@ -326,15 +338,22 @@ export class Route {
   }
 
   private heard(conn: EdgeConnection): void {
-    const now = (conn.heard = performance.now());
-    conn.respiteMs = 0;
+    const now = performance.now();
+    // A silence that raised no alarm, though it should have, was this client's own stall.
+    const wasUnwatched =
+      !this.interrupted && this.attempts.length === 0 && now >= this.silenceDeadline(conn);
+    if (!wasUnwatched && this.silenceMs > 0 && now - conn.heard + SLOW_WITHIN_MS > this.silenceMs)
+      this.slowUntil = now + SLOW_FOR_MS;
+    [conn.heard, conn.respiteMs] = [now, 0];
     if (conn !== this.current) {
       conn.expires = now + ATTEMPT_TIMEOUT_MS;
       conn.roundTripMs ??= now - conn.helloSent;
-      this.holdOff(now);
-    } else if (!this.expectsTurn) {
-      this.countFrom(now);
+      return this.holdOff(now);
     }
+    // An edge with no leader would have said `bye` by now, so this is a pause whose start was not seen.
+    this.expectsTurn &&= now < this.turnDue + OUTAGE_MS;
+    this.lastHeard = now;
+    if (!this.expectsTurn) this.countFrom(now);
   }
 
   private drop(conn: EdgeConnection, why: string): void {
@@ -404,6 +423,9 @@ export class Route {
     const path = Math.min(conn.roundTripMs ?? 0, SLACK_PART_MS_MAX);
     const jitter = Math.min(4 * this.jitterMs, SLACK_PART_MS_MAX);
     const patience = conn.respiteMs + this.downloadPatienceMs;
-    return conn.heard + this.silenceMs + patience + SLACK_MS_MIN + path + jitter;
+    const usual = conn.heard + this.silenceMs + patience + SLACK_MS_MIN + path + jitter;
+    const ifSlow = conn.heard < this.slowUntil ? SLOW_PATIENCE_MS : 0;
+    // That patience ends while there is still time for an attempt within P8.
+    return Math.max(usual, Math.min(usual + ifSlow, this.raceFrom));
   }
 }

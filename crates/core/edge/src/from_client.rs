@@ -161,7 +161,19 @@ impl Edge {
                 Ok(())
             }
             (
-                Ok(ClientMessage::Act(_) | ClientMessage::Outcome(_) | ClientMessage::WantReceipts),
+                Ok(ClientMessage::WantDeparture),
+                ConnState::Admitted(Client { role: Role::Player(player), .. }),
+            ) => {
+                player.wants_departure = true;
+                Ok(())
+            }
+            (
+                Ok(
+                    ClientMessage::Act(_)
+                    | ClientMessage::Outcome(_)
+                    | ClientMessage::WantReceipts
+                    | ClientMessage::WantDeparture,
+                ),
                 _,
             ) => Err((CloseReason::Malformed, "only players act")),
             (Ok(_), _) => Err((CloseReason::Malformed, "only a standby sends that message")),
@@ -230,6 +242,7 @@ impl Edge {
         {
             self.check_generation(now, key, seat, ticket.generation)?;
         }
+        self.check_is_not_cut_off(now, ticket.match_id, ticket.grant)?;
         self.displace_holder(now, ticket)?;
         let kind =
             if matches!(ticket.grant, Grant::Seat(_)) { Kind::Player } else { Kind::Spectator };
@@ -251,6 +264,8 @@ impl Edge {
                     unsaved,
                     reports_saved: 0,
                     wants_receipts: false,
+                    departure: None,
+                    wants_departure: false,
                     outcome: None,
                 }))
             }
@@ -269,6 +284,7 @@ impl Edge {
             loaded: None,
             catching_up_since: Some(arrived),
             waiting_since: None,
+            was_asked_to_move: false,
         });
         // If its `Welcome` takes a while, an early `Alive` keeps it from trying other edges too.
         conn.wrote_at = now - (alive_after(feed.period()) - FIRST_ALIVE_AFTER);

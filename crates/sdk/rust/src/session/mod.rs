@@ -97,6 +97,8 @@ pub struct Session {
     head: TurnNumber,
     state: SessionState,
     position: Position,
+    /// Once the seat is known to be given up, a turn after all of its inputs.
+    departure: Option<TurnNumber>,
     caught_up: bool,
     held: bool,
     welcomes: u32,
@@ -134,6 +136,7 @@ impl Session {
             head: 0,
             state: SessionState::Receiving,
             position: Position::Undecided { start, download: None },
+            departure: None,
             caught_up: false,
             held: false,
             welcomes: 0,
@@ -210,6 +213,11 @@ impl Session {
         self.hedge.forget_stalls();
     }
 
+    /// Takes the last connection that was refused, went silent or broke the protocol, and the reason.
+    pub(crate) fn take_setback(&mut self) -> Option<(ConnId, String)> {
+        self.out.setback.take()
+    }
+
     pub(crate) fn is_standby(&mut self, conn: ConnId) -> bool {
         self.standby.connection(conn).is_some()
     }
@@ -226,9 +234,27 @@ impl Session {
         self.route.patience = if is_congested { CONGESTED_PATIENCE } else { Duration::ZERO };
     }
 
+    /// Says from when the edge of that connection should be taken not to hear this client, or `NEVER`.
+    /// The session then moves, though turns keep coming. Only UDP needs this: a stream would stop.
+    pub fn set_unheard_from(&mut self, at: Time) {
+        self.route.unheard_from = at;
+    }
+
+    pub(crate) fn is_unheard(&self, now: Time) -> bool {
+        self.route.is_unheard(now)
+    }
+
+    /// Whether the edge has gone silent, though it has said that it has more turns.
+    pub(crate) fn is_starved(&self, now: Time) -> bool {
+        self.route.is_silent(now) && self.head > self.received_turns() && self.wants_bytes()
+    }
+
     /// Whether the next `tick` will ask the standby for a turn, or take an edge for dead.
     pub(crate) fn is_about_to_raise_an_alarm(&self, now: Time) -> bool {
-        self.route.is_silent(now) || self.route.is_time_to_race(now) || now >= self.hedge_deadline()
+        self.route.is_silent(now)
+            || self.route.is_unheard(now)
+            || self.route.is_time_to_race(now)
+            || now >= self.hedge_deadline()
     }
 
     /// Runs the timers. Call it at `deadline`, after passing in whatever has been received.

@@ -27,8 +27,18 @@ pub(super) trait Stream: Read + Write + Send {
         false
     }
 
+    /// From when the edge should be taken not to hear this end, though it is heard itself.
+    fn unheard_from(&self) -> Time {
+        Time::NEVER
+    }
+
     /// If this was a race between transports, gives the one that connected, to be used in its place.
     fn take_winner(&mut self) -> Option<Box<dyn Stream>> {
+        None
+    }
+
+    /// If this is such a race, and TLS has dropped out of it, says why.
+    fn tls_error(&self) -> Option<&io::Error> {
         None
     }
 
