@@ -9,7 +9,7 @@ INPUT, REPORT, VOUCH, UPLOAD, CANNOT_UPLOAD, READY, WANT_PAUSE = range(7)
 EVENTS = ("Started Joined Left Dropped Lagging PauseAsked Paused Resumed SnapshotDue Diverged "
           "Ending Ended").split()
 BYES = ("Ended Unreachable Overloaded TimedOut Displaced Malformed BadVersion BadTicket "
-        "ExpiredTicket NoSuchMatch TurnsLost").split()
+        "ExpiredTicket NoSuchMatch").split()
 SPEC_NUMBERS = ("spectator_delay_turns hash_every_turns snapshot_every_turns snapshot_bytes_max "
                 "seat_bytes_per_s start_timeout_s drop_after_s abandon_after_s pause_limit_s").split()
 ANY_TURN = 2**32 - 1

@@ -8,7 +8,7 @@ TURN, WELCOME, SNAPSHOT, CHUNK, REFUSED, UPLOAD_WANTED, ALIVE, PONG, MOVE, BYE =
 INPUT, REPORT, VOUCH, UPLOAD, CANNOT_UPLOAD, READY, WANT_PAUSE, FINISH = range(8)
 EVENTS = ("Started Joined Left Dropped Lagging PauseAsked Paused Resumed SnapshotDue Diverged Ending Ended").split()
 BYES = (
-    "Ended Unreachable Overloaded TimedOut Displaced Malformed BadVersion BadTicket ExpiredTicket NoSuchMatch TurnsLost"
+    "Ended Unreachable Overloaded TimedOut Displaced Malformed BadVersion BadTicket ExpiredTicket NoSuchMatch"
 ).split()
 SPEC_NUMBERS = (
     "spectator_delay_turns hash_every_turns snapshot_every_turns snapshot_bytes_max "

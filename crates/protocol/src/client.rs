@@ -280,10 +280,10 @@ pub enum CloseReason {
     /// The match never existed, or has gone to the archive.
     #[error("there is no such match, or it has gone to the archive")]
     NoSuchMatch,
-    /// The next turns that the client needs are damaged or missing on every disk.
-    #[error("the turns that the client needs are lost")]
-    TurnsLost,
 }
+
+/// How the detail of an `Unreachable` begins if the client's next turn is on no disk, so that no edge can help.
+pub const TURNS_LOST: &str = "turns lost:";
 
 impl CloseReason {
     /// Whether connecting again, here or elsewhere, can help.

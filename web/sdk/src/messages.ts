@@ -97,7 +97,7 @@ const SERVER_MESSAGES = [
 const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
 const CLOSE_REASONS = [
   ...["ended", "unreachable", "overloaded", "timed_out", "displaced"],
-  ...["malformed", "bad_version", "bad_ticket", "expired_ticket", "no_such_match", "turns_lost"],
+  ...["malformed", "bad_version", "bad_ticket", "expired_ticket", "no_such_match"],
 ] as const;
 
 /** Why an edge refused one copy of an input. */

@@ -32,7 +32,7 @@ export type Notice =
 
 export type Notify = (notice: Notice) => void;
 
-const FAILURES: Record<CloseReason | "broken_chain" | "no_edges", string> = {
+const FAILURES: Record<CloseReason | "turns_lost" | "broken_chain" | "no_edges", string> = {
   ended: "the match is over",
   unreachable: "the edge cannot reach the match",
   overloaded: "the edge is full",

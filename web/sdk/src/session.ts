@@ -16,6 +16,9 @@ import { Stream } from "./stream.js";
 import { parseTurn, type Turn } from "./turn.js";
 import { CHUNK_TOKEN, Uploads } from "./uploads.js";
 
+/** How the detail of a `bye` begins if the next turn is on no disk, so that no edge can help. */
+const TURNS_LOST = "turns lost:";
+
 const TICK_MS = 20;
 /**
  * A tick that is this late is skipped. The page was busy, so messages are probably waiting too, and
@@ -238,6 +241,7 @@ export class Session {
     } else if (message.kind === "bye") {
       // The last turn ends the session, so this one has had turns that the match has lost.
       if (message.why === "ended" && welcomed) this.fail("broken_chain");
+      else if (welcomed && message.detail.startsWith(TURNS_LOST)) this.fail("turns_lost");
       else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);
     } else if (welcomed && this.spec) {
       this.readWelcomed(conn, message, this.spec);

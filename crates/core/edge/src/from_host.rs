@@ -6,7 +6,7 @@ use crate::fetch_queue::Fetch;
 use crate::scheduler::{Class, Work};
 use crate::snapshots::Added;
 use crate::{ConnId, Edge};
-use ironfield_protocol::client::{CloseReason, ServerMessage};
+use ironfield_protocol::client::{CloseReason, ServerMessage, TURNS_LOST};
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge};
@@ -309,8 +309,9 @@ impl Edge {
     fn dismiss_waiters_for(&mut self, now: Time, key: FeedKey, lost: TurnNumber) {
         for conn in self.feeds[key].waiters.clone() {
             if self.conns.client(conn).is_some_and(|client| client.cursor == Cursor::Turn(lost)) {
-                let detail = format!("turn {lost} is damaged or missing on every disk");
-                self.disconnect(now, conn, CloseReason::TurnsLost, &detail);
+                let detail =
+                    format!("{TURNS_LOST} turn {lost} is damaged or missing on every disk");
+                self.disconnect(now, conn, CloseReason::Unreachable, &detail);
             }
         }
     }

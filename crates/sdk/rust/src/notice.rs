@@ -71,6 +71,9 @@ pub enum Failure {
         /// The number of the turn that was expected.
         turn: TurnNumber,
     },
+    /// The next turn that the client needs is damaged or missing on every disk of the servers.
+    #[error("the turns that the client needs are lost")]
+    TurnsLost,
     /// The pass has no address to connect to.
     #[error("the pass lists no edge")]
     NoEdges,

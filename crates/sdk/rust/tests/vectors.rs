@@ -138,7 +138,6 @@ fn server_messages(turn: &[u8]) -> Vec<Value> {
         BadTicket,
         ExpiredTicket,
         NoSuchMatch,
-        TurnsLost,
     ];
     messages.extend(close_reasons.map(|why| ServerMessage::Bye { why, detail: "why" }));
     messages

@@ -333,7 +333,10 @@ fn only_those_who_need_a_lost_turn_are_sent_away_and_they_are_told_why() {
     let feed = rig.hosts[0].feed.unwrap();
     rig.host_says(0, &ToEdge::TurnsLost { feed, from: 0 });
     rig.wait_ms(200);
-    assert_eq!([early, late].map(|it| rig.clients[it].bye()), [Some(CloseReason::TurnsLost), None]);
+    let detail = "turns lost: turn 0 is damaged or missing on every disk";
+    let bye = ServerMessage::Bye { why: CloseReason::Unreachable, detail };
+    assert_eq!(rig.clients[early].messages().last(), Some(&bye));
+    assert_eq!(rig.clients[late].bye(), None);
 }
 
 #[test]

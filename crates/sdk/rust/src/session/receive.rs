@@ -7,7 +7,7 @@ use crate::trace::Trace;
 use crate::upload::{CHUNK_TOKEN, Uploads};
 use crate::{Failure, Notice, SavedTurn};
 use ironfield_protocol::client::{
-    ClientMessage, CloseReason, ServerMessage, SnapshotHeader, Start, Welcome,
+    ClientMessage, CloseReason, ServerMessage, SnapshotHeader, Start, TURNS_LOST, Welcome,
 };
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
@@ -126,6 +126,9 @@ impl Session {
             // The last turn ends the session, so this one has had turns that the match has lost.
             ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => {
                 self.fail(Failure::BrokenChain { turn: self.received_turns() });
+            }
+            ServerMessage::Bye { detail, .. } if welcomed && detail.starts_with(TURNS_LOST) => {
+                self.fail(Failure::TurnsLost);
             }
             ServerMessage::Bye { why, detail } => {
                 let gap = if detail.is_empty() { "" } else { ": " };

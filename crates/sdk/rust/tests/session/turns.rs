@@ -114,3 +114,11 @@ fn no_bytes_from_an_edge_cause_a_panic_or_a_wrong_turn() {
         assert_eq!(rig.world, Some(rig.world_after(rig.played.len() - 1)));
     }
 }
+
+#[test]
+fn a_client_stops_when_it_is_told_that_its_next_turn_is_lost() {
+    use ironfield_protocol::client::{CloseReason, ServerMessage};
+    let mut rig = Rig::playing(3);
+    rig.say(0, ServerMessage::Bye { why: CloseReason::Unreachable, detail: "turns lost: turn 3" });
+    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::TurnsLost)));
+}
