@@ -4,8 +4,8 @@
 
 ## How it showed
 
-Two sides of a cell each have the other accepted as lost. The earlier order is given on a clock that is a day ahead. The later side stops
-before that date, and the two meet only after it, with right clocks. The earlier order's log prevails.
+Two sides of a cell each have the other accepted as lost. The clocks are right until they part. The first side's is then a day ahead, from its order
+until it stops. The later side stops before that date, and the two meet only after it, with right clocks. The earlier order's log prevails.
 
 ## Cause
 
@@ -13,7 +13,8 @@ Every disk and every clock is then exactly as if that order had been the later o
 
 ## Fix
 
-None. [Whenever the wrong date shows](bug-fast-clock-lets-an-earlier-order-prevail.md), the group stops. Follow the runbook's first step
+None that lets the later order prevail by itself when the clocks are right. Stopping whenever two such logs meet would close this case, at the price of a needless
+stop in that one. [Whenever the wrong date shows](bug-fast-clock-lets-an-earlier-order-prevail.md), the group stops. Follow the runbook's first step
 for `accept-loss`, so that a host which was given up for lost cannot start on its old disk.
 
 ## Test

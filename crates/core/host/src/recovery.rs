@@ -384,7 +384,9 @@ impl Recovery {
         if survey.has_found_nothing() {
             return true;
         }
-        self.term = self.term.max(survey.highest_term());
+        // An era that only an earlier survey showed may belong to a rival, which this one does not reach.
+        let highest = survey.highest_term();
+        self.term = if era(self.term) > era(highest) { highest } else { self.term.max(highest) };
         let (group, nonce, own) = (self.group, self.copy_nonce, self.log.as_ref());
         match self.repair.judge(&Findings { group, nonce, survey, own }, cx) {
             Verdict::Proceed => return true,

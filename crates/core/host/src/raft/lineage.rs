@@ -21,6 +21,8 @@ pub struct Lineage {
     committed: u64,
     /// The era of its checkpoint, and when that was proposed by the leader's wall clock.
     checkpoint: (u64, u64),
+    /// Set if its dates have gone backwards, at or since its last order.
+    is_misdated: bool,
     /// Set once it has stood still for a rival, so that the stop does not end when a wrong date comes.
     pub is_disputed: bool,
 }
@@ -30,6 +32,10 @@ impl Lineage {
     pub fn extend(&mut self, at: Position, is_committed: bool) {
         let era = era(at.term);
         if era > self.newest() {
+            // An era with the date of the last one follows from the same order.
+            if date_of_era(era) > date_of_era(self.newest()) + 1 {
+                self.is_misdated = is_well_before(date_of_era(era), self.checkpoint.1);
+            }
             self.eras.push(era);
             self.eras.drain(..self.eras.len().saturating_sub(ERAS_KEPT));
         }
@@ -40,7 +46,9 @@ impl Lineage {
 
     /// The lineage of a checkpoint that was proposed at this time, and ends this log.
     pub fn checkpointed(self, unix_s: u64) -> Lineage {
-        Lineage { checkpoint: (self.newest(), unix_s), is_disputed: false, ..self }
+        let latest = self.checkpoint.1.max(date_of_era(self.newest()));
+        let is_misdated = self.is_misdated || is_well_before(unix_s, latest);
+        Lineage { checkpoint: (self.newest(), unix_s), is_misdated, is_disputed: false, ..self }
     }
 
     fn newest(&self) -> u64 {
@@ -53,15 +61,19 @@ impl Lineage {
     }
 
     /// Whether this log went on after an order of its own, which may have come later than that of the
-    /// `higher` log. That is so if the other's date has yet to come, or this log was in use after it.
+    /// `higher` log. That is so if the other's date has yet to come, if this log was in use after it, or if
+    /// the dates of either cannot be right.
     pub fn is_rival_of(&self, higher: &Lineage, now_unix_s: u64) -> bool {
         let (ordered_at, (era, in_use_at)) = (date_of_era(higher.newest()), self.checkpoint);
         higher.has_bypassed(self.committed)
-            && (self.is_disputed
-                || higher.is_disputed
-                || ordered_at > now_unix_s.saturating_add(CLOCKS_AGREE_WITHIN_S)
+            && ([self, higher].iter().any(|it| it.is_disputed || it.is_misdated)
+                || is_well_before(now_unix_s, ordered_at)
                 || higher.has_bypassed(era) && in_use_at > ordered_at)
     }
+}
+
+fn is_well_before(one_unix_s: u64, other_unix_s: u64) -> bool {
+    one_unix_s.saturating_add(CLOCKS_AGREE_WITHIN_S) < other_unix_s
 }
 
 #[cfg(test)]
@@ -84,6 +96,14 @@ mod tests {
             assert!(!after([]).checkpointed(900).is_rival_of(&higher, 0));
             assert!(!after([100]).checkpointed(900).is_rival_of(&higher, 0));
         }
+    }
+
+    #[test]
+    fn a_clock_that_went_back_no_longer_counts_after_an_order_with_a_sound_date() {
+        let mut log = after([]).checkpointed(90).checkpointed(50);
+        assert!(log.is_misdated);
+        log.extend(Position { term: new_era(0, 100, 0), index: 1 }, true);
+        assert!(!log.is_rival_of(&after([200]), 200));
     }
 
     #[test]

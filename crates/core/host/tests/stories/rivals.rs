@@ -9,28 +9,45 @@ const EARLIER: [NodeId; 2] = [NodeId(1), NodeId(2)];
 const LATER: [NodeId; 2] = [NodeId(3), NodeId(4)];
 const ALL: [NodeId; 4] = [EARLIER[0], EARLIER[1], LATER[0], LATER[1]];
 
+const DAY_S: i64 = 86_400;
+
 /// The first side goes on without host 3, on a clock that is this far ahead, and stops. Then the
 /// second goes on without the first, on a right clock. Both play for a few seconds.
-fn divide(ahead_s: u64) -> (Cell, MatchId) {
+fn divide(ahead_s: i64) -> (Cell, MatchId) {
+    divide_with_clocks([0, ahead_s, ahead_s, 0])
+}
+
+/// The clock is this far ahead: while the cell is whole, at the first order, while the first side plays
+/// on, and on the second side.
+fn divide_with_clocks(ahead_s: [i64; 4]) -> (Cell, MatchId) {
+    let clocks = ahead_s.map(|ahead_s| NOW_S.saturating_add_signed(ahead_s));
     let ([a, b], [c, spare]) = (EARLIER, LATER);
     let mut cell = Cell::new(3);
-    cell.unix_s = NOW_S + ahead_s;
+    cell.unix_s = clocks[0];
     let (id, _) = cell.play();
+    cell.run_ms(3000);
     cell.stop_watching();
     cell.stop(c);
+    cell.unix_s = clocks[1];
     cell.run_ms(1000);
     cell.call(a, Call::AcceptLoss(c)).unwrap();
     cell.start(b);
-    cell.run_ms(5000);
+    cell.run_ms(2000);
+    cell.unix_s = clocks[2];
+    cell.run_ms(3000);
 
     EARLIER.into_iter().for_each(|host| cell.stop(host));
-    cell.unix_s = NOW_S;
+    cell.unix_s = clocks[3];
     cell.disks.insert(spare, Disk::default());
     LATER.into_iter().for_each(|host| cell.start(host));
     cell.run_ms(1000);
     EARLIER.into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
     cell.run_ms(5000);
     (cell, id)
+}
+
+fn keep_apart(cell: &mut Cell) {
+    cell.cut_links.extend(EARLIER.into_iter().flat_map(|one| LATER.map(|other| [one, other])));
 }
 
 fn view(cell: &mut Cell, host: NodeId, id: MatchId) -> Option<GroupView> {
@@ -64,7 +81,7 @@ fn assert_goes_on(cell: &mut Cell, id: MatchId, kept: NodeId) {
 #[test]
 fn an_order_that_is_dated_in_the_future_prevails_only_after_accept_damage() {
     for start in [Cell::start, Cell::restart] {
-        let (mut cell, id) = divide(86_400);
+        let (mut cell, id) = divide(DAY_S);
         EARLIER.into_iter().for_each(|host| start(&mut cell, host));
         assert_stops(&mut cell, id, 10_000);
         ALL.into_iter().for_each(|host| _ = cell.call(host, Call::AcceptDamage(id.group())));
@@ -74,8 +91,8 @@ fn an_order_that_is_dated_in_the_future_prevails_only_after_accept_damage() {
 
 #[test]
 fn two_sides_that_are_both_playing_when_they_meet_wait_for_the_order() {
-    let (mut cell, id) = divide(86_400);
-    cell.cut_links.extend(EARLIER.into_iter().flat_map(|one| LATER.map(|other| [one, other])));
+    let (mut cell, id) = divide(DAY_S);
+    keep_apart(&mut cell);
     EARLIER.into_iter().for_each(|host| cell.start(host));
     cell.run_ms(5000);
     assert_eq!(cell.raft_leaders(id).len(), 2);
@@ -104,7 +121,7 @@ fn an_order_does_not_prevail_over_turns_that_were_saved_after_its_date() {
 
 #[test]
 fn an_operator_keeps_the_other_sides_turns_by_emptying_the_disks_of_the_first() {
-    let (mut cell, id) = divide(86_400);
+    let (mut cell, id) = divide(DAY_S);
     ALL.into_iter().for_each(|host| cell.start(host));
     assert_stops(&mut cell, id, 10_000);
     for host in EARLIER {
@@ -121,13 +138,51 @@ fn with_right_clocks_the_later_order_prevails_by_itself() {
     assert_goes_on(&mut cell, id, LATER[0]);
 }
 
+#[test]
+fn two_sides_that_have_met_and_part_again_never_share_an_era() {
+    for ahead_s in [0, DAY_S] {
+        let (mut cell, id) = divide(ahead_s);
+        for _each_meeting in 0..2 {
+            keep_apart(&mut cell);
+            cell.run_ms(7000);
+            EARLIER.into_iter().for_each(|host| cell.restart(host));
+            cell.run_ms(5000);
+            let [one, other] = [EARLIER[0], LATER[0]].map(|host| cell.disks[&host].clone());
+            let mut segments = one.segments.iter();
+            assert!(
+                segments.all(|(id, blocks)| other.segments.get(id).is_none_or(|it| it == blocks))
+            );
+            cell.cut_links.clear();
+            cell.run_ms(10_000);
+            assert!(
+                has_all(&cell.disks[&EARLIER[0]], &one) && has_all(&cell.disks[&LATER[0]], &other)
+            );
+        }
+        assert!(
+            ALL.into_iter().any(|host| view(&mut cell, host, id).is_some_and(|it| it.log_lost))
+        );
+    }
+}
+
+/// Both sides are down until every date has come, and then meet on right clocks.
+fn meet_two_days_later(ahead_s: [i64; 4]) {
+    let (mut cell, id) = divide_with_clocks(ahead_s);
+    LATER.into_iter().for_each(|host| cell.stop(host));
+    cell.unix_s = NOW_S.saturating_add_signed(2 * DAY_S);
+    ALL.into_iter().for_each(|host| cell.start(host));
+    assert_stops(&mut cell, id, 10_000);
+}
+
+#[test]
+fn an_order_does_not_prevail_if_the_dates_of_either_side_have_gone_backwards() {
+    meet_two_days_later([0, DAY_S, 0, 0]);
+    meet_two_days_later([0, 0, 0, -DAY_S]);
+    meet_two_days_later([DAY_S, DAY_S, DAY_S, 0]);
+}
+
 /// Every disk and every clock is as if the second side's order had come first.
 #[test]
 #[should_panic(expected = "turns are lost")]
 fn an_order_on_a_fast_clock_does_not_prevail_though_all_were_down_until_its_date() {
-    let (mut cell, id) = divide(86_400);
-    LATER.into_iter().for_each(|host| cell.stop(host));
-    cell.unix_s += 2 * 86_400;
-    ALL.into_iter().for_each(|host| cell.start(host));
-    assert_stops(&mut cell, id, 10_000);
+    meet_two_days_later([0, DAY_S, DAY_S, 0]);
 }
