@@ -13,7 +13,7 @@ Hosts kept that decision only in memory.
 ## Fix
 
 The leader commits the list of such segments to the group's log, and answers the order once that is saved. A segment that is found again
-leaves the list, so a second loss needs a second order.
+leaves the list, so a second loss needs a second order. A host that starts with a file of such a segment reads it to find out.
 
 ## Test
 

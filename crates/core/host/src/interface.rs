@@ -222,7 +222,8 @@ pub enum Job {
     /// Run [`LateReportsJob::run`](LateReportsJob::run). A room has at most one such job
     /// unfinished in each term.
     ScanReports { token: u64, job: LateReportsJob },
-    /// Read the whole file, even if it is damaged, for a peer that lacks some or all of it.
+    /// Read the whole file, even if it is damaged, for a peer that lacks some or all of it. If `to` is
+    /// this host, it only wants to know whether the file is whole.
     ExportSegment { id: SegmentId, to: NodeId },
     /// Verify a file that a peer exported and store it durably, replacing any file of that name. If
     /// the peer's copy is damaged, use only its sound pieces, to mend the local file.

@@ -23,7 +23,8 @@ impl Host {
                 }
             }
             Done::SegmentExported { id, to, file } => {
-                cx.segments.on_exported(id, to, file.as_ref(), &mut cx.out);
+                let peer = Some(to).filter(|&to| to != cx.me());
+                cx.segments.on_exported(id, peer, file.as_ref(), &mut cx.out);
                 if file.is_none_or(|file| file.is_damaged) {
                     self.on_segment_damaged(id);
                 }

@@ -119,6 +119,8 @@ pub struct Segments {
     missing: BTreeMap<SegmentId, Missing>,
     /// The segments whose loss an operator has accepted. Each group's leader saves these in its log.
     given_up: BTreeSet<SegmentId>,
+    /// Those of them that have a file here, which is to be read in case it is whole again.
+    to_verify: Vec<SegmentId>,
     fetches: BTreeMap<SegmentId, Fetch>,
     stores: BTreeMap<SegmentId, Stores>,
     exports: usize,
@@ -130,8 +132,8 @@ fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
 
 impl Segments {
     pub fn new(present: BTreeSet<SegmentId>) -> Segments {
-        let (damaged, missing, given_up, fetches, stores) = Default::default();
-        Segments { present, damaged, missing, given_up, fetches, stores, exports: 0 }
+        let (damaged, missing, given_up, to_verify, fetches, stores) = Default::default();
+        Segments { present, damaged, missing, given_up, to_verify, fetches, stores, exports: 0 }
     }
 
     pub fn missing(&self) -> usize {
@@ -290,7 +292,9 @@ impl Segments {
     /// Takes the group's own list of the segments whose loss is accepted.
     pub fn set_given_up(&mut self, group: GroupId, numbers: &BTreeSet<SegmentNumber>) {
         self.given_up.extract_if(all_of(group), |_| true).for_each(drop);
-        self.given_up.extend(numbers.iter().map(|&number| SegmentId { group, number }));
+        let ids = numbers.iter().map(|&number| SegmentId { group, number });
+        self.to_verify.extend(ids.clone().filter(|id| self.present.contains(id)));
+        self.given_up.extend(ids);
     }
 
     /// Deletes those segments of a group that `unneeded` picks.
@@ -328,6 +332,12 @@ impl Segments {
             Fetch::Asked { from, .. } => !cell.is_silent(now, from),
             Fetch::Installing => true,
         });
+        while self.exports < EXPORTS_MAX
+            && let Some(id) = self.to_verify.pop()
+        {
+            self.exports += 1;
+            out.job(Job::ExportSegment { id, to: cell.me });
+        }
         // A segment must stop counting as lost the moment that a host which may have it is back.
         for missing in self.missing.values_mut().filter(|it| it.is_lost() && it.has_hope(now, cell))
         {
@@ -377,15 +387,19 @@ impl Segments {
         }
     }
 
-    /// Sends a peer the file that was read for it.
+    /// Takes a file that has been read, and sends it to the peer that it was read for, if any.
     pub fn on_exported(
         &mut self,
         id: SegmentId,
-        to: NodeId,
+        to: Option<NodeId>,
         file: Option<&SegmentFile>,
         out: &mut Outbox,
     ) {
         self.exports = self.exports.saturating_sub(1);
+        if file.is_some_and(|file| !file.is_damaged) {
+            self.given_up.remove(&id);
+        }
+        let Some(to) = to else { return };
         let answer = match file {
             Some(file) if file.is_damaged => PeerMessage::DamagedSegment(id, &file.bytes),
             Some(file) => PeerMessage::Segment(id, &file.bytes),

@@ -53,15 +53,21 @@ fn the_accepted_loss_of_a_segment_outlasts_a_restart() {
 
 #[test]
 fn the_order_does_not_cover_a_segment_that_was_found_and_is_lost_again() {
-    let (mut cell, id, hosts @ [leader, ..]) = match_with_a_lost_segment();
-    let (lost, mut blocks) = (first_segment(id), cell.disks[&leader].segments.values());
-    let stand_in = blocks.next().unwrap().clone();
-    assert_eq!(cell.call(leader, Call::AcceptDamage(id.group())), Ok(Reply::Done));
-    cell.disks.get_mut(&hosts[1]).unwrap().segments.insert(lost, stand_in);
-    cell.restart(hosts[1]);
-    cell.run_ms(15_000);
-    lose(&mut cell, lost);
-    assert!(asks_for_the_order(&mut cell, leader, id));
+    // The file is put back on these hosts, which then restart.
+    for found_on in [&[1][..], &[0], &[0, 1, 2]] {
+        let (mut cell, id, hosts @ [leader, ..]) = match_with_a_lost_segment();
+        let (lost, mut blocks) = (first_segment(id), cell.disks[&leader].segments.values());
+        let stand_in = blocks.next().unwrap().clone();
+        assert_eq!(cell.call(leader, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+        cell.run_ms(5000);
+        for &at in found_on {
+            cell.disks.get_mut(&hosts[at]).unwrap().segments.insert(lost, stand_in.clone());
+            cell.restart(hosts[at]);
+        }
+        cell.run_ms(15_000);
+        lose(&mut cell, lost);
+        assert!(asks_for_the_order(&mut cell, leader, id), "{found_on:?}");
+    }
 }
 
 fn fetch_the_first_turn(cell: &mut Cell, leader: NodeId, match_id: MatchId) {
@@ -120,4 +126,23 @@ fn a_lost_segment_is_reported_though_a_former_holder_comes_back_without_it() {
     cell.start(replaced);
     cell.run_ms(30_000);
     assert!(asks_for_the_order(&mut cell, leader, id));
+}
+
+#[test]
+fn the_order_outlasts_a_restart_though_a_damaged_file_of_the_segment_is_left() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [leader, ..]) = cell.play();
+    cell.run_ms(20_000);
+    let report_damage = |cell: &mut Cell| {
+        for host in hosts {
+            cell.disks.get_mut(&host).unwrap().unreadable.insert(first_segment(id), 1);
+            cell.give(host, Input::SegmentDamaged(first_segment(id)));
+        }
+        cell.run_ms(20_000);
+        cell.call(leader, Call::AcceptDamage(id.group()))
+    };
+    assert_eq!(report_damage(&mut cell), Ok(Reply::Done));
+    hosts.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(5000);
+    assert!(matches!(report_damage(&mut cell), Err(Refusal::NoEffect(_))));
 }
