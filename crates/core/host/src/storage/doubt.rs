@@ -19,6 +19,8 @@ pub struct Doubt {
     pub loss: Loss,
     /// The hosts that have since been seen to hold no group which lacks this one's copy.
     pub cleared: BTreeSet<NodeId>,
+    /// Set if it was read from a disk that was not proven current, and so may be part of a backup.
+    pub may_be_restored: bool,
     /// Set if the disk of a host that was not cleared has forgotten too.
     pub is_shared: bool,
 }

@@ -145,7 +145,9 @@ impl Restored {
         let has_forgotten = is_old || self.has_lost_track;
         let loss = if has_forgotten { Loss::BeforeTheDoubt } else { Loss::Unconfirmed };
         let is_new = has_forgotten || self.notes.is_blank();
-        is_new.then(|| Doubt { is_damage, loss, ..Doubt::default() }).or(self.doubt.clone())
+        let mut earlier = self.doubt.clone();
+        earlier.iter_mut().for_each(|doubt| doubt.may_be_restored |= !self.notes.is_proven());
+        is_new.then(|| Doubt { is_damage, loss, ..Doubt::default() }).or(earlier)
     }
 
     /// Adds the marker that an earlier run on this machine left, if the driver has found one.

@@ -201,6 +201,10 @@ impl Wal {
         let doubt = self.doubt.get_or_insert_with(undated);
         doubt.since = vec![self.notes.incarnation()];
         doubt.confirm_loss();
+        if std::mem::take(&mut doubt.may_be_restored) {
+            // This loss may be a newer one than the doubt was about.
+            (doubt.loss, doubt.cleared) = (Loss::Undated, Default::default());
+        }
         self.repeat_doubt();
         self.notes.host.owned_up = self.notes.incarnation();
         self.note_host();

@@ -25,11 +25,17 @@ fn assert_all_say(cell: &mut Cell, id: MatchId, refusal: Refusal) {
 
 #[test]
 fn a_group_with_no_trace_is_in_doubt_through_a_power_cut_until_its_own_order() {
-    for is_second_a_backup in [false, true] {
+    // The second disk is blank, a backup, or a backup from when an earlier wipe was still in doubt.
+    for (is_second_a_backup, was_wiped) in [(false, false), (true, false), (true, true)] {
         let mut cell = Cell::new(3);
         let hosts @ [a, b, c] = [1, 2, 3].map(NodeId);
         cell.run_ms(3000);
+        if was_wiped {
+            wipe(&mut cell, b);
+            cell.run_ms(2500);
+        }
         let backup = cell.disks[&b].clone();
+        cell.run_ms(5000);
         cell.start(b);
         cell.run_ms(3000);
         cell.stop(c);
