@@ -18,6 +18,7 @@ is in doubt moves the second only when one of its replicas saves something after
 backup is still found out.
 
 If the run on the empty volume did take part in some group, the true disk really lacks what that run saved, and is in doubt.
+So it is if [the machine booted on the empty volume](bug-boot-on-empty-volumes-leaves-a-needless-stop.md).
 
 ## Test
 

@@ -196,8 +196,8 @@ mod tests {
         let (orders, thread) = spawn(wal, None, dir.clone(), Duration::ZERO, mailbox).unwrap();
 
         full.store(true, Relaxed);
-        let marker =
-            Marker { newest: ironfield_core_host::Stamp { run: 0, batch: 1 }, required: None };
+        let newest = ironfield_core_host::Stamp { run: 0, batch: 1 };
+        let marker = Marker { newest, required: newest };
         orders.send(Order::Append { bytes: vec![1], summary: Vec::new(), marker }).unwrap();
         assert!(matches!(inbox.recv(), Ok(Message::Disk(DiskError::Log, true))));
         assert!(inbox.recv_timeout(3 * RETRY_AFTER).is_err());

@@ -26,9 +26,6 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A process that is exiting may let go of its data directory this long before its marker.
 const EXITS_WITHIN: Duration = Duration::from_millis(500);
 
-/// Batches are numbered from 1, so this names none.
-const NO_STAMP: Stamp = Stamp { run: 0, batch: 0 };
-
 /// The open marker file of a running host.
 pub struct MarkerFile {
     path: PathBuf,
@@ -69,7 +66,7 @@ impl MarkerFile {
     /// `None` is returned. If it cannot even be removed, the host must not go on.
     #[must_use]
     pub fn store(self, marker: Marker) -> Option<MarkerFile> {
-        let stamps = [marker.newest, marker.required.unwrap_or(NO_STAMP)];
+        let stamps = [marker.newest, marker.required];
         let [newest, required] = stamps.map(|it| format!("{:016x} {:016x}", it.run, it.batch));
         let line = format!("{} {newest} {required}\n", self.boot_id);
         let Err(error) = self.file.write_all_at(line.as_bytes(), 0) else { return Some(self) };
@@ -99,7 +96,7 @@ fn parse(text: &str, boot_id: &str) -> Option<Marker> {
     let mut numbers = text.strip_prefix(boot_id)?.split_whitespace();
     let mut next = || u64::from_str_radix(numbers.next()?, 16).ok();
     let mut stamp = || Some(Stamp { run: next()?, batch: next()? });
-    Some(Marker { newest: stamp()?, required: stamp().filter(|&it| it != NO_STAMP) })
+    Some(Marker { newest: stamp()?, required: stamp()? })
 }
 
 /// Makes the folder, and checks that it is in memory and that no other user can write to it.
@@ -132,9 +129,8 @@ mod tests {
     use super::*;
     use std::os::unix::fs::PermissionsExt;
 
-    fn at(batch: u64, required: Option<u64>) -> Marker {
-        let required = required.map(|batch| Stamp { run: 6, batch });
-        Marker { newest: Stamp { run: 7, batch }, required }
+    fn at(batch: u64) -> Marker {
+        Marker { newest: Stamp { run: 7, batch }, required: Stamp { run: 6, batch: 9 } }
     }
 
     #[test]
@@ -143,10 +139,10 @@ mod tests {
         let path = folder.path().join("host.marker");
         let (file, found) = MarkerFile::open(path.clone()).unwrap();
         assert_eq!(found, None);
-        assert!(file.store(at(300, None)).unwrap().store(at(301, Some(9))).is_some());
+        assert!(file.store(at(300)).unwrap().store(at(301)).is_some());
 
         let (_, found) = MarkerFile::open(path.clone()).unwrap();
-        assert_eq!(found, Some(at(301, Some(9))));
+        assert_eq!(found, Some(at(301)));
         assert_eq!(parse(&fs::read_to_string(path).unwrap(), "another-boot"), None);
     }
 
@@ -154,10 +150,10 @@ mod tests {
     fn the_marker_of_a_living_process_proves_nothing_to_a_second_one() {
         let folder = tempfile::tempdir_in("/dev/shm").unwrap();
         let path = folder.path().join("host.marker");
-        let first = MarkerFile::open(path.clone()).unwrap().0.store(at(300, None));
+        let first = MarkerFile::open(path.clone()).unwrap().0.store(at(300));
         assert!(MarkerFile::open(path.clone()).is_err());
         drop(first);
-        assert_eq!(MarkerFile::open(path).unwrap().1, Some(at(300, None)));
+        assert_eq!(MarkerFile::open(path).unwrap().1, Some(at(300)));
     }
 
     #[test]

@@ -32,8 +32,8 @@ pub struct Stamp {
 pub struct Marker {
     pub newest: Stamp,
     /// A disk that lacks both this batch and the newest is old. While a host is in doubt, only a batch that
-    /// adds to its age counts here. So a run on the wrong disk does not make the right one seem old.
-    pub required: Option<Stamp>,
+    /// adds to its age replaces it. So a run on the wrong disk does not make the right one seem old.
+    pub required: Stamp,
 }
 
 /// One note in the write-ahead log.
@@ -178,7 +178,7 @@ impl FoundNotes {
 
     /// Whether the marker requires a batch of which the log has no trace, not even a summary.
     pub fn is_behind_its_marker(&self) -> bool {
-        let Some(Marker { newest, required: Some(required) }) = self.marker else { return false };
+        let Some(Marker { newest, required }) = self.marker else { return false };
         !self.has_a_trace_of(newest) && !self.has_a_trace_of(required)
     }
 
@@ -193,7 +193,7 @@ impl FoundNotes {
         let runs = &mut self.notes.host.earlier_runs;
         runs.extend(self.last_stamp);
         runs.drain(..runs.len().saturating_sub(INCARNATIONS_KEPT));
-        Notes { me, run, required: self.marker.and_then(|it| it.required), ..self.notes }
+        Notes { me, run, required: self.marker.map(|it| it.required), ..self.notes }
     }
 
     /// Whether the log holds everything that its last incarnation ever promised.
@@ -221,7 +221,7 @@ mod tests {
 
     /// Whether a disk passes against the marker of this batch of this run.
     fn passes(disk: &[Found], run: u64, batch: BatchNumber) -> bool {
-        let marker = Some(Marker { newest: Stamp { run, batch }, required: None });
+        let marker = Some(Marker { newest: Stamp { run, batch }, required: Stamp { run, batch } });
         let mut notes = FoundNotes { marker, ..FoundNotes::default() };
         for found in disk {
             match *found {

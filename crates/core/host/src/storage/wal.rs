@@ -403,7 +403,7 @@ impl Wal {
             if is_aging || self.doubt.is_none() {
                 self.notes.required = Some(newest);
             }
-            let marker = Marker { newest, required: self.notes.required };
+            let marker = Marker { newest, required: *self.notes.required.get_or_insert(newest) };
             let (batch, bytes) = (self.issued, std::mem::take(&mut self.open));
             let groups = std::mem::take(&mut self.open_groups);
             self.unlogged_bytes += bytes.len();

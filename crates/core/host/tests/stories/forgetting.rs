@@ -399,29 +399,39 @@ fn an_unwitnessed_backup_beside_a_wiped_disk_waits_for_the_one_host_that_is_down
 
 #[test]
 fn a_run_on_empty_volumes_does_not_let_backups_pass() {
-    let mut cell = Cell::new(3);
-    let (id, hosts, backups) = leave_the_third_behind(&mut cell, 0);
-    for disks in [Default::default(), backups] {
-        (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &disks[at]));
+    for how in [Wiped, Restored] {
+        let mut cell = Cell::new(3);
+        let (id, hosts, backups) = leave_the_third_behind(&mut cell, 0);
+        (0..2).for_each(|at| come_back(&mut cell, hosts[at], how, &Disk::default()));
         cell.run_ms(5000);
+        (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &backups[at]));
+        assert_waits_for_the_order(&mut cell, &hosts, id);
     }
-    assert_waits_for_the_order(&mut cell, &hosts, id);
+}
+
+/// Two hosts start on empty volumes in this way, and then get their own back without a reboot.
+fn run_on_empty_volumes(how: Return) {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, _]) = cell.play();
+    let own = [a, b].map(|host| cell.disks[&host].clone());
+    [a, b].into_iter().for_each(|host| come_back(&mut cell, host, how, &Disk::default()));
+    cell.run_ms(5000);
+    assert!(is_stopped(&mut cell, &hosts, id));
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &own[at]));
+    cell.run_ms(15_000);
+    assert!(is_led(&mut cell, &hosts, id), "every disk is whole, and the group stands still");
 }
 
 #[test]
 fn a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back_without_a_reboot() {
-    // The run on the empty volume begins with a reboot, or without one.
-    for how in [Wiped, Restored] {
-        let mut cell = Cell::new(3);
-        let (id, hosts @ [a, b, _]) = cell.play();
-        let own = [a, b].map(|host| cell.disks[&host].clone());
-        [a, b].into_iter().for_each(|host| come_back(&mut cell, host, how, &Disk::default()));
-        cell.run_ms(5000);
-        assert!(is_stopped(&mut cell, &hosts, id));
-        (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &own[at]));
-        cell.run_ms(15_000);
-        assert!(is_led(&mut cell, &hosts, id), "every disk is whole, and the group stands still");
-    }
+    run_on_empty_volumes(Restored);
+}
+
+/// The hosts see just what they do in the first case of `a_run_on_empty_volumes_does_not_let_backups_pass`.
+#[test]
+#[should_panic(expected = "every disk is whole, and the group stands still")]
+fn a_group_goes_on_by_itself_when_two_machines_that_booted_on_empty_volumes_get_their_own_back() {
+    run_on_empty_volumes(Wiped);
 }
 
 #[test]

@@ -276,7 +276,8 @@ fn a_log_is_proven_current_only_if_it_is_whole_and_reaches_the_marker() {
     let disk = Disk::with_entries_to(3);
     let is_current = |lost: &[usize], batch| {
         let mut restored = disk.without(lost);
-        restored.marker(Some(Marker { newest: crate::Stamp { run: 0, batch }, required: None }));
+        let newest = crate::Stamp { run: 0, batch };
+        restored.marker(Some(Marker { newest, required: newest }));
         restored.notes.is_proven()
     };
     assert!(is_current(&[], 4));
