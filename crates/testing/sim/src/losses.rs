@@ -12,7 +12,7 @@ use crate::fault::Fault;
 use crate::machine::{Machine, node};
 use crate::matchmaker::MatchmakerState;
 use crate::net::MachineState;
-use crate::sim::Sim;
+use crate::sim::{Sim, World};
 use crate::tally;
 use ironfield_core_host::inspect::{Ages, Incarnation, Past, sender_age};
 use ironfield_core_host::{Call, Stored, contents};
@@ -66,21 +66,14 @@ pub struct Losses {
     pub sole_copies: BTreeSet<GroupId>,
     /// The disks that have started with nothing to show that they are old, since the cell was whole.
     pub hidden: Vec<Rollback>,
-    /// Set once no disk knows the cell's founding, and once none does but those of lost machines.
-    is_on_no_disk: bool,
-    is_on_no_live_disk: bool,
-    /// Set once `accept-loss` or `init` has let the cell go on without some host.
-    pub has_written_hosts_off: bool,
+    /// Set once the cell's founding is on no disk but those of `written_off`. The cell is then founded
+    /// anew, and knows no earlier key.
+    pub is_cell_erased: bool,
+    /// The hosts that `accept-loss` or `init` has let the cell go on without.
+    pub written_off: BTreeSet<usize>,
     /// Set once `init` has been given. It gives up keys, and no turn.
     pub are_keys_given_up: bool,
     next_orders: Time,
-}
-
-impl Losses {
-    /// Whether the cell may rightly be founded anew, and so know no earlier key.
-    pub fn is_cell_erased(&self) -> bool {
-        self.is_on_no_disk || self.is_on_no_live_disk && self.has_written_hosts_off
-    }
 }
 
 /// A disk that lacks what its host had saved.
@@ -126,13 +119,7 @@ impl Sim<'_> {
         let is_corruption = damage == Damage::Corruption;
         let before = is_corruption.then(|| entries(&self.machines[at].disk.files));
         self.machines[at].disk.apply_damage(damage, &mut self.world.events.rng);
-        let is_blank = |machine: &Machine| machine.disk.files.founding.is_none();
-        if self.world.scenario.harm == Harm::Anything {
-            let losses = &mut self.world.operator.losses;
-            losses.is_on_no_disk |= self.machines.iter().all(is_blank);
-            losses.is_on_no_live_disk |=
-                self.machines.iter().all(|it| it.is_lost() || is_blank(it));
-        }
+        self.note_erasure();
         let Some(before) = before else { return };
         let live = self.machines.iter().filter(|machine| !machine.is_lost());
         let left: BTreeSet<_> = live.flat_map(|machine| entries(&machine.disk.files)).collect();
@@ -147,6 +134,30 @@ impl Sim<'_> {
         let has_begun = |group| before.union(&left).any(|it| it.group == group && it.index > 1);
         let lost = before.difference(&left).filter(|it| !is_compacted(it) && has_begun(it.group));
         self.world.operator.losses.sole_copies.extend(lost.map(|entry| entry.group));
+    }
+
+    fn note_erasure(&mut self) {
+        let losses = &mut self.world.operator.losses;
+        let is_out = |it: &Machine| {
+            it.disk.files.founding.is_none() || losses.written_off.contains(&it.index)
+        };
+        let is_erased =
+            self.world.scenario.harm == Harm::Anything && self.machines.iter().all(is_out);
+        losses.is_cell_erased |= is_erased;
+    }
+
+    /// Notes the hosts that this call writes off, if it is such an order.
+    pub fn note_order(&mut self, call: &Call) {
+        let is_named = |machine: &&Machine| match call {
+            Call::AcceptLoss(host) => *host == node(machine.index),
+            Call::Init => machine.is_lost(),
+            _ => false,
+        };
+        let named: Vec<_> = self.machines.iter().filter(is_named).map(|it| it.index).collect();
+        if !named.is_empty() {
+            self.world.operator.losses.written_off.extend(named);
+            self.note_erasure();
+        }
     }
 
     /// Gives the order for each group that has stopped because a sole copy was destroyed.
@@ -173,9 +184,7 @@ impl Sim<'_> {
                 self.world.operator.losses.are_keys_given_up = true;
                 self.call_as_operator(at, Call::Init);
             }
-            let losses = &self.world.operator.losses;
-            // Blank hosts also found a new cell once the loss of all the others has been accepted.
-            if losses.is_cell_erased() || losses.has_written_hosts_off {
+            if self.world.operator.losses.is_cell_erased {
                 self.wipe_disks_of_a_former_cell();
             }
             for at in 0..hosts {
@@ -226,18 +235,18 @@ impl Sim<'_> {
             }
         }
     }
+}
 
-    /// Whether some disk is old, and no running host can know. The hosts then see what they would
-    /// after a power cut, so the guarantees excuse a turn that changes.
-    pub fn has_an_unwitnessed_rollback(&self) -> bool {
-        let running = self.machines.iter().filter(|it| it.is_running_host(&self.world));
-        let witnesses: Vec<_> =
-            running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
-        self.world.operator.losses.hidden.iter().any(|Rollback { machine, past, forgotten }| {
-            let mut heard = witnesses.iter().filter(|it| self.world.net.reaches(it.0, *machine));
-            !heard.any(|(_, ages)| {
-                forgotten.iter().any(|&it| ages.of(node(*machine)).age_of(it) > past.age_of(it))
-            })
+/// Whether some disk is old, and no running host can know. The hosts then see what they would
+/// after a power cut, so the guarantees excuse a turn that changes.
+pub fn has_an_unwitnessed_rollback(machines: &[Machine], world: &World) -> bool {
+    let running = machines.iter().filter(|it| it.is_running_host(world));
+    let witnesses: Vec<_> =
+        running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
+    world.operator.losses.hidden.iter().any(|Rollback { machine, past, forgotten }| {
+        let mut heard = witnesses.iter().filter(|it| world.net.reaches(it.0, *machine));
+        !heard.any(|(_, ages)| {
+            forgotten.iter().any(|&it| ages.of(node(*machine)).age_of(it) > past.age_of(it))
         })
-    }
+    })
 }
