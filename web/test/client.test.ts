@@ -189,6 +189,12 @@ test("a match that has ended short of the client's turn is a fork", (t) => {
   assert.deepEqual(told, [{ kind: "failed", failure: new Failure("broken_chain") }]);
 });
 
+test("a client stops when it is told that its next turn is lost", (t) => {
+  const { newest, play } = scripted(t);
+  newest().open().welcome().bye(1, "turns lost: turn 0");
+  assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("turns_lost") }]);
+});
+
 test("an outcome is refused once it can no longer be sent", (t) => {
   const { client, log, newest } = scripted(t);
   newest().open().welcome().turns(log.add(items.ended));

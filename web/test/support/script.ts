@@ -107,8 +107,8 @@ export class Edge extends EventTarget {
     return this.say(new Writer().u32(6));
   }
 
-  bye(closeReason: number): this {
-    return this.say(new Writer().u32(9).u32(closeReason).string(""));
+  bye(closeReason: number, detail = ""): this {
+    return this.say(new Writer().u32(9).u32(closeReason).string(detail));
   }
 }
 
