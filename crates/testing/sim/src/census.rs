@@ -100,6 +100,17 @@ impl<'a> Census<'a> {
         })
     }
 
+    /// Whether the group needs a segment that none of its working members has whole.
+    pub fn has_lost_a_segment(&self, group: GroupId) -> bool {
+        let members = self.memberships().filter(|it| it.0 == group).map(|it| it.1);
+        let members: Vec<_> = members.filter(|&it| !self.hosts[machine_of(it)].is_lost()).collect();
+        let logs = members.iter().filter_map(|&host| self.log(group, host));
+        let is_on =
+            |host, number| self.hosts[machine_of(host)].disk.has_whole(SegmentId { group, number });
+        logs.flat_map(|log| log.checkpoint.segments.keys())
+            .any(|&number| !members.iter().any(|&host| is_on(host, number)))
+    }
+
     fn memberships(&self) -> impl Iterator<Item = (GroupId, NodeId)> {
         self.groups
             .iter()

@@ -6,6 +6,7 @@
 //!
 //! Other scenarios harm any number of disks. No turn may change in them until an order is given.
 
+use crate::census::Census;
 use crate::disk::{Damage, Files};
 use crate::event_queue::ms;
 use crate::fault::Fault;
@@ -134,6 +135,21 @@ impl Sim<'_> {
         let has_begun = |group| before.union(&left).any(|it| it.group == group && it.index > 1);
         let lost = before.difference(&left).filter(|it| !is_compacted(it) && has_begun(it.group));
         self.world.operator.losses.sole_copies.extend(lost.map(|entry| entry.group));
+    }
+
+    pub fn check_turns_said_to_be_lost(&mut self) {
+        while let Some(room) = self.world.oracle.said_to_be_lost.pop() {
+            let census = Census::take(&self.machines[..self.world.scenario.hosts]);
+            let is_true = self.world.scenario.may_lose_data()
+                && self.matchmakers[room]
+                    .id
+                    .is_some_and(|id| census.has_lost_a_segment(id.group()));
+            self.world.oracle.expect(
+                "P3",
+                is_true,
+                || "a client was told that saved turns are lost",
+            );
+        }
     }
 
     fn note_erasure(&mut self) {
