@@ -15,7 +15,8 @@ It could not tell that its last entries were committed, since its peers had comp
 ## Fix
 
 A checkpoint names the last entry that went into each of its segments. A replica that has that entry, and lacks the segment, writes the segment
-from its own log before it takes up a later one. That replaces the narrower [cure for an unchanged leader](bug-lagging-replica-held-its-group-up.md).
+from its own log before it takes up a later one. Meanwhile it tells its peers that the segment is still to come.
+That replaces the narrower [cure for an unchanged leader](bug-lagging-replica-held-its-group-up.md).
 
 ## Test
 

@@ -378,7 +378,11 @@ impl Segments {
     ) {
         let is_sought = self.missing.contains_key(&id);
         let has_pieces = self.present.contains(&id) || is_sought && self.damaged.contains(&id);
-        if !has_pieces {
+        let is_installing = matches!(self.fetches.get(&id), Some(Fetch::Installing));
+        if is_sought && self.is_storing(id) && !is_installing {
+            // It is being written from this host's own entries.
+            out.peer(to, &PeerMessage::NoSegment(id, Lack::NotYet));
+        } else if !has_pieces {
             let lack = if is_sought { Lack::Missing } else { lack() };
             out.peer(to, &PeerMessage::NoSegment(id, lack));
         } else if self.exports < EXPORTS_MAX {

@@ -1,8 +1,8 @@
 //! A replica that fell behind is asked for a segment that its own log does not reach.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::{Input, SegmentId};
-use ironfield_protocol::NodeId;
+use ironfield_core_host::{Call, Input, Reply, SegmentId};
+use ironfield_protocol::{MatchId, NodeId};
 use std::time::Duration;
 
 fn first_lacked(cell: &Cell, holder: NodeId, lagging: NodeId) -> SegmentId {
@@ -58,11 +58,7 @@ enum Copies {
 }
 
 /// It is cut off when it has all the entries of the segment, but does not know them to be committed.
-fn lose_a_segment_that_only_a_lagging_replica_can_make(
-    changes_leader: bool,
-    early_ms: u32,
-    copies: Copies,
-) {
+fn cut_off_at_a_compaction(changes_leader: bool, early_ms: u32) -> (Cell, MatchId, [NodeId; 3]) {
     let mut rehearsal = Cell::new(3);
     let (_, [a, ..]) = rehearsal.play();
     let (had, mut compacts_at_ms) = (rehearsal.disks[&a].segments.len(), 0);
@@ -83,6 +79,15 @@ fn lose_a_segment_that_only_a_lagging_replica_can_make(
         cell.open(cell.raft_leaders(id)[0]);
     }
     cell.run_ms(25_000);
+    (cell, id, [a, b, lagging])
+}
+
+fn lose_a_segment_that_only_a_lagging_replica_can_make(
+    changes_leader: bool,
+    early_ms: u32,
+    copies: Copies,
+) {
+    let (mut cell, _, [a, b, lagging]) = cut_off_at_a_compaction(changes_leader, early_ms);
     let segment = first_lacked(&cell, a, lagging);
     let blocks = cell.disks[&a].segments[&segment].clone();
     for host in [a, b] {
@@ -125,4 +130,23 @@ fn a_replica_makes_a_lost_segment_from_its_entries_whyever_it_copies_a_later_log
 #[test]
 fn a_replica_makes_a_lost_segment_though_it_never_had_the_entry_that_ordered_it() {
     lose_a_segment_that_only_a_lagging_replica_can_make(true, 3, Copies::ForTwoThatRebooted);
+}
+
+#[test]
+fn a_segment_is_not_called_lost_while_a_replica_is_writing_it_from_its_entries() {
+    let (mut cell, id, [a, b, lagging]) = cut_off_at_a_compaction(true, 0);
+    let segment = first_lacked(&cell, a, lagging);
+    cell.slow_segments.insert(lagging);
+    for host in [a, b] {
+        cell.disks.get_mut(&host).unwrap().segments.remove(&segment).unwrap();
+        cell.give(host, Input::SegmentDamaged(segment));
+    }
+    cell.cut_off.clear();
+    cell.run_ms(15_000);
+    let leader = cell.raft_leaders(id)[0];
+    let Ok(Reply::Status(status)) = cell.call(leader, Call::Inspect(id)) else { panic!() };
+    assert!(!status.turns_lost);
+    cell.write_segments();
+    cell.run_ms(5000);
+    assert!(cell.disks.values().all(|disk| disk.segments.contains_key(&segment)));
 }
