@@ -6,12 +6,15 @@ use crate::cell::incarnation::Incarnation;
 use crate::cell::reach::Edges;
 use crate::cell::register::Register;
 use crate::cell::status::{Status, Support};
+use crate::cell::untraced::Untraced;
 use crate::ids::SegmentId;
+use crate::raft::lineage::Lineage;
 use crate::raft::log::{Entry, Image};
 use crate::raft::members::Members;
 use crate::raft::position::Position;
 use crate::recovery::answer::Answer;
 use crate::recovery::damage::Remains;
+use crate::storage::doubt::Loss;
 use crate::storage::late_reports_job::LateReportsJob;
 use ironfield_core_room::ScanResult;
 use ironfield_protocol::format::{Format, FormatError};
@@ -73,6 +76,8 @@ pub enum PeerMessage<'a> {
     },
     /// The edges that reach the sender.
     Edges(Edges),
+    /// The sender's disk has forgotten something, and the receiver may have had the only other copy.
+    Forgot(Loss),
 }
 
 /// A message between two replicas of one group.
@@ -112,9 +117,10 @@ pub enum GroupMessage {
     },
     /// A replica that has no vote, and hears from no leader, asks whether it is still a member.
     Stray,
-    /// The receiver is no member as of this committed entry.
+    /// The receiver is no member as of this committed entry, of a log with this lineage.
     NotAMember {
         at: Position,
+        lineage: Lineage,
     },
     /// This entry is committed. The receiver may have it, and no leader to tell it so.
     Committed(Position),
@@ -229,7 +235,7 @@ pub enum Location {
     At(NodeId),
     /// The sender knows nothing of the group. It lists the hosts that it does know, since the asker
     /// may have just started and not yet know them all.
-    Unknown { hosts: Vec<NodeId>, may_have_held_it: bool },
+    Unknown { hosts: Vec<NodeId>, may_have_held_it: bool, untraced: Untraced },
 }
 
 /// Why a host cannot send a segment.

@@ -6,13 +6,14 @@
 //!
 //! Other scenarios harm any number of disks. No turn may change in them until an order is given.
 
+use crate::census::Census;
 use crate::disk::{Damage, Files};
 use crate::event_queue::ms;
 use crate::fault::Fault;
 use crate::machine::{Machine, node};
 use crate::matchmaker::MatchmakerState;
 use crate::net::MachineState;
-use crate::sim::Sim;
+use crate::sim::{Sim, World};
 use crate::tally;
 use ironfield_core_host::inspect::{Ages, Incarnation, Past, sender_age};
 use ironfield_core_host::{Call, Stored, contents};
@@ -66,8 +67,11 @@ pub struct Losses {
     pub sole_copies: BTreeSet<GroupId>,
     /// The disks that have started with nothing to show that they are old, since the cell was whole.
     pub hidden: Vec<Rollback>,
-    /// Set once no disk knows the cell's founding. It is then founded anew, and knows no earlier key.
+    /// Set once the cell's founding is on no disk but those of `written_off`. The cell is then founded
+    /// anew, and knows no earlier key.
     pub is_cell_erased: bool,
+    /// The hosts that `accept-loss` or `init` has let the cell go on without.
+    pub written_off: BTreeSet<usize>,
     /// Set once `init` has been given. It gives up keys, and no turn.
     pub are_keys_given_up: bool,
     next_orders: Time,
@@ -116,9 +120,7 @@ impl Sim<'_> {
         let is_corruption = damage == Damage::Corruption;
         let before = is_corruption.then(|| entries(&self.machines[at].disk.files));
         self.machines[at].disk.apply_damage(damage, &mut self.world.events.rng);
-        let is_blank = |machine: &Machine| machine.disk.files.founding.is_none();
-        self.world.operator.losses.is_cell_erased |= self.world.scenario.harm == Harm::Anything
-            && self.machines.iter().all(|it| it.is_lost() || is_blank(it));
+        self.note_erasure();
         let Some(before) = before else { return };
         let live = self.machines.iter().filter(|machine| !machine.is_lost());
         let left: BTreeSet<_> = live.flat_map(|machine| entries(&machine.disk.files)).collect();
@@ -129,8 +131,49 @@ impl Sim<'_> {
                     && (entry.is_checkpoint || it.index >= entry.index)
             })
         };
-        let lost = before.difference(&left).filter(|it| !is_compacted(it));
+        // A group that never got beyond its founding has nothing to lose.
+        let has_begun = |group| before.union(&left).any(|it| it.group == group && it.index > 1);
+        let lost = before.difference(&left).filter(|it| !is_compacted(it) && has_begun(it.group));
         self.world.operator.losses.sole_copies.extend(lost.map(|entry| entry.group));
+    }
+
+    pub fn check_turns_said_to_be_lost(&mut self) {
+        while let Some(room) = self.world.oracle.said_to_be_lost.pop() {
+            let census = Census::take(&self.machines[..self.world.scenario.hosts]);
+            let is_true = self.world.scenario.may_lose_data()
+                && self.matchmakers[room]
+                    .id
+                    .is_some_and(|id| census.has_lost_a_segment(id.group()));
+            self.world.oracle.expect(
+                "P3",
+                is_true,
+                || "a client was told that saved turns are lost",
+            );
+        }
+    }
+
+    fn note_erasure(&mut self) {
+        let losses = &mut self.world.operator.losses;
+        let is_out = |it: &Machine| {
+            it.disk.files.founding.is_none() || losses.written_off.contains(&it.index)
+        };
+        let is_erased =
+            self.world.scenario.harm == Harm::Anything && self.machines.iter().all(is_out);
+        losses.is_cell_erased |= is_erased;
+    }
+
+    /// Notes the hosts that this call writes off, if it is such an order.
+    pub fn note_order(&mut self, call: &Call) {
+        let is_named = |machine: &&Machine| match call {
+            Call::AcceptLoss(host) => *host == node(machine.index),
+            Call::Init => machine.is_lost(),
+            _ => false,
+        };
+        let named: Vec<_> = self.machines.iter().filter(is_named).map(|it| it.index).collect();
+        if !named.is_empty() {
+            self.world.operator.losses.written_off.extend(named);
+            self.note_erasure();
+        }
     }
 
     /// Gives the order for each group that has stopped because a sole copy was destroyed.
@@ -208,18 +251,18 @@ impl Sim<'_> {
             }
         }
     }
+}
 
-    /// Whether some disk is old, and no running host can know. The hosts then see what they would
-    /// after a power cut, so the guarantees excuse a turn that changes.
-    pub fn has_an_unwitnessed_rollback(&self) -> bool {
-        let running = self.machines.iter().filter(|it| it.is_running_host(&self.world));
-        let witnesses: Vec<_> =
-            running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
-        self.world.operator.losses.hidden.iter().any(|Rollback { machine, past, forgotten }| {
-            let mut heard = witnesses.iter().filter(|it| self.world.net.reaches(it.0, *machine));
-            !heard.any(|(_, ages)| {
-                forgotten.iter().any(|&it| ages.of(node(*machine)).age_of(it) > past.age_of(it))
-            })
+/// Whether some disk is old, and no running host can know. The hosts then see what they would
+/// after a power cut, so the guarantees excuse a turn that changes.
+pub fn has_an_unwitnessed_rollback(machines: &[Machine], world: &World) -> bool {
+    let running = machines.iter().filter(|it| it.is_running_host(world));
+    let witnesses: Vec<_> =
+        running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
+    world.operator.losses.hidden.iter().any(|Rollback { machine, past, forgotten }| {
+        let mut heard = witnesses.iter().filter(|it| world.net.reaches(it.0, *machine));
+        !heard.any(|(_, ages)| {
+            forgotten.iter().any(|&it| ages.of(node(*machine)).age_of(it) > past.age_of(it))
         })
-    }
+    })
 }

@@ -325,6 +325,21 @@ fn no_delay_holds_for_one_who_comes_after_the_end() {
 }
 
 #[test]
+fn only_those_who_need_a_lost_turn_are_sent_away_and_they_are_told_why() {
+    let mut rig = delayed(1000);
+    rig.hosts[0].ignores = Some(|message| matches!(message, ToHost::Fetch { from: 0, .. }));
+    let [early, late] = [0, 500].map(|turn| rig.spectator(Start::Turn(turn)));
+    rig.wait_ms(200);
+    let feed = rig.hosts[0].feed.unwrap();
+    rig.host_says(0, &ToEdge::TurnsLost { feed, from: 0 });
+    rig.wait_ms(200);
+    let detail = "turns lost: turn 0 is damaged or missing on every disk";
+    let bye = ServerMessage::Bye { why: CloseReason::Unreachable, detail };
+    assert_eq!(rig.clients[early].messages().last(), Some(&bye));
+    assert_eq!(rig.clients[late].bye(), None);
+}
+
+#[test]
 fn the_pages_of_those_who_have_gone_are_not_fetched() {
     let mut rig = Rig::new();
     rig.save_empty(3000);

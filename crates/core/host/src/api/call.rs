@@ -137,6 +137,11 @@ pub enum Refusal {
         "group {0} and its matches have stopped: the latest part of its log may be damaged or gone on every disk that saved it; see `ironfield admin health`"
     )]
     LogLost(GroupId),
+    /// No host knows the group, but it may have been on two disks that forgot together.
+    #[error(
+        "no disk has a trace of group {0}, but two disks that were wiped or restored together may have held it; to give its matches up, run `ironfield admin accept-damage {0}`"
+    )]
+    NoTrace(GroupId),
     #[error(
         "the match has no replay: some of its turns are damaged or missing on every disk that could be read"
     )]
@@ -227,6 +232,9 @@ pub struct GroupView {
     pub recent_elections: u32,
     /// Whether it waits for a part of its log that may be on no disk.
     pub log_lost: bool,
+    /// Set with `log_lost` if two parts of the cell have each gone on after a loss, and the clocks cannot
+    /// tell which order came last. It is a host with the log that `AcceptDamage` would keep.
+    pub rival: Option<NodeId>,
     /// Whether it has gone on after a loss, and cannot learn which of its matches are archived.
     pub waits_for_archive: bool,
     /// On a leader, the matches with turns in a lost segment whose loss no operator has accepted.

@@ -4,9 +4,8 @@
 //! entries are dropped. Each step waits until the one before is on disk.
 
 use crate::context::Context;
-use crate::group::state::State;
+use crate::group::state::{Compacted, State};
 use crate::ids::{BatchNumber, SegmentId, SegmentNumber};
-use crate::interface::{Block, Job};
 use crate::raft::consensus::Consensus;
 use crate::raft::log::Checkpoint;
 use crate::raft::position::Position;
@@ -67,25 +66,27 @@ impl Compaction {
     pub fn begin(
         &mut self,
         at: Position,
-        (number, blocks): (SegmentNumber, Vec<Block>),
+        Compacted { number, blocks, unix_s }: Compacted,
         consensus: &Consensus,
         state: &State,
         format: Format,
         cx: &mut Context,
     ) {
+        let log = consensus.log();
+        let earlier = self.writing.back().map_or(&log.checkpoint, |writing| &writing.checkpoint);
+        let end = |number| earlier.segments.get(&number).copied().unwrap_or(log.before(at.index));
         let checkpoint = Checkpoint {
             at,
             members: consensus.members.clone(),
-            key_group: consensus.log().checkpoint.key_group,
-            segments: state.segments(),
+            lineage: log.lineage_up_to(at.index).checkpointed(unix_s),
+            key_group: log.checkpoint.key_group,
+            segments: state.segments().into_iter().map(|number| (number, end(number))).collect(),
             state: format.tagged(state).into(),
         };
         let bytes = blocks.iter().map(|block| block.turns.len()).sum();
         self.writing.push_back(Writing { number, bytes, written: blocks.is_empty(), checkpoint });
         if !blocks.is_empty() {
-            let id = SegmentId { group: consensus.group, number };
-            cx.segments.begin_store(id);
-            cx.out.job(Job::WriteSegment { id, blocks });
+            cx.segments.write(SegmentId { group: consensus.group, number }, blocks, &mut cx.out);
         }
     }
 
@@ -98,7 +99,8 @@ impl Compaction {
         while let Some(Writing { number, bytes, checkpoint, .. }) =
             self.writing.pop_front_if(|w| w.written)
         {
-            let (index, needed) = (checkpoint.at.index, checkpoint.segments.clone());
+            let (index, needed) =
+                (checkpoint.at.index, checkpoint.segments.keys().copied().collect());
             consensus.log_mut().checkpoint = checkpoint;
             let batch = cx.wal.base(cx.now, consensus.group, consensus.log());
             self.cooling.push_back(Cooling {
@@ -134,6 +136,7 @@ impl Compaction {
 mod tests {
     use super::*;
     use crate::group::command::Command;
+    use crate::interface::{Block, Job};
     use crate::raft::consensus::rig::{GROUP, Rig, at, message};
     use crate::wire::Kind;
     use ironfield_protocol::MatchId;
@@ -166,7 +169,7 @@ mod tests {
             let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
             compaction.begin(
                 at(2, index),
-                (number, blocks),
+                Compacted { number, blocks, unix_s: 0 },
                 &rig.consensus,
                 state,
                 Format::FIRST,
