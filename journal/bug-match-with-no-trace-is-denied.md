@@ -15,7 +15,8 @@ for an order about it.
 ## Fix
 
 A host whose disk has forgotten tells the others. If two do so together, the register records for good that a group may be gone. An id whose
-group no host knows then gets a 503 that names the group, and `accept-damage` for that group turns it into a 404.
+group no host knows then gets a 503 that names the group, and `accept-damage` for that group turns it into a 404. The same is recorded when `init` replaces an
+erased key group.
 
 New hosts do not count: the register keeps an early incarnation of each host, which tells a wiped one from a new one. Nor do disks that are
 replaced one after another, if the cell was whole for a second in between.

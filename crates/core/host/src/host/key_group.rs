@@ -116,6 +116,9 @@ impl Host {
     /// Saves a proposal for a new key group. Returns false if too few hosts are well to hold one.
     fn propose_key_group(&mut self) -> bool {
         let Some((id, mut founders)) = self.plan_group() else { return false };
+        // Whatever erased the key group may have erased others.
+        self.cx.cell.register.untraced.is_possible |=
+            self.cx.cell.register.founding.is_some() && self.may_have_been_erased();
         let cx = &mut self.cx;
         let register = &cx.cell.register;
         founders.incarnations.merge(register.incarnations.iter());

@@ -2,7 +2,7 @@
 
 use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
+use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId};
 
 fn wipe(cell: &mut Cell, host: NodeId) {
     cell.disks.insert(host, Disk::default());
@@ -88,4 +88,17 @@ fn disks_that_are_replaced_one_after_another_leave_no_doubt() {
     }
     cell.run_ms(10_000);
     assert_all_say(&mut cell, MatchId::new(CellId(0), GroupId([1; _]), 1), Refusal::NoSuchMatch);
+}
+
+/// Nobody remembers that anybody ran. But the data directories still name the cell's founding.
+#[test]
+fn a_cell_whose_logs_were_all_erased_denies_no_match_after_init() {
+    let mut cell = Cell::new(3);
+    let (id, hosts) = cell.play();
+    cell.configure = Some(|config| config.founding = Some(FoundingId([1; _])));
+    hosts.into_iter().for_each(|host| wipe(&mut cell, host));
+    cell.run_ms(8000);
+    assert_eq!(cell.call(hosts[0], Call::Init), Ok(Reply::Done));
+    cell.run_ms(8000);
+    assert_all_say(&mut cell, id, Refusal::NoTrace(id.group()));
 }
