@@ -114,7 +114,6 @@ def unended(backend):
 async def empty_cell(nemesis):
     """Ends cell 1's long matches, and repeats `close-cell`. Returns whether its nodes may now be stopped."""
     backend = nemesis.backend
-    nemesis.cell.closing.add(1)
     backend.lives += [backend.spawn(room.end()) for room in unended(backend) if room.name in LONG_MATCHES]
     code, answer = await order(nemesis, "POST", "/v1/cells/1/close", 90)
     left = [room.name for room in unended(backend)]
@@ -124,6 +123,7 @@ async def empty_cell(nemesis):
 
 async def stop_cell(nemesis):
     cell = nemesis.cell
+    cell.closing.add(1)
     nodes = [node for node in cell.nodes if cell.cell_of(node) == 1]
     say(f"  stop {nodes}, and retire their cell")
     note("fault", until=1e9, what="removal", nodes=nodes)
