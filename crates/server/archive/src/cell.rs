@@ -1,7 +1,8 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
 use crate::{
-    Blob, Checksum, Difference, Lookup, Name, Probe, ProbeAnswer, Result, Summary, Whereabouts,
+    Blob, Checksum, Difference, Lookup, Name, Probe, ProbeAnswer, Result, Roster, Summary,
+    Whereabouts,
 };
 use ironfield_core_archive::Keeper;
 use ironfield_protocol::{CellId, NodeId};
@@ -30,6 +31,7 @@ pub trait Cell: Sync {
         &self,
         host: NodeId,
         afresh: bool,
+        roster: Roster,
     ) -> impl Future<Output = Result<Whereabouts>> + Send;
 
     /// [`Store::compare`](crate::Store::compare).

@@ -169,6 +169,20 @@ impl Folder {
         File::open(directory)?.sync_all()
     }
 
+    /// A random number that tells this host's folder from any that it has had before. It is drawn when
+    /// it is first asked for.
+    pub fn id(&self) -> io::Result<u64> {
+        let path = self.private.with_extension("id");
+        if !path.try_exists()? {
+            let new = Blob::Memory(crate::random().to_le_bytes().to_vec().into());
+            // Another thread may have been quicker.
+            self.draft(&new, 0)?.persist_noclobber(&path).ok();
+            File::open(parent_of(&path))?.sync_all()?;
+        }
+        // One that is damaged only seems to be another.
+        Ok(fs::read(&path)?.try_into().map_or(0, u64::from_le_bytes))
+    }
+
     /// Puts `new` in this host's canary file, and returns what was there. If that is not what the
     /// host wrote last, the folder has been emptied or restored while the host was running.
     pub fn swap_canary(&self, new: u64) -> io::Result<Option<u64>> {

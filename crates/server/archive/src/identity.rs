@@ -5,15 +5,19 @@
 //! Hosts ask each other what they find and have recorded. One whose store is not the recorded archive
 //! stores, expires and denies nothing, until that is mended or an operator accepts the move.
 
+mod roster;
 mod verdict;
 
+pub use roster::Roster;
 pub use verdict::Whereabouts;
 
+use crate::folder::Folder;
 use crate::store::{FOLDERS, Standing};
 use crate::{Archive, Blob, Cell, Lookup, Result, Store, blocking, checksum};
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
+use roster::History;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -21,6 +25,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 use verdict::{Record, Setting, Verdict, judge};
 
@@ -46,6 +51,8 @@ pub struct Home {
 pub struct Identity {
     home: Home,
     state: Mutex<State>,
+    /// Begins the next round at once.
+    pub wake: Notify,
 }
 
 /// The contents of the record's file.
@@ -54,12 +61,16 @@ struct Saved {
     #[serde(flatten)]
     record: Record,
     right_at: Option<u64>,
+    #[serde(default)]
+    roster: Roster,
 }
 
 struct State {
     own: Whereabouts,
     /// What the data directory has.
     saved: Option<Saved>,
+    /// The roster, with what has yet to be saved.
+    roster: Roster,
     /// How long each host would keep replays, when it last answered.
     retentions: BTreeMap<NodeId, Option<Duration>>,
     problem: Option<String>,
@@ -74,10 +85,19 @@ impl Identity {
         let saved: Option<Saved> = saved.and_then(|file| checksum::decode_checked(&file));
         let (record, right_at) = saved.clone().map(|it| (it.record, it.right_at)).unzip();
         let (place, right_at) = (store.place_name.clone(), right_at.flatten());
-        let own = Whereabouts { place, mark: Lookup::Unreadable, record, right_at, retention };
+        let roster = saved.as_ref().map(|it| it.roster.clone()).unwrap_or_default();
+        let own = Whereabouts {
+            place,
+            mark: Lookup::Unreadable,
+            record,
+            right_at,
+            retention,
+            history: History::Unwitnessed,
+            roster: roster.clone(),
+        };
         let problem = Some("is checking that its archive is the cell's".into());
-        let state = State { own, saved, retentions: BTreeMap::new(), problem };
-        Identity { home, state: Mutex::new(state) }
+        let state = State { own, saved, roster, retentions: BTreeMap::new(), problem };
+        Identity { home, state: Mutex::new(state), wake: Notify::new() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -112,16 +132,34 @@ impl Identity {
 
 impl Archive {
     /// Where this host keeps the archive. A bucket charges for each request, so its mark is read again
-    /// only if that is asked for.
-    pub async fn whereabouts(&self, afresh: bool) -> Whereabouts {
+    /// only if that is asked for. `roster` is the asker's.
+    pub async fn whereabouts(&self, afresh: bool, roster: &Roster) -> Whereabouts {
+        if self.identity.state().roster.merge(roster) {
+            self.identity.wake.notify_one();
+        }
         if afresh || self.store.is_folder() {
-            let mark = match timeout(MARK_TIMEOUT, self.store.read_mark()).await {
-                Ok(Ok(mark)) => mark.map_or(Lookup::Absent, Lookup::Found),
-                _ => Lookup::Unreadable,
-            };
-            self.identity.state().own.mark = mark;
+            self.look_at_store().await;
         }
         self.identity.state().own.clone()
+    }
+
+    async fn look_at_store(&self) {
+        let look = async {
+            let mark = self.store.read_mark().await?;
+            let needs_id = mark.is_none() && self.store.is_folder();
+            let id = if needs_id { self.store.in_folder(Folder::id).await.ok() } else { None };
+            anyhow::Ok((mark, id))
+        };
+        let found = timeout(MARK_TIMEOUT, look).await;
+        let State { own, roster, .. } = &mut *self.identity.state();
+        let Ok(Ok((mark, id))) = found else { return own.mark = Lookup::Unreadable };
+        own.mark = mark.map_or(Lookup::Absent, Lookup::Found);
+        if self.store.is_folder() && roster.note(self.store.host, id) {
+            self.identity.wake.notify_one();
+        }
+        if matches!(own.history, History::New(_)) && roster.only_folder(self.store.host).is_none() {
+            own.history = History::Used;
+        }
     }
 
     pub(crate) async fn keep_identifying(&self, cell: &impl Cell) {
@@ -133,24 +171,31 @@ impl Archive {
                 gap = DOUBT_GAP_MAX.min(gap * 5 / 4);
             } else {
                 gap = DOUBT_GAP_MIN;
-                timeout(ROUND_GAP, self.monitor.folder_replaced.notified()).await.ok();
+                timeout(ROUND_GAP, self.identity.wake.notified()).await.ok();
             }
         }
     }
 
     async fn identify(&self, cell: &impl Cell) {
+        let roster = &self.identity.state().roster.clone();
         let ask = async |host| {
-            Some((host, timeout(ANSWER_TIMEOUT, cell.whereabouts(host, false)).await.ok()?.ok()?))
+            let answer = timeout(ANSWER_TIMEOUT, cell.whereabouts(host, false, roster.clone()));
+            Some((host, answer.await.ok()?.ok()?))
         };
         let others = cell.keepers().into_iter().map(|it| it.id).filter(|&id| id != cell.me());
-        let (_, others) = tokio::join!(self.whereabouts(true), join_all(others.map(ask)));
+        let (_, others) = tokio::join!(self.look_at_store(), join_all(others.map(ask)));
         let mut hosts: BTreeMap<_, _> = others.into_iter().flatten().collect();
         let verdict = {
             let mut state = self.identity.state();
+            for (&host, answer) in &hosts {
+                state.roster.hear(cell.me(), host, &answer.roster);
+            }
+            state.own.history = state.roster.history(cell.me(), cell.keepers());
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
             let (record, verdict) = judge(&state.own, &all, &self.setting(cell));
+            state.roster.begin_move(record.as_ref().map_or(0, |record| record.moves));
             state.own.record = record;
             self.heed(&mut state, &verdict, &all);
             verdict
@@ -187,8 +232,9 @@ impl Archive {
                 return;
             }
             Verdict::Unfilled => {
-                (*standing, state.problem) =
-                    (Standing::Filling { was_right: state.own.right_at.is_some() }, None);
+                let only_id =
+                    if let History::New(id) = state.own.history { Some(id) } else { None };
+                (*standing, state.problem) = (Standing::Filling { only_id }, None);
                 return;
             }
             // An outage changes nothing of what was known.
@@ -196,6 +242,7 @@ impl Archive {
             // A bucket that is down for all makes no host harder to spare.
             Verdict::Unknown if !is_any_in_reach && !self.store.is_folder() => None,
             Verdict::Unknown => Some("cannot read its archive".into()),
+            Verdict::Unwitnessed => Some("waits for other hosts to record its empty folder".into()),
             Verdict::Unmarked => Some("has yet to mark its archive as the cell's".into()),
             Verdict::Wrong(why) => Some(format!(
                 "{why}. Until `--archive` is right, or `ironfield admin accept-archive` is run, it \
@@ -217,14 +264,19 @@ impl Archive {
     async fn save_record(&self) -> Result<()> {
         let record = {
             let state = self.identity.state();
-            let saved = |record| Saved { record, right_at: state.own.right_at };
+            let saved = |record| Saved {
+                record,
+                right_at: state.own.right_at,
+                roster: state.roster.clone(),
+            };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
         };
         let Some(record) = record else { return Ok(()) };
         let file = checksum::with_checksum(&serde_json::to_vec(&record)?);
         let data = self.identity.home.data.clone();
         blocking(move || save(&data, &file)).await?;
-        self.identity.state().saved = Some(record);
+        let mut state = self.identity.state();
+        (state.own.roster, state.saved) = (record.roster.clone(), Some(record));
         Ok(())
     }
 
@@ -232,7 +284,8 @@ impl Archive {
     /// Returns false if it is that already.
     pub async fn accept_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<bool> {
         let survey = async || {
-            let answers = join_all(hosts.iter().map(|&host| cell.whereabouts(host, true))).await;
+            let ask = |&host| cell.whereabouts(host, true, Roster::default());
+            let answers = join_all(hosts.iter().map(ask)).await;
             let mut all = Vec::new();
             for (&host, answer) in hosts.iter().zip(answers) {
                 let Ok(answer) = answer else { bail!("host {host} does not answer") };
@@ -262,7 +315,12 @@ impl Archive {
         let is_shared = all.iter().all(|host| host.mark == Lookup::Found(mark.clone()));
         ensure!(place == FOLDERS || is_shared, "the hosts find different archives at {place}");
         let moves = all.iter().filter_map(|host| Some(host.record.as_ref()?.moves + 1)).max();
-        self.identity.state().own.record = Some(Record { moves: moves.unwrap_or(1), place, mark });
+        let moves = moves.unwrap_or(1);
+        {
+            let mut state = self.identity.state();
+            state.own.record = Some(Record { moves, place, mark });
+            state.roster.begin_move(moves);
+        }
         self.save_record().await?;
         Ok(true)
     }

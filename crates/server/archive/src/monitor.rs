@@ -144,7 +144,6 @@ pub struct Monitor {
     state: Mutex<State>,
     /// Begins the next round at once.
     wake: Notify,
-    pub folder_replaced: Notify,
 }
 
 impl Default for Monitor {
@@ -163,7 +162,7 @@ impl Default for Monitor {
             scrub_failure: None,
             check_failure: None,
         };
-        Monitor { state: Mutex::new(state), wake: Notify::new(), folder_replaced: Notify::new() }
+        Monitor { state: Mutex::new(state), wake: Notify::new() }
     }
 }
 
@@ -384,7 +383,7 @@ impl Archive {
                         );
                         state.epoch = crate::random();
                         self.monitor.wake.notify_one();
-                        self.monitor.folder_replaced.notify_one();
+                        self.identity.wake.notify_one();
                     }
                 }
                 Err(error) => self.monitor.state().folder_failure = Some(format!("{error:#}")),

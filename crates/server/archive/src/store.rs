@@ -39,9 +39,10 @@ pub enum Standing {
     /// It is, for as long as it has this mark.
     Confirmed(String),
     /// It is a folder that the others are filling. It takes objects, and cannot yet say what exists.
-    /// Unless it has been right before, it has lost nothing, so its list of the feed hides nothing.
     Filling {
-        was_right: bool,
+        /// Its id, if the host is known never to have had another folder. It has then lost nothing, so
+        /// its list of the feed hides nothing.
+        only_id: Option<u64>,
     },
     Doubted,
 }
@@ -64,6 +65,7 @@ pub struct Store {
     pub(crate) place_name: String,
     standing: Mutex<Standing>,
     pub(crate) cell: CellId,
+    pub(crate) host: NodeId,
     scratch: PathBuf,
     /// The free space that objects on their way must leave there.
     pub reserve_bytes: u64,
@@ -99,6 +101,7 @@ impl Store {
             place_name,
             standing,
             cell,
+            host,
             scratch,
             reserve_bytes: 0,
             faults,
@@ -312,16 +315,14 @@ impl Store {
 
     /// The streams of a cell's feed, in order.
     pub async fn streams(&self, cell: CellId) -> Result<Vec<u64>> {
-        ensure!(
-            *self.standing() != Standing::Filling { was_right: true },
-            "this folder is still being filled"
-        );
-        let is_new = *self.standing() == Standing::Filling { was_right: false };
         let streams = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
-        ensure!(
-            !streams.is_empty() || is_new || self.is_in_place().await?,
-            "the archive is not in its place"
-        );
+        let standing = self.standing().clone();
+        if let Standing::Filling { only_id } = standing {
+            let is_whole = only_id == Some(self.in_folder(Folder::id).await?);
+            ensure!(is_whole, "this folder is still being filled");
+        } else if streams.is_empty() || self.is_folder() {
+            ensure!(self.is_in_place().await?, "the archive is not in its place");
+        }
         Ok(streams)
     }
 

@@ -6,7 +6,8 @@ use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Checksum, Difference, Keeper, Lookup, Name, ProbeAnswer, Summary, Whereabouts,
+    Blob, Cell, Checksum, Difference, Keeper, Lookup, Name, ProbeAnswer, Roster, Summary,
+    Whereabouts,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,8 +43,13 @@ impl Cell for Node {
         Ok(self.call(&self.keeper(host)?, &Probe(probe)).await?)
     }
 
-    async fn whereabouts(&self, host: NodeId, afresh: bool) -> anyhow::Result<Whereabouts> {
-        Ok(self.call(&self.keeper(host)?, &Locate { afresh }).await?)
+    async fn whereabouts(
+        &self,
+        host: NodeId,
+        afresh: bool,
+        roster: Roster,
+    ) -> anyhow::Result<Whereabouts> {
+        Ok(self.call(&self.keeper(host)?, &Locate { afresh, roster }).await?)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
@@ -108,6 +114,7 @@ impl Rpc for Probe {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Locate {
     afresh: bool,
+    roster: Roster,
 }
 
 impl Rpc for Locate {
@@ -115,7 +122,7 @@ impl Rpc for Locate {
     type Response = Whereabouts;
 
     async fn handle(self, node: &Node) -> Result<Whereabouts> {
-        Ok(node.host()?.archive.whereabouts(self.afresh).await)
+        Ok(node.host()?.archive.whereabouts(self.afresh, &self.roster).await)
     }
 }
 

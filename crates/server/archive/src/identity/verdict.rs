@@ -1,7 +1,9 @@
 //! Whether a host's store is its cell's archive, given what every host that answers has found.
 
+use super::roster::{History, Roster};
 use crate::store::FOLDERS;
 use crate::{COPIES_NEEDED, Lookup};
+use ironfield_core_archive::COPIES_WANTED;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -23,6 +25,9 @@ pub struct Whereabouts {
     /// The record's count of moves when this host last found its own store right.
     pub(super) right_at: Option<u64>,
     pub(super) retention: Option<Duration>,
+    pub(super) history: History,
+    /// The roster that it has on its disk.
+    pub(super) roster: Roster,
 }
 
 impl Whereabouts {
@@ -38,6 +43,8 @@ pub enum Verdict {
     Unmarked,
     /// It is an empty folder, and is to be marked once the others have filled it.
     Unfilled,
+    /// It is an empty folder, and takes nothing until other hosts have recorded it.
+    Unwitnessed,
     /// Its mark cannot be read.
     Unknown,
     /// The reason is the end of a sentence that begins "Host 1".
@@ -77,16 +84,28 @@ pub fn judge(
         Lookup::Unreadable => Verdict::Unknown,
         // An empty folder is filled from the others, but only if one of them is the real thing.
         Lookup::Absent if place == FOLDERS && all.iter().any(|it| it.finds(FOLDERS, FOLDERS)) => {
-            // One that has been right may only be unmounted, and two may have every copy of an object.
-            let empty = all.iter().filter(|host| host.mark == Lookup::Absent).count();
-            match own.right_at == Some(record.moves) && empty >= COPIES_NEEDED {
-                true => Verdict::Wrong("finds its folder empty, and so does another host".into()),
-                false => Verdict::Unfilled,
-            }
+            judge_empty(own, all, record)
         }
         _ => Verdict::Wrong(format!("does not find the cell's archive in the {}", kind(place))),
     };
     (Some(record.clone()), verdict)
+}
+
+/// Whether an empty folder is to be filled. It is not while the folders that are empty may only be
+/// unmounted, and may have every copy of an object.
+fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verdict {
+    let empty = || all.iter().filter(|host| host.mark == Lookup::Absent).map(|host| host.history);
+    let may_have_lost = empty().filter(|it| !matches!(it, History::New(_))).count();
+    // Two hosts that have lost their data directories too are taken for wiped.
+    let is_unmounted = own.right_at == Some(record.moves) && may_have_lost >= COPIES_NEEDED;
+    let are_too_many = empty().filter(|&it| it == History::Used).count() >= COPIES_WANTED;
+    match own.history {
+        History::Unwitnessed => Verdict::Unwitnessed,
+        History::Used if is_unmounted || are_too_many => {
+            Verdict::Wrong("finds its folder empty, and so does another host".into())
+        }
+        _ => Verdict::Unfilled,
+    }
 }
 
 /// A new cell takes the archive that most of its hosts find, so that one slip decides nothing. Hosts
@@ -123,7 +142,16 @@ mod tests {
 
     fn host(place: &str, mark: Option<&str>, record: Option<Record>) -> Whereabouts {
         let mark = mark.map_or(Lookup::Absent, |mark| Lookup::Found(mark.into()));
-        Whereabouts { place: place.into(), mark, record, right_at: Some(0), retention: None }
+        let (history, roster) = (History::Used, Roster::default());
+        Whereabouts {
+            place: place.into(),
+            mark,
+            record,
+            right_at: Some(0),
+            retention: None,
+            history,
+            roster,
+        }
     }
 
     fn record(moves: u64, place: &str, mark: &str) -> Option<Record> {
@@ -165,13 +193,14 @@ mod tests {
         assert_eq!(verdicts(hosts), [true, false, false, false]);
     }
 
-    /// A known bug: see `journal/bug-a-wiped-host-passes-for-a-new-one.md`.
     #[test]
-    #[should_panic(expected = "the new host has lost nothing")]
     fn a_new_host_does_not_keep_one_emptied_folder_from_being_filled() {
         let at = |mark| host(FOLDERS, mark, record(0, FOLDERS, FOLDERS));
-        let (whole, emptied, new) =
-            (at(Some(FOLDERS)), at(None), Whereabouts { right_at: None, ..at(None) });
+        let (whole, emptied, new) = (
+            at(Some(FOLDERS)),
+            at(None),
+            Whereabouts { right_at: None, history: History::New(7), ..at(None) },
+        );
         let setting = Setting { cluster: "us", is_founded: true, hosts: 3 };
         assert_ne!(judge(&emptied, &[&whole, &emptied, &emptied], &setting).1, Verdict::Unfilled);
         let (_, verdict) = judge(&emptied, &[&whole, &emptied, &new], &setting);

@@ -7,7 +7,7 @@ use ironfield_protocol::api::FeedPage;
 use std::fs;
 
 /// Reads on until a page is empty, and returns the cursor. `None` if the feed says to wait.
-fn catch_up(lab: &Lab, mut cursor: String) -> Option<String> {
+pub fn catch_up(lab: &Lab, mut cursor: String) -> Option<String> {
     loop {
         let page: FeedPage = lab.api(1).try_get(&format!("/v1/feed?cursor={cursor}"))?;
         if page.events.is_empty() {

@@ -31,4 +31,5 @@ mod shares;
 mod sick_disks;
 mod stolen_keys;
 mod upgrades;
+mod wiped_hosts;
 mod write_once;

@@ -1,0 +1,139 @@
+//! Tells a new host's empty folder, which has lost nothing, from one that has been wiped.
+//!
+//! A wiped host does not know that it was wiped, so the others must. A folder with no mark has a random
+//! id, and every host records the ids that it hears of. A host is new for as long as it has had one id
+//! and no mark. It takes no object until enough others have recorded it, and passes for new only once
+//! so many have that one of them would be among those.
+
+use ironfield_core_archive::{Keeper, with_failure_domains};
+use ironfield_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What is known of each host's folders, since the archive last moved.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    /// The record's count of moves. A move accepts whatever the folders had lost before it.
+    moves: u64,
+    /// The id of each host's only folder, or `None` once it has had a mark or a second folder.
+    folders: BTreeMap<NodeId, Option<u64>>,
+    /// The hosts that have saved a roster with this host in it.
+    witnesses: BTreeSet<NodeId>,
+}
+
+/// What a host may have lost, if its folder has no mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum History {
+    /// Too few hosts have recorded it, so nobody might know if it were wiped later.
+    Unwitnessed,
+    /// The hosts that could know of an earlier folder are silent.
+    Unsure,
+    /// It has never had another folder than the one with this id.
+    New(u64),
+    /// It has had another folder.
+    Used,
+}
+
+impl Roster {
+    pub fn begin_move(&mut self, moves: u64) {
+        if moves > self.moves {
+            *self = Roster { moves, ..Roster::default() };
+        }
+    }
+
+    /// Notes a folder of `host`, by its id unless it has a mark or no id. Returns whether that is news.
+    pub fn note(&mut self, host: NodeId, folder: Option<u64>) -> bool {
+        let known = self.folders.get(&host).copied();
+        let merged = folder.filter(|_| known.is_none_or(|known| known == folder));
+        self.folders.insert(host, merged);
+        known != Some(merged)
+    }
+
+    /// Takes in another host's roster. Returns whether it had news.
+    pub fn merge(&mut self, other: &Roster) -> bool {
+        self.begin_move(other.moves);
+        other.moves == self.moves
+            && other
+                .folders
+                .iter()
+                .fold(false, |is_news, (&host, &it)| is_news | self.note(host, it))
+    }
+
+    /// Takes in the roster that `host` has on its disk.
+    pub fn hear(&mut self, me: NodeId, host: NodeId, saved: &Roster) {
+        self.merge(saved);
+        if saved.moves == self.moves && saved.folders.contains_key(&me) {
+            self.witnesses.insert(host);
+        }
+    }
+
+    /// The id of the only folder that `host` has had, as far as is known here.
+    pub fn only_folder(&self, host: NodeId) -> Option<u64> {
+        *self.folders.get(&host)?
+    }
+
+    pub fn history(&self, me: NodeId, keepers: Vec<Keeper>) -> History {
+        let others = with_failure_domains(keepers);
+        let machines = |is_wanted: &dyn Fn(&Keeper) -> bool| {
+            let wanted = others.iter().filter(|it| it.id != me && is_wanted(it));
+            BTreeSet::from_iter(wanted.map(|it| &it.machine)).len()
+        };
+        // With two, a host can both join and pass for new while one machine is down. A cell of three
+        // can have only one of those, and must go on archiving.
+        let needed = if machines(&|it| !it.is_leaving) > 2 { 2 } else { 1 };
+        match self.only_folder(me) {
+            _ if machines(&|it| self.witnesses.contains(&it.id)) < needed => History::Unwitnessed,
+            None => History::Used,
+            Some(_) if machines(&|it| !self.witnesses.contains(&it.id)) >= needed => {
+                History::Unsure
+            }
+            Some(id) => History::New(id),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Host 1 of so many has the folder 7, and hears hosts 2, 3 and so on, which had saved these of it.
+    fn history(hosts: u32, known: &[Option<u64>]) -> History {
+        let (me, mut own) = (NodeId(1), Roster::default());
+        own.note(me, Some(7));
+        for (host, &folder) in (2..).zip(known) {
+            let mut saved = Roster::default();
+            saved.note(me, folder);
+            own.hear(me, NodeId(host), &saved);
+        }
+        let keeper = |id| Keeper {
+            id: NodeId(id),
+            machine: id.to_string(),
+            is_suspect: false,
+            is_leaving: false,
+        };
+        own.history(me, (1..=hosts).map(keeper).collect())
+    }
+
+    #[test]
+    fn a_host_passes_for_new_only_if_one_of_any_earlier_witnesses_would_have_been_heard() {
+        let (same, other, marked) = (Some(7), Some(8), None);
+        assert_eq!(history(3, &[]), History::Unwitnessed);
+        assert_eq!(history(3, &[same]), History::Unsure);
+        assert_eq!(history(3, &[same, same]), History::New(7));
+        assert_eq!(history(4, &[same]), History::Unwitnessed);
+        assert_eq!(history(4, &[same, same]), History::New(7));
+        assert_eq!(history(5, &[same, same]), History::Unsure);
+        assert_eq!(history(4, &[same, other]), History::Used);
+        assert_eq!(history(4, &[marked, same, same]), History::Used);
+    }
+
+    #[test]
+    fn a_move_forgets_the_folders_from_before_it() {
+        let (mut before, mut after) = (Roster::default(), Roster::default());
+        before.note(NodeId(1), None);
+        after.begin_move(1);
+        after.note(NodeId(1), Some(7));
+        assert!(!after.merge(&before) && before.merge(&after));
+        assert_eq!(before, after);
+    }
+}
