@@ -58,10 +58,15 @@ impl Rpc for AdminCommand {
                 }
                 ensure_stopped(node, id).await?;
                 node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await?;
+                node.host()?.archive.write_off(&[id]);
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
             AdminCommand::AcceptDamage { group, as_of } => {
+                let groups = Evidence::gather(node).await.groups();
                 node.command_hosts(Call::AcceptDamage(group), as_of, None).await?;
+                if let Some(group) = groups.iter().find(|it| it.id == group) {
+                    node.accept_wiped_folders(&group.replicas).await?;
+                }
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
             AdminCommand::AcceptArchive => node.accept_archive().await?,
@@ -142,7 +147,9 @@ async fn init(node: &Node) -> Result<()> {
     let heard = overview.hosts.iter().filter(|host| host.heard).map(|host| host.id);
     let founder = node.own_member(heard.fold(node.info.id, NodeId::min))?;
     match node.call(&founder, &AtCore(Call::Init)).await? {
-        Ok(_) => Ok(()),
+        Ok(_) => {
+            node.accept_wiped_folders(&Vec::from_iter(overview.hosts.iter().map(|it| it.id))).await
+        }
         Err(Refusal::NoEffect(why) | Refusal::Invalid(why)) => Err(nothing_changed(why)),
         Err(refusal) => Err(refusal.into()),
     }

@@ -11,8 +11,8 @@ use ironfield_protocol::{CellId, NodeId};
 pub trait Cell: Sync {
     fn me(&self) -> NodeId;
 
-    /// Whether this host has learnt that its cell has been founded.
-    fn is_founded(&self) -> bool;
+    /// Whether `host`, which may be this one, is known to have learnt that the cell has been founded.
+    fn has_joined(&self, host: NodeId) -> bool;
 
     /// Every host of the cell, this one included, whether or not it is up.
     fn keepers(&self) -> Vec<Keeper>;

@@ -194,14 +194,14 @@ impl Archive {
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
-            let (record, verdict) = judge(&state.own, &all, &self.setting(cell));
+            let (record, verdict) = judge(&state.own, &all, &self.setting(cell, &state));
             state.roster.begin_move(record.as_ref().map_or(0, |record| record.moves));
             state.own.record = record;
             self.heed(&mut state, &verdict, &all);
             verdict
         };
         if verdict == Verdict::Unmarked
-            || verdict == Verdict::Unfilled && self.monitor.is_filled(cell)
+            || verdict == Verdict::Unfilled && self.may_mark(cell, &hosts)
         {
             // Another host may be quicker. The next round shows how it went.
             timeout(MARK_TIMEOUT, self.store.write_mark(self.new_mark())).await.ok();
@@ -211,16 +211,50 @@ impl Archive {
         }
     }
 
-    fn setting(&self, cell: &impl Cell) -> Setting<'_> {
-        let hosts = cell.keepers().iter().filter(|keeper| !keeper.is_leaving).count();
-        Setting { cluster: &self.identity.home.cluster, is_founded: cell.is_founded(), hosts }
+    /// Whether the folder has been filled. What a lost folder had may now be only on a silent host, even
+    /// one that has been given up.
+    fn may_mark(&self, cell: &impl Cell, heard: &BTreeMap<NodeId, Whereabouts>) -> bool {
+        let (keepers, is_filled) = (cell.keepers(), self.monitor.is_filled(cell));
+        let State { own, roster, .. } = &*self.identity.state();
+        let is_accounted_for = |host| heard.contains_key(&host) || roster.is_written_off(host);
+        is_filled
+            && (own.history != History::Used || keepers.iter().all(|it| is_accounted_for(it.id)))
+    }
+
+    /// Takes an operator's word that the folders which these hosts have lost are gone for good.
+    pub fn write_off(&self, hosts: &[NodeId]) {
+        hosts.iter().for_each(|&host| self.identity.state().roster.write_off(host));
+        self.identity.wake.notify_one();
+    }
+
+    /// Those of `hosts` whose folders have no mark, and whose data directories remember none.
+    pub async fn wiped_among(&self, cell: &impl Cell, hosts: &[NodeId]) -> Vec<NodeId> {
+        let if_wiped = async |&host| {
+            let answer = timeout(ANSWER_TIMEOUT, cell.whereabouts(host, false, Roster::default()));
+            let Whereabouts { place, mark, right_at, .. } = answer.await.ok()?.ok()?;
+            (place == FOLDERS && mark == Lookup::Absent && right_at.is_none()).then_some(host)
+        };
+        join_all(hosts.iter().map(if_wiped)).await.into_iter().flatten().collect()
+    }
+
+    fn setting(&self, cell: &impl Cell, state: &State) -> Setting<'_> {
+        let hosts = cell.keepers().into_iter().filter(|keeper| !keeper.is_leaving);
+        let hosts = Vec::from_iter(hosts.map(|keeper| keeper.id));
+        let is_unheard =
+            |host: &NodeId| cell.has_joined(*host) && !state.retentions.contains_key(host);
+        Setting {
+            cluster: &self.identity.home.cluster,
+            is_founded: cell.has_joined(cell.me()),
+            hosts: hosts.len(),
+            unheard: hosts.into_iter().find(is_unheard),
+        }
     }
 
     fn heed(&self, state: &mut State, verdict: &Verdict, all: &[&Whereabouts]) {
         let is_any_in_reach = all.iter().any(|host| host.mark != Lookup::Unreadable);
         let mut standing = self.store.standing();
         let recorded = state.own.record.as_ref().map(|it| Standing::Confirmed(it.mark.clone()));
-        let is_let_in = matches!(verdict, Verdict::Right | Verdict::Unfilled);
+        let is_let_in = matches!(verdict, Verdict::Right | Verdict::Unfilled | Verdict::Wiped);
         if is_let_in && *standing == Standing::Doubted && self.store.is_folder() {
             // The folder has been compared with no other meanwhile.
             self.monitor.renew_epoch();
@@ -235,6 +269,14 @@ impl Archive {
                 let only_id =
                     if let History::New(id) = state.own.history { Some(id) } else { None };
                 (*standing, state.problem) = (Standing::Filling { only_id }, None);
+                return;
+            }
+            Verdict::Wiped => {
+                let problem = "has lost its archive folder, and so has another host. They may have had \
+                               the only copies of some matches. Bring a disk back, or run \
+                               `ironfield admin accept-archive`";
+                (*standing, state.problem) =
+                    (Standing::Filling { only_id: None }, Some(problem.into()));
                 return;
             }
             // An outage changes nothing of what was known.
@@ -300,9 +342,13 @@ impl Archive {
             }
             Ok(all)
         };
-        let (all, setting) = (survey().await?, self.setting(cell));
+        let all = survey().await?;
+        let setting = self.setting(cell, &self.identity.state());
         let all: Vec<_> = all.iter().collect();
-        if !all.iter().any(|host| matches!(judge(host, &all, &setting).1, Verdict::Wrong(_))) {
+        if !all
+            .iter()
+            .any(|host| matches!(judge(host, &all, &setting).1, Verdict::Wrong(_) | Verdict::Wiped))
+        {
             return Ok(false);
         }
         if all.iter().all(|host| host.mark == Lookup::Absent) {

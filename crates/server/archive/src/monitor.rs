@@ -229,7 +229,7 @@ impl Archive {
         }
         let hosts = cell.keepers();
         let unmarked = matches!(*self.store.standing(), Standing::Filling { .. });
-        let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's".into());
+        let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's, and waits for any silent host whose loss is not accepted".into());
         let damaged = self.store.damaged().clone();
         let Some(&first) = damaged.first() else {
             return self.monitor.state().problem(&hosts).or(unmarked);

@@ -4,6 +4,8 @@ use super::failed;
 use crate::admin::nothing_changed;
 use crate::rpc::Rpc;
 use crate::{Node, Result};
+use ironfield_protocol::NodeId;
+use ironfield_server_archive::COPIES_NEEDED;
 use serde::{Deserialize, Serialize};
 
 impl Node {
@@ -25,6 +27,17 @@ impl Node {
                 "the archive has not moved, and nothing is known to be missing",
             )),
         }
+    }
+
+    /// An operator has had these hosts go on without what their disks have lost. If two of them have lost
+    /// their folders with those disks, that need not be accepted a second time.
+    pub(crate) async fn accept_wiped_folders(&self, hosts: &[NodeId]) -> Result<()> {
+        let archive = &self.host()?.archive;
+        let wiped = archive.wiped_among(self, hosts).await;
+        if wiped.len() >= COPIES_NEEDED {
+            archive.write_off(&wiped);
+        }
+        Ok(())
     }
 }
 

@@ -16,8 +16,8 @@ impl Cell for Node {
         self.info.id
     }
 
-    fn is_founded(&self) -> bool {
-        self.membership.view().me().founding.is_some()
+    fn has_joined(&self, host: NodeId) -> bool {
+        self.membership.view().entry(host).is_some_and(|entry| entry.founding.is_some())
     }
 
     fn keepers(&self) -> Vec<Keeper> {

@@ -15,10 +15,19 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Roster {
     /// The record's count of moves. A move accepts whatever the folders had lost before it.
     moves: u64,
-    /// The id of each host's only folder, or `None` once it has had a mark or a second folder.
-    folders: BTreeMap<NodeId, Option<u64>>,
+    /// Each host's folders since it was last written off, and how often that has happened.
+    folders: BTreeMap<NodeId, (u64, Folders)>,
     /// The hosts that have saved a roster with this host in it.
     witnesses: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Folders {
+    #[default]
+    None,
+    /// One, with this id and no mark.
+    Only(u64),
+    Used,
 }
 
 /// What a host may have lost, if its folder has no mark.
@@ -43,10 +52,32 @@ impl Roster {
 
     /// Notes a folder of `host`, by its id unless it has a mark or no id. Returns whether that is news.
     pub fn note(&mut self, host: NodeId, folder: Option<u64>) -> bool {
-        let known = self.folders.get(&host).copied();
-        let merged = folder.filter(|_| known.is_none_or(|known| known == folder));
+        self.add(host, (self.of(host).0, folder.map_or(Folders::Used, Folders::Only)))
+    }
+
+    /// Notes an operator's word that the folders which `host` has lost are gone for good.
+    pub fn write_off(&mut self, host: NodeId) {
+        self.add(host, (self.of(host).0.saturating_add(1), Folders::None));
+    }
+
+    pub fn is_written_off(&self, host: NodeId) -> bool {
+        matches!(self.of(host), (1.., Folders::None))
+    }
+
+    fn of(&self, host: NodeId) -> (u64, Folders) {
+        self.folders.get(&host).copied().unwrap_or_default()
+    }
+
+    fn add(&mut self, host: NodeId, heard: (u64, Folders)) -> bool {
+        let known = self.of(host);
+        let merged = match (known.1, heard.1) {
+            _ if heard.0 != known.0 => std::cmp::max_by_key(known, heard, |it| it.0),
+            (Folders::None, _) => heard,
+            (_, Folders::None) => known,
+            (one, other) => (known.0, if one == other { one } else { Folders::Used }),
+        };
         self.folders.insert(host, merged);
-        known != Some(merged)
+        merged != known
     }
 
     /// Takes in another host's roster. Returns whether it had news.
@@ -56,20 +87,20 @@ impl Roster {
             && other
                 .folders
                 .iter()
-                .fold(false, |is_news, (&host, &it)| is_news | self.note(host, it))
+                .fold(false, |is_news, (&host, &it)| is_news | self.add(host, it))
     }
 
     /// Takes in the roster that `host` has on its disk.
     pub fn hear(&mut self, me: NodeId, host: NodeId, saved: &Roster) {
         self.merge(saved);
-        if saved.moves == self.moves && saved.folders.contains_key(&me) {
+        if saved.moves == self.moves && saved.of(me).1 != Folders::None {
             self.witnesses.insert(host);
         }
     }
 
     /// The id of the only folder that `host` has had, as far as is known here.
     pub fn only_folder(&self, host: NodeId) -> Option<u64> {
-        *self.folders.get(&host)?
+        if let Folders::Only(id) = self.of(host).1 { Some(id) } else { None }
     }
 
     pub fn history(&self, me: NodeId, keepers: Vec<Keeper>) -> History {
@@ -125,6 +156,16 @@ mod tests {
         assert_eq!(history(5, &[same, same]), History::Unsure);
         assert_eq!(history(4, &[same, other]), History::Used);
         assert_eq!(history(4, &[marked, same, same]), History::Used);
+    }
+
+    #[test]
+    fn a_host_that_is_written_off_may_be_new_once_more() {
+        let (host, mut own, mut other) = (NodeId(1), Roster::default(), Roster::default());
+        own.note(host, None);
+        other.write_off(host);
+        assert!(!other.merge(&own) && own.merge(&other) && own.is_written_off(host));
+        own.note(host, Some(7));
+        assert!(!own.merge(&other) && own.only_folder(host) == Some(7));
     }
 
     #[test]

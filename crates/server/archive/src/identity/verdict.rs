@@ -3,7 +3,7 @@
 use super::roster::{History, Roster};
 use crate::store::FOLDERS;
 use crate::{COPIES_NEEDED, Lookup};
-use ironfield_core_archive::COPIES_WANTED;
+use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -43,6 +43,9 @@ pub enum Verdict {
     Unmarked,
     /// It is an empty folder, and is to be marked once the others have filled it.
     Unfilled,
+    /// The host has lost its folder with its data directory, and another host has lost its folder too.
+    /// It is filled, but not marked until an operator accepts what the two may have lost.
+    Wiped,
     /// It is an empty folder, and takes nothing until other hosts have recorded it.
     Unwitnessed,
     /// Its mark cannot be read.
@@ -58,6 +61,8 @@ pub struct Setting<'a> {
     pub is_founded: bool,
     /// How many hosts it has, less those that are given up.
     pub hosts: usize,
+    /// One of those that has been a part of the founded cell, and has never answered this host.
+    pub unheard: Option<NodeId>,
 }
 
 /// Returns the record that this host should keep, and its verdict on its own store. `all` includes
@@ -91,20 +96,20 @@ pub fn judge(
     (Some(record.clone()), verdict)
 }
 
-/// Whether an empty folder is to be filled. It is not while the folders that are empty may only be
-/// unmounted, and may have every copy of an object.
+/// Two folders that are empty may only be unmounted, and may have every copy of an object.
 fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verdict {
-    let empty = || all.iter().filter(|host| host.mark == Lookup::Absent).map(|host| host.history);
-    let may_have_lost = empty().filter(|it| !matches!(it, History::New(_))).count();
-    // Two hosts that have lost their data directories too are taken for wiped.
-    let is_unmounted = own.right_at == Some(record.moves) && may_have_lost >= COPIES_NEEDED;
-    let are_too_many = empty().filter(|&it| it == History::Used).count() >= COPIES_WANTED;
+    let may_have_lost = |host: &&&Whereabouts| {
+        host.mark == Lookup::Absent && !matches!(host.history, History::New(_))
+    };
+    let is_alone = all.iter().filter(may_have_lost).count() < COPIES_NEEDED;
     match own.history {
         History::Unwitnessed => Verdict::Unwitnessed,
-        History::Used if is_unmounted || are_too_many => {
+        History::Unsure | History::New(_) => Verdict::Unfilled,
+        History::Used if is_alone => Verdict::Unfilled,
+        History::Used if own.right_at == Some(record.moves) => {
             Verdict::Wrong("finds its folder empty, and so does another host".into())
         }
-        _ => Verdict::Unfilled,
+        History::Used => Verdict::Wiped,
     }
 }
 
@@ -115,6 +120,10 @@ fn choose(own: &Whereabouts, all: &[&Whereabouts], setting: &Setting) -> (Option
     let waits = Verdict::Wrong(format!("waits for most hosts to find the same archive, {place}"));
     if own.mark != Lookup::Unreadable && (!setting.is_founded || 2 * all.len() <= setting.hosts) {
         return (None, waits);
+    }
+    if let Some(host) = setting.unheard.filter(|_| own.mark != Lookup::Unreadable) {
+        let why = format!("waits for host {host}, which may know the cell's archive");
+        return (None, Verdict::Wrong(why));
     }
     let mark = match &own.mark {
         Lookup::Absent => return (None, Verdict::Unmarked),
@@ -160,7 +169,7 @@ mod tests {
 
     /// Whether each host finds its store right.
     fn verdicts<const N: usize>(hosts: [Whereabouts; N]) -> [bool; N] {
-        let setting = Setting { cluster: "us", is_founded: true, hosts: N };
+        let setting = Setting { cluster: "us", is_founded: true, hosts: N, unheard: None };
         hosts.each_ref().map(|own| judge(own, &hosts.each_ref(), &setting).1 == Verdict::Right)
     }
 
@@ -169,7 +178,12 @@ mod tests {
         let new = host("s3://typo", Some("us 2"), None);
         for (is_founded, hosts) in [(false, 3), (true, 5)] {
             assert_eq!(
-                judge(&new, &[&new, &new], &Setting { cluster: "us", is_founded, hosts }).0,
+                judge(
+                    &new,
+                    &[&new, &new],
+                    &Setting { cluster: "us", is_founded, hosts, unheard: None }
+                )
+                .0,
                 None
             );
         }
@@ -201,7 +215,7 @@ mod tests {
             at(None),
             Whereabouts { right_at: None, history: History::New(7), ..at(None) },
         );
-        let setting = Setting { cluster: "us", is_founded: true, hosts: 3 };
+        let setting = Setting { cluster: "us", is_founded: true, hosts: 3, unheard: None };
         assert_ne!(judge(&emptied, &[&whole, &emptied, &emptied], &setting).1, Verdict::Unfilled);
         let (_, verdict) = judge(&emptied, &[&whole, &emptied, &new], &setting);
         assert_eq!(verdict, Verdict::Unfilled, "the new host has lost nothing");
@@ -215,7 +229,7 @@ mod tests {
             at(None),
             Whereabouts { right_at: None, ..host(FOLDERS, None, None) },
         );
-        let setting = Setting { cluster: "us", is_founded: true, hosts: 3 };
+        let setting = Setting { cluster: "us", is_founded: true, hosts: 3, unheard: None };
         let (_, verdict) = judge(&unmounted, &[&whole, &unmounted, &wiped], &setting);
         assert_ne!(verdict, Verdict::Unfilled, "it may have the last copies");
     }

@@ -156,7 +156,7 @@ impl ironfield_server_archive::Cell for Host<'_> {
         NodeId(self.index as u32)
     }
 
-    fn is_founded(&self) -> bool {
+    fn has_joined(&self, _: NodeId) -> bool {
         true
     }
 

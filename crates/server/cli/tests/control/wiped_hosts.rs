@@ -1,15 +1,27 @@
 //! A host whose folder has been lost is told from one that is new, even if its data directory went too.
 
-use crate::archive::{HASTY, follow, replay, result_of};
+use crate::archive::{HASTY, end, follow, replay, result_of};
 use crate::archive_faults::{archive_a_match, folder};
 use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, until};
+use ironfield_protocol::MatchId;
+use ironfield_protocol::api::Cluster;
 use std::fs::remove_dir_all;
 
 fn wipe(lab: &mut Lab, host: u32) {
     lab.kill(host);
     remove_dir_all(lab.path(&format!("data-{host}"))).unwrap();
     remove_dir_all(folder(lab, host)).unwrap();
+}
+
+/// Leaves host 1 stopped.
+fn archive_without_host_1(lab: &mut Lab) -> MatchId {
+    lab.kill(1);
+    let api = lab.api(2);
+    let id = api.create_running("missed");
+    end(&api, id);
+    api.status_once(id, |status| status.replicas.is_empty());
+    id
 }
 
 fn add_host_4(lab: &mut Lab) {
@@ -21,12 +33,7 @@ fn add_host_4(lab: &mut Lab) {
 fn the_feed_does_not_say_caught_up_while_one_host_is_down_and_another_wiped() {
     let mut lab = Lab::new(false).with_cell(HASTY);
     let cursor = until("the feed answers", || catch_up(&lab, String::new()));
-    let api = lab.api(2);
-    // Host 1 stops before it can be sent what it has missed.
-    lab.kill(1);
-    let id = api.create_running("missed");
-    crate::archive::end(&api, id);
-    api.status_once(id, |status| status.replicas.is_empty());
+    let id = archive_without_host_1(&mut lab);
     lab.kill(2);
     wipe(&mut lab, 3);
     [1, 3].into_iter().for_each(|host| lab.start(host));
@@ -73,13 +80,61 @@ fn a_new_host_and_an_emptied_folder_are_both_filled() {
     replay(&lab.api(3), id);
 }
 
-#[test]
-fn three_hosts_on_empty_volumes_deny_no_replay_until_their_loss_is_accepted() {
+/// Hosts 2 and 3 have the only copies of a match, and come back on empty volumes.
+fn wipe_both_holders() -> Lab {
     let mut lab = Lab::new(false).with_cell(HASTY);
-    crate::removal::grow(&mut lab, &[4, 5, 6]);
-    (4..=6).for_each(|host| wipe(&mut lab, host));
-    (4..=6).for_each(|host| lab.start(host));
-    (4..=6).for_each(|host| lab.await_problem(1, &format!("Host {host} finds its folder empty")));
+    archive_without_host_1(&mut lab);
+    [2, 3].into_iter().for_each(|host| wipe(&mut lab, host));
+    (1..=3).for_each(|host| lab.start(host));
+    for host in [2, 3] {
+        lab.await_problem(1, &format!("Host {host} has lost its archive folder"));
+    }
+    assert_eq!(catch_up(&lab, String::new()), None);
+    lab
+}
+
+#[test]
+fn two_hosts_on_empty_volumes_deny_no_result_until_their_loss_is_accepted() {
+    let lab = wipe_both_holders();
     lab.run_ok(1, "admin accept-archive");
+    until("the feed answers", || catch_up(&lab, String::new()));
+}
+
+#[test]
+fn accepting_the_damage_of_two_wiped_disks_covers_their_folders() {
+    let lab = wipe_both_holders();
+    until("the damage is accepted", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        let accept = |id| lab.run(1, &format!("admin accept-damage {id}")).status.success();
+        cell.groups.iter().any(|group| accept(group.id)).then_some(())
+    });
+    until("the feed answers", || catch_up(&lab, String::new()));
+}
+
+#[test]
+fn two_wiped_hosts_begin_no_archive_of_their_own_while_the_thirds_api_is_out_of_reach() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    lab.kill(1);
+    [2, 3].into_iter().for_each(|host| wipe(&mut lab, host));
+    let (known, hidden) = (lab.server(1).api.to_string(), lab.ports.claim().unwrap());
+    let arguments = &mut lab.server(1).arguments;
+    *arguments.iter_mut().find(|it| **it == known).unwrap() = hidden.to_string();
+    arguments.push(format!("--advertise-api={known}"));
+    (1..=3).for_each(|host| lab.start(host));
+    lab.await_problem(2, "Host 2 waits for host 1, which may know the cell's archive");
+    assert!(!folder(&lab, 2).join("cells").exists(), "it marked its folder");
+}
+
+#[test]
+fn a_wiped_host_waits_for_one_that_is_given_up_until_its_loss_is_accepted() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    crate::removal::grow(&mut lab, &[4]);
+    lab.kill(2);
+    crate::removal::give_up(&lab, &[2]);
+    wipe(&mut lab, 3);
+    lab.start(3);
+    lab.await_problem(1, "any silent host whose loss is not accepted");
+    assert_eq!(catch_up(&lab, String::new()), None);
+    lab.run_ok(1, "admin accept-loss 2");
     until("the feed answers", || catch_up(&lab, String::new()));
 }
