@@ -26,8 +26,7 @@ compared, and `remove` is refused in the middle of a move out of folders.
 
 A store that is in doubt also takes no token of a retirement, or the heir would seem to share an archive that it does not.
 
-A bucket is known by its name, prefix and mark. A copy with all three the same, behind another `AWS_ENDPOINT`, cannot be
-told from the original.
+A copy of a bucket has the same name, prefix and mark, and [is told apart by a token](bug-a-copied-bucket-passed-for-the-archive.md).
 
 ## Test
 

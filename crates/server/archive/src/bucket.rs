@@ -2,7 +2,7 @@
 
 use crate::{Blob, Result, streaming};
 use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -22,6 +22,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 pub struct Bucket {
     pub objects: PrefixStore<AmazonS3>,
+    /// The service that it is reached at, or nothing for Amazon's.
+    pub endpoint: String,
     /// A client that puts the condition on every request. `object_store` has no other way to put it
     /// on the request that completes an upload in parts.
     conditional: PrefixStore<AmazonS3>,
@@ -33,7 +35,13 @@ impl Bucket {
     pub fn open(place: &str) -> Result<Bucket> {
         let mut condition = HeaderMap::new();
         condition.insert("if-none-match", HeaderValue::from_static("*"));
+        let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+        let settings = AmazonS3Builder::from_env();
         Ok(Bucket {
+            endpoint: endpoint
+                .iter()
+                .find_map(|key| settings.get_config_value(key))
+                .unwrap_or_default(),
             objects: client(place, ClientOptions::new())?,
             conditional: client(place, ClientOptions::new().with_default_headers(condition))?,
             large_uploads: Semaphore::new(LARGE_UPLOADS_MAX),

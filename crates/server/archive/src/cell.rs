@@ -1,7 +1,7 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
 use crate::{
-    Blob, Checksum, Difference, Lookup, Name, Probe, ProbeAnswer, Result, Roster, Summary,
+    Blob, Checksum, Difference, Inquiry, Lookup, Name, Probe, ProbeAnswer, Result, Summary,
     Whereabouts,
 };
 use ironfield_core_archive::Keeper;
@@ -30,8 +30,7 @@ pub trait Cell: Sync {
     fn whereabouts(
         &self,
         host: NodeId,
-        afresh: bool,
-        roster: Roster,
+        inquiry: Inquiry,
     ) -> impl Future<Output = Result<Whereabouts>> + Send;
 
     /// [`Store::compare`](crate::Store::compare).

@@ -4,20 +4,23 @@
 //! archive holds a *mark*, and each host records its cell's place and mark in its data directory.
 //! Hosts ask each other what they find and have recorded. One whose store is not the recorded archive
 //! stores, expires and denies nothing, until that is mended or an operator accepts the move.
+//!
+//! A copy of a bucket has its mark too. So a host that reaches the bucket by an endpoint which it has not
+//! used before leaves a *token* there, and is let in only if a host that has the right bucket sees it.
 
+mod acceptance;
 mod roster;
 mod verdict;
 
-pub use roster::Roster;
 pub use verdict::Whereabouts;
 
 use crate::folder::Folder;
 use crate::store::{FOLDERS, Standing};
 use crate::{Archive, Blob, Cell, Lookup, Result, Store, blocking, checksum};
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
-use roster::History;
+use roster::{History, Roster};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -48,6 +51,16 @@ pub struct Home {
     pub reserve_bytes: u64,
 }
 
+/// What one host asks another.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// A bucket charges for each request, so its mark is read again only if that is asked for.
+    afresh: bool,
+    /// The asker has just left this in its bucket.
+    token: Option<u64>,
+    roster: Roster,
+}
+
 pub struct Identity {
     home: Home,
     state: Mutex<State>,
@@ -61,6 +74,9 @@ struct Saved {
     #[serde(flatten)]
     record: Record,
     right_at: Option<u64>,
+    /// By which endpoint it then reached the bucket.
+    #[serde(default)]
+    endpoint: String,
     #[serde(default)]
     roster: Roster,
 }
@@ -83,8 +99,9 @@ impl Identity {
         // A record that is damaged is learnt again from the other hosts.
         let saved = fs::read(home.data.join(RECORD_FILE)).ok();
         let saved: Option<Saved> = saved.and_then(|file| checksum::decode_checked(&file));
-        let (record, right_at) = saved.clone().map(|it| (it.record, it.right_at)).unzip();
-        let (place, right_at) = (store.place_name.clone(), right_at.flatten());
+        let (place, record) = (store.place_name.clone(), saved.clone().map(|it| it.record));
+        let right_at = saved.as_ref().filter(|it| it.endpoint == store.endpoint());
+        let right_at = right_at.and_then(|it| it.right_at);
         let roster = saved.as_ref().map(|it| it.roster.clone()).unwrap_or_default();
         let own = Whereabouts {
             place,
@@ -92,6 +109,7 @@ impl Identity {
             record,
             right_at,
             retention,
+            sees_token: false,
             history: History::Unwitnessed,
             roster: roster.clone(),
         };
@@ -131,16 +149,16 @@ impl Identity {
 }
 
 impl Archive {
-    /// Where this host keeps the archive. A bucket charges for each request, so its mark is read again
-    /// only if that is asked for. `roster` is the asker's.
-    pub async fn whereabouts(&self, afresh: bool, roster: &Roster) -> Whereabouts {
-        if self.identity.state().roster.merge(roster) {
+    /// Where this host keeps the archive.
+    pub async fn whereabouts(&self, Inquiry { afresh, token, roster }: Inquiry) -> Whereabouts {
+        if self.identity.state().roster.merge(&roster) {
             self.identity.wake.notify_one();
         }
         if afresh || self.store.is_folder() {
             self.look_at_store().await;
         }
-        self.identity.state().own.clone()
+        let sees_token = self.store.has_token(token).await;
+        Whereabouts { sees_token, ..self.identity.state().own.clone() }
     }
 
     async fn look_at_store(&self) {
@@ -176,15 +194,32 @@ impl Archive {
         }
     }
 
-    async fn identify(&self, cell: &impl Cell) {
-        let roster = &self.identity.state().roster.clone();
+    /// What each of the other hosts says, if it answers.
+    async fn inquire(&self, cell: &impl Cell) -> BTreeMap<NodeId, Whereabouts> {
+        let needs_proof = self.identity.state().own.needs_proof(&self.identity.home.cluster);
+        let token = match needs_proof {
+            true => {
+                timeout(MARK_TIMEOUT, self.store.post_token()).await.ok().and_then(|it| it.ok()?)
+            }
+            false => None,
+        };
+        let roster = self.identity.state().roster.clone();
+        let inquiry = Inquiry { afresh: false, token, roster };
+        let patience = if token.is_some() { MARK_TIMEOUT } else { ANSWER_TIMEOUT };
         let ask = async |host| {
-            let answer = timeout(ANSWER_TIMEOUT, cell.whereabouts(host, false, roster.clone()));
-            Some((host, answer.await.ok()?.ok()?))
+            Some((
+                host,
+                timeout(patience, cell.whereabouts(host, inquiry.clone())).await.ok()?.ok()?,
+            ))
         };
         let others = cell.keepers().into_iter().map(|it| it.id).filter(|&id| id != cell.me());
-        let (_, others) = tokio::join!(self.look_at_store(), join_all(others.map(ask)));
-        let mut hosts: BTreeMap<_, _> = others.into_iter().flatten().collect();
+        let answers = join_all(others.map(ask)).await;
+        timeout(MARK_TIMEOUT, self.store.withdraw_token(token)).await.ok();
+        answers.into_iter().flatten().collect()
+    }
+
+    async fn identify(&self, cell: &impl Cell) {
+        let (_, mut hosts) = tokio::join!(self.look_at_store(), self.inquire(cell));
         let verdict = {
             let mut state = self.identity.state();
             for (&host, answer) in &hosts {
@@ -219,22 +254,6 @@ impl Archive {
         let is_accounted_for = |host| heard.contains_key(&host) || roster.is_written_off(host);
         is_filled
             && (own.history != History::Used || keepers.iter().all(|it| is_accounted_for(it.id)))
-    }
-
-    /// Takes an operator's word that the folders which these hosts have lost are gone for good.
-    pub fn write_off(&self, hosts: &[NodeId]) {
-        hosts.iter().for_each(|&host| self.identity.state().roster.write_off(host));
-        self.identity.wake.notify_one();
-    }
-
-    /// Those of `hosts` whose folders have no mark, and whose data directories remember none.
-    pub async fn wiped_among(&self, cell: &impl Cell, hosts: &[NodeId]) -> Vec<NodeId> {
-        let if_wiped = async |&host| {
-            let answer = timeout(ANSWER_TIMEOUT, cell.whereabouts(host, false, Roster::default()));
-            let Whereabouts { place, mark, right_at, .. } = answer.await.ok()?.ok()?;
-            (place == FOLDERS && mark == Lookup::Absent && right_at.is_none()).then_some(host)
-        };
-        join_all(hosts.iter().map(if_wiped)).await.into_iter().flatten().collect()
     }
 
     fn setting(&self, cell: &impl Cell, state: &State) -> Setting<'_> {
@@ -285,6 +304,12 @@ impl Archive {
             Verdict::Unknown if !is_any_in_reach && !self.store.is_folder() => None,
             Verdict::Unknown => Some("cannot read its archive".into()),
             Verdict::Unwitnessed => Some("waits for other hosts to record its empty folder".into()),
+            Verdict::Unproven => Some(
+                "cannot show that its bucket is the cell's, and not a copy, since no host that is known \
+                 to use the cell's sees what it writes. Until `AWS_ENDPOINT` is right and such a host \
+                 runs, or `ironfield admin accept-archive` is run, it archives nothing"
+                    .into(),
+            ),
             Verdict::Unmarked => Some("has yet to mark its archive as the cell's".into()),
             Verdict::Wrong(why) => Some(format!(
                 "{why}. Until `--archive` is right, or `ironfield admin accept-archive` is run, it \
@@ -306,9 +331,15 @@ impl Archive {
     async fn save_record(&self) -> Result<()> {
         let record = {
             let state = self.identity.state();
+            // An endpoint that was a slip must not replace the one that was right.
+            let (right_at, endpoint) = match (state.own.right_at, &state.saved) {
+                (None, Some(old)) => (old.right_at, old.endpoint.as_str()),
+                (right_at, _) => (right_at, self.store.endpoint()),
+            };
             let saved = |record| Saved {
                 record,
-                right_at: state.own.right_at,
+                right_at,
+                endpoint: endpoint.into(),
                 roster: state.roster.clone(),
             };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
@@ -320,55 +351,6 @@ impl Archive {
         let mut state = self.identity.state();
         (state.own.roster, state.saved) = (record.roster.clone(), Some(record));
         Ok(())
-    }
-
-    /// Takes the archive that every one of `hosts` is set to use for the cell's, whatever it lacks.
-    /// Returns false if it is that already.
-    pub async fn accept_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<bool> {
-        let survey = async || {
-            let ask = |&host| cell.whereabouts(host, true, Roster::default());
-            let answers = join_all(hosts.iter().map(ask)).await;
-            let mut all = Vec::new();
-            for (&host, answer) in hosts.iter().zip(answers) {
-                let Ok(answer) = answer else { bail!("host {host} does not answer") };
-                let (place, own) = (&answer.place, &self.store.place_name);
-                ensure!(
-                    place == own,
-                    "host {host} is set to use {place}, and host {} {own}",
-                    cell.me()
-                );
-                ensure!(answer.mark != Lookup::Unreadable, "host {host} cannot read its archive");
-                all.push(answer);
-            }
-            Ok(all)
-        };
-        let all = survey().await?;
-        let setting = self.setting(cell, &self.identity.state());
-        let all: Vec<_> = all.iter().collect();
-        if !all
-            .iter()
-            .any(|host| matches!(judge(host, &all, &setting).1, Verdict::Wrong(_) | Verdict::Wiped))
-        {
-            return Ok(false);
-        }
-        if all.iter().all(|host| host.mark == Lookup::Absent) {
-            self.store.write_mark(self.new_mark()).await?;
-        }
-        let (all, place) = (survey().await?, self.store.place_name.clone());
-        let Some(mark) = all.iter().find_map(|host| host.mark.clone().found()) else {
-            bail!("the archive has not kept its mark")
-        };
-        let is_shared = all.iter().all(|host| host.mark == Lookup::Found(mark.clone()));
-        ensure!(place == FOLDERS || is_shared, "the hosts find different archives at {place}");
-        let moves = all.iter().filter_map(|host| Some(host.record.as_ref()?.moves + 1)).max();
-        let moves = moves.unwrap_or(1);
-        {
-            let mut state = self.identity.state();
-            state.own.record = Some(Record { moves, place, mark });
-            state.roster.begin_move(moves);
-        }
-        self.save_record().await?;
-        Ok(true)
     }
 }
 

@@ -5,7 +5,7 @@
 //! replays/<cell>/<group>/<match>.json          its last status
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed
 //! cells/<cell>/mark                            what tells this archive from another
-//! cells/<cell>/tokens/<number>                 left by a host of a cell that is being retired
+//! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
 //! ```
 
 use crate::Name;

@@ -1,5 +1,7 @@
 //! The objects that one host can reach by itself: its folder, or the cell's bucket.
 
+mod tokens;
+
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
@@ -113,6 +115,10 @@ impl Store {
     /// Whether the objects are in a folder. Unlike a bucket, a folder may die with this machine.
     pub fn is_folder(&self) -> bool {
         matches!(self.place, Place::Folder(..))
+    }
+
+    pub(crate) fn endpoint(&self) -> &str {
+        if let Place::Bucket(bucket) = &self.place { &bucket.endpoint } else { "" }
     }
 
     pub(crate) fn storage(&self) -> Storage {
@@ -342,23 +348,6 @@ impl Store {
             }
         }
         Ok(numbers)
-    }
-
-    /// Leaves a token, by which a host of another cell can tell that it sees this very store.
-    pub async fn leave_token(&self, token: u64) -> Result<()> {
-        ensure!(self.is_in_place().await?, "it is not known to be the cell's archive");
-        let path = format!("{}/{token}", layout::tokens_path(self.cell));
-        match &self.place {
-            Place::Folder(..) => self.in_folder(move |folder| folder.create_empty(&path)).await,
-            Place::Bucket(bucket) => {
-                bucket.create(&path.into(), Blob::Memory(Default::default())).await
-            }
-        }
-    }
-
-    /// The tokens that hosts of `cell` have left here.
-    pub async fn tokens(&self, cell: CellId) -> Result<Vec<u64>> {
-        self.numbers_in(layout::tokens_path(cell), "").await
     }
 
     /// Every stream of `cells`, with the next few of its batches from its place in `cursor` on. Those are `None`

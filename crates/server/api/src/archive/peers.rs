@@ -6,7 +6,7 @@ use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Checksum, Difference, Keeper, Lookup, Name, ProbeAnswer, Roster, Summary,
+    Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, ProbeAnswer, Summary,
     Whereabouts,
 };
 use serde::{Deserialize, Serialize};
@@ -43,13 +43,8 @@ impl Cell for Node {
         Ok(self.call(&self.keeper(host)?, &Probe(probe)).await?)
     }
 
-    async fn whereabouts(
-        &self,
-        host: NodeId,
-        afresh: bool,
-        roster: Roster,
-    ) -> anyhow::Result<Whereabouts> {
-        Ok(self.call(&self.keeper(host)?, &Locate { afresh, roster }).await?)
+    async fn whereabouts(&self, host: NodeId, inquiry: Inquiry) -> anyhow::Result<Whereabouts> {
+        Ok(self.call(&self.keeper(host)?, &Locate(inquiry)).await?)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
@@ -112,17 +107,14 @@ impl Rpc for Probe {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Locate {
-    afresh: bool,
-    roster: Roster,
-}
+pub struct Locate(Inquiry);
 
 impl Rpc for Locate {
     const NAME: &str = "archive-locate";
     type Response = Whereabouts;
 
     async fn handle(self, node: &Node) -> Result<Whereabouts> {
-        Ok(node.host()?.archive.whereabouts(self.afresh, &self.roster).await)
+        Ok(node.host()?.archive.whereabouts(self.0).await)
     }
 }
 

@@ -22,15 +22,26 @@ pub struct Whereabouts {
     pub(super) place: String,
     pub(super) mark: Lookup<String>,
     pub(super) record: Option<Record>,
-    /// The record's count of moves when this host last found its own store right.
+    /// The record's count of moves when this host last found its own store right, by its present endpoint.
     pub(super) right_at: Option<u64>,
     pub(super) retention: Option<Duration>,
+    /// Whether its bucket has the asker's token.
+    pub(super) sees_token: bool,
     pub(super) history: History,
     /// The roster that it has on its disk.
     pub(super) roster: Roster,
 }
 
 impl Whereabouts {
+    /// Whether it finds the right mark, and has yet to show that this is not in a copy of the bucket.
+    pub(super) fn needs_proof(&self, cluster: &str) -> bool {
+        let Lookup::Found(mark) = &self.mark else { return false };
+        self.place != FOLDERS
+            && self.record.as_ref().map_or(mark.starts_with(cluster), |record| {
+                self.finds(&record.place, &record.mark) && self.right_at != Some(record.moves)
+            })
+    }
+
     fn finds(&self, place: &str, mark: &str) -> bool {
         self.place == place && matches!(&self.mark, Lookup::Found(found) if found == mark)
     }
@@ -48,6 +59,8 @@ pub enum Verdict {
     Wiped,
     /// It is an empty folder, and takes nothing until other hosts have recorded it.
     Unwitnessed,
+    /// It has the mark, but may be a copy of the bucket.
+    Unproven,
     /// Its mark cannot be read.
     Unknown,
     /// The reason is the end of a sentence that begins "Host 1".
@@ -85,7 +98,13 @@ pub fn judge(
         _ if place != right => {
             Verdict::Wrong(format!("is set to use {place}, but the cell's archive is {right}"))
         }
-        _ if own.finds(right, &record.mark) => Verdict::Right,
+        _ if own.finds(right, &record.mark) => {
+            let is_right = |host: &Whereabouts| {
+                host.right_at == Some(record.moves) && host.finds(right, &record.mark)
+            };
+            let is_shown = is_right(own) || all.iter().any(|it| it.sees_token && is_right(it));
+            if is_shown || place == FOLDERS { Verdict::Right } else { Verdict::Unproven }
+        }
         Lookup::Unreadable => Verdict::Unknown,
         // An empty folder is filled from the others, but only if one of them is the real thing.
         Lookup::Absent if place == FOLDERS && all.iter().any(|it| it.finds(FOLDERS, FOLDERS)) => {
@@ -133,7 +152,10 @@ fn choose(own: &Whereabouts, all: &[&Whereabouts], setting: &Setting) -> (Option
     if place != FOLDERS && !mark.starts_with(setting.cluster) {
         return (None, Verdict::Wrong(format!("finds another cluster's archive in {place}")));
     }
-    let agreeing = all.iter().filter(|host| host.finds(&place, &mark)).count();
+    let agreeing = match place == FOLDERS {
+        true => all.iter().filter(|host| host.finds(&place, &mark)).count(),
+        false => 1 + all.iter().filter(|host| host.sees_token && host.finds(&place, &mark)).count(),
+    };
     let looking = all.iter().filter(|host| host.mark != Lookup::Unreadable).count();
     if agreeing < 2 || 2 * agreeing <= looking {
         return (None, waits);
@@ -158,6 +180,7 @@ mod tests {
             record,
             right_at: Some(0),
             retention: None,
+            sees_token: false,
             history,
             roster,
         }
@@ -170,7 +193,14 @@ mod tests {
     /// Whether each host finds its store right.
     fn verdicts<const N: usize>(hosts: [Whereabouts; N]) -> [bool; N] {
         let setting = Setting { cluster: "us", is_founded: true, hosts: N, unheard: None };
-        hosts.each_ref().map(|own| judge(own, &hosts.each_ref(), &setting).1 == Verdict::Right)
+        std::array::from_fn(|me| {
+            let mut all = hosts.clone();
+            for (_, other) in all.iter_mut().enumerate().filter(|it| it.0 != me) {
+                other.sees_token = other
+                    .finds(&hosts[me].place, &hosts[me].mark.clone().found().unwrap_or_default());
+            }
+            judge(&hosts[me], &all.each_ref(), &setting).1 == Verdict::Right
+        })
     }
 
     #[test]
@@ -196,6 +226,13 @@ mod tests {
         assert_eq!(verdicts(["us 1", "us 1", "us 2", "us 2"].map(finding)), [false; 4]);
         assert_eq!(verdicts(["us 1"].map(finding)), [false]);
         assert_eq!(verdicts(["them 1"; 3].map(finding)), [false; 3]);
+    }
+
+    #[test]
+    fn a_new_cell_does_not_take_copies_of_a_bucket_for_one() {
+        let alone = host("s3://b", Some("us 1"), None);
+        let setting = Setting { cluster: "us", is_founded: true, hosts: 3, unheard: None };
+        assert_eq!(judge(&alone, &[&alone; 3], &setting).0, None);
     }
 
     #[test]
@@ -236,7 +273,10 @@ mod tests {
 
     #[test]
     fn the_latest_move_prevails_and_rival_records_stop_everyone() {
-        let at = |moves, place| host(place, Some("us 1"), record(moves, place, "us 1"));
+        let at = |moves, place| Whereabouts {
+            right_at: Some(moves),
+            ..host(place, Some("us 1"), record(moves, place, "us 1"))
+        };
         assert_eq!(verdicts([at(0, "s3://b"), at(1, "s3://c")]), [false, true]);
         assert_eq!(verdicts([at(1, "s3://b"), at(1, "s3://c")]), [false, false]);
     }

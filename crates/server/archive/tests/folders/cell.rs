@@ -174,8 +174,8 @@ impl ironfield_server_archive::Cell for Host<'_> {
         Ok(self.cell.reach(host)?.answer_probe(probe))
     }
 
-    async fn whereabouts(&self, host: NodeId, afresh: bool, roster: Roster) -> Result<Whereabouts> {
-        Ok(self.cell.reach(host)?.whereabouts(afresh, &roster).await)
+    async fn whereabouts(&self, host: NodeId, inquiry: Inquiry) -> Result<Whereabouts> {
+        Ok(self.cell.reach(host)?.whereabouts(inquiry).await)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {

@@ -65,11 +65,15 @@ pub fn plan_s3(lab: &mut Lab) -> SocketAddr {
 }
 
 pub fn start_s3(lab: &Lab, address: SocketAddr) -> ChildGuard {
-    std::fs::create_dir_all(lab.path("s3/bucket")).unwrap();
+    serve_s3(lab, address, "s3")
+}
+
+pub fn serve_s3(lab: &Lab, address: SocketAddr, folder: &str) -> ChildGuard {
+    std::fs::create_dir_all(lab.path(folder).join("bucket")).unwrap();
     let mut s3 = tool("s3s-fs");
     s3.args(["--host", "127.0.0.1", "--port", &address.port().to_string()]);
-    s3.args(["--access-key", "id", "--secret-key", "secret", "s3"]);
-    let s3 = lab.spawn(s3, "s3");
+    s3.args(["--access-key", "id", "--secret-key", "secret", folder]);
+    let s3 = lab.spawn(s3, folder);
     until("S3 listens", || TcpStream::connect(address).ok());
     s3
 }

@@ -1,8 +1,9 @@
 //! A cell knows which archive is its own, and neither fills nor trusts another.
 
-use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, start_s3};
+use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, serve_s3, start_s3};
 use crate::archive_faults::{archive_a_match, folder, objects};
 use crate::lab::{Lab, text, until};
+use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{Cluster, NodeState};
 use std::process::Command;
@@ -69,6 +70,42 @@ fn an_archive_moves_to_a_bucket_only_when_an_operator_says_so() {
     for id in [older, archive_a_match(&lab, "newer")] {
         follow(&lab.api(3), &mut String::new(), result_of(id));
     }
+}
+
+#[test]
+fn a_copy_of_the_bucket_behind_another_endpoint_is_not_the_archive() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(&format!("{HASTY} --archive=s3://bucket/league"));
+    let restart_at = |lab: &mut Lab, host, endpoint: String| {
+        lab.environment.push(("AWS_ENDPOINT", endpoint));
+        restart(lab, host, Some("s3://bucket/league"));
+    };
+    let (copy_address, alias) =
+        (lab.ports.claim().unwrap(), format!("localhost:{}", address.port()));
+    disk::copy(&lab.path("s3"), &lab.path("copy")).unwrap();
+    let _copy = serve_s3(&lab, copy_address, "copy");
+    let id = archive_a_match(&lab, "since the copy");
+
+    restart_at(&mut lab, 3, format!("http://{copy_address}"));
+    lab.await_problem(1, "Host 3 cannot show");
+    assert_nothing_is_denied(&lab, 3, id);
+    assert!(text(&lab.run(1, "admin accept-archive")).contains("different archives"));
+    // Another way to the same bucket needs no order.
+    restart_at(&mut lab, 3, format!("http://{alias}"));
+    lab.await_members(1, 3);
+
+    (1..=3).for_each(|host| restart_at(&mut lab, host, format!("http://{copy_address}")));
+    (1..=3).for_each(|host| lab.await_problem(1, &format!("Host {host} cannot show")));
+    assert_nothing_is_denied(&lab, 1, id);
+    let mut sync = Command::new("cp");
+    assert!(
+        sync.args(["-a", "s3/.", "copy"]).current_dir(lab.path("")).status().unwrap().success()
+    );
+    lab.run_ok(2, "admin accept-archive");
+    lab.await_members(1, 3);
+    replay(&lab.api(3), id);
 }
 
 #[test]

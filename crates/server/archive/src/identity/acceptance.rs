@@ -1,0 +1,93 @@
+//! An operator's orders to go on with the archive as it is now, whatever it lacks.
+
+use super::verdict::{Record, Verdict, judge};
+use super::{ANSWER_TIMEOUT, Inquiry, Whereabouts};
+use crate::store::FOLDERS;
+use crate::{Archive, Cell, Lookup, Result};
+use anyhow::{bail, ensure};
+use futures_util::future::join_all;
+use ironfield_protocol::NodeId;
+use tokio::time::timeout;
+
+impl Archive {
+    /// Takes an operator's word that the folders which these hosts have lost are gone for good.
+    pub fn write_off(&self, hosts: &[NodeId]) {
+        hosts.iter().for_each(|&host| self.identity.state().roster.write_off(host));
+        self.identity.wake.notify_one();
+    }
+
+    /// Those of `hosts` whose folders have no mark, and whose data directories remember none.
+    pub async fn wiped_among(&self, cell: &impl Cell, hosts: &[NodeId]) -> Vec<NodeId> {
+        let if_wiped = async |&host| {
+            let answer = timeout(ANSWER_TIMEOUT, cell.whereabouts(host, Inquiry::default()));
+            let Whereabouts { place, mark, right_at, .. } = answer.await.ok()?.ok()?;
+            (place == FOLDERS && mark == Lookup::Absent && right_at.is_none()).then_some(host)
+        };
+        join_all(hosts.iter().map(if_wiped)).await.into_iter().flatten().collect()
+    }
+
+    /// Takes the archive that every one of `hosts` is set to use for the cell's, whatever it lacks.
+    /// Returns false if it is that already.
+    pub async fn accept_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<bool> {
+        let all = self.survey(cell, hosts, None).await?;
+        let setting = self.setting(cell, &self.identity.state());
+        let all: Vec<_> = all.iter().collect();
+        let awaits_order = |host: &&Whereabouts| {
+            matches!(
+                judge(host, &all, &setting).1,
+                Verdict::Wrong(_) | Verdict::Wiped | Verdict::Unproven
+            )
+        };
+        if !all.iter().any(awaits_order) {
+            return Ok(false);
+        }
+        if all.iter().all(|host| host.mark == Lookup::Absent) {
+            self.store.write_mark(self.new_mark()).await?;
+        }
+        let token = self.store.post_token().await?;
+        let (all, place) = (self.survey(cell, hosts, token).await, self.store.place_name.clone());
+        self.store.withdraw_token(token).await;
+        let all = all?;
+        let Some(mark) = all.iter().find_map(|host| host.mark.clone().found()) else {
+            bail!("the archive has not kept its mark")
+        };
+        let is_shared = all.iter().all(|host| host.sees_token);
+        ensure!(place == FOLDERS || is_shared, "the hosts find different archives at {place}");
+        let moves = all.iter().filter_map(|host| Some(host.record.as_ref()?.moves + 1)).max();
+        let moves = moves.unwrap_or(1);
+        {
+            let mut state = self.identity.state();
+            state.own.record = Some(Record { moves, place, mark });
+            state.roster.begin_move(moves);
+            if is_shared {
+                state.own.right_at = Some(moves);
+            }
+        }
+        self.save_record().await?;
+        Ok(true)
+    }
+
+    /// What each of `hosts` finds at present. It fails unless all can look in the same place.
+    async fn survey(
+        &self,
+        cell: &impl Cell,
+        hosts: &[NodeId],
+        token: Option<u64>,
+    ) -> Result<Vec<Whereabouts>> {
+        let ask =
+            |&host| cell.whereabouts(host, Inquiry { afresh: true, token, ..Inquiry::default() });
+        let mut all = Vec::new();
+        for (&host, answer) in hosts.iter().zip(join_all(hosts.iter().map(ask)).await) {
+            let Ok(answer) = answer else { bail!("host {host} does not answer") };
+            let (place, own) = (&answer.place, &self.store.place_name);
+            ensure!(
+                place == own,
+                "host {host} is set to use {place}, and host {} {own}",
+                cell.me()
+            );
+            ensure!(answer.mark != Lookup::Unreadable, "host {host} cannot read its archive");
+            all.push(answer);
+        }
+        Ok(all)
+    }
+}
