@@ -25,6 +25,8 @@ that they are meant for. These are the other calls that change something:
 | `Gossip`, and `add` | Entries have versions. |
 | The archive's `Put` | An object is written once. |
 | `give-up`, `accept-loss`, `accept-damage` | They name a version of what has been decided. |
+| `close-cell`, `retire-cell`, `accept-archive`, `init` | [They name the state](bug-a-late-order-reopened-a-cell.md) that they were given in. |
+| `Release` | It names its request. |
 
 ## Test
 

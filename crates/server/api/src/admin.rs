@@ -2,6 +2,7 @@
 //! health. One that changed nothing is answered with an error that says why, so repeating a command
 //! is harmless.
 
+use crate::archive::Loss;
 use crate::drain::Drain;
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
@@ -24,17 +25,17 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// An operator's command, which any host of the cell can carry out.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AdminCommand {
-    Init,
+    Init { as_of: u64 },
     Add { api: String },
     Drain(NodeId, RunId),
     GiveUp { host: NodeId, given_up: bool, as_of: u64 },
     AcceptLoss { host: NodeId, as_of: u64 },
     AcceptDamage { group: GroupId, as_of: u64 },
     Remove(NodeId, RunId),
-    CloseCell,
-    ReopenCell,
-    RetireCell { cell: CellId, accepts_loss: bool },
-    AcceptArchive,
+    CloseCell { as_of: u64 },
+    ReopenCell { as_of: u64 },
+    RetireCell { cell: CellId, accepts_loss: bool, as_of: u64 },
+    AcceptArchive(Loss),
 }
 
 impl Rpc for AdminCommand {
@@ -44,7 +45,7 @@ impl Rpc for AdminCommand {
 
     async fn handle(self, node: &Node) -> Result<Cluster> {
         match self {
-            AdminCommand::Init => init(node).await?,
+            AdminCommand::Init { as_of } => init(node, as_of).await?,
             AdminCommand::Add { api } => add(node, api.trim_end_matches('/')).await?,
             AdminCommand::Drain(id, run) => node.call(&node.own_member(id)?, &Drain(run)).await?,
             AdminCommand::GiveUp { host, given_up, as_of } => {
@@ -69,24 +70,27 @@ impl Rpc for AdminCommand {
                 }
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
-            AdminCommand::AcceptArchive => node.accept_archive().await?,
+            AdminCommand::AcceptArchive(loss) => node.accept_archive(loss).await?,
             AdminCommand::Remove(id, run) => remove(node, id, run).await?,
-            AdminCommand::CloseCell => retirement::close(node).await?,
-            AdminCommand::ReopenCell => retirement::reopen(node).await?,
-            AdminCommand::RetireCell { cell, accepts_loss } => {
-                retirement::retire(node, cell, accepts_loss).await?;
+            AdminCommand::CloseCell { as_of } => retirement::close(node, as_of).await?,
+            AdminCommand::ReopenCell { as_of } => retirement::reopen(node, as_of).await?,
+            AdminCommand::RetireCell { cell, accepts_loss, as_of } => {
+                retirement::retire(node, cell, accepts_loss, as_of).await?;
             }
         }
         CheckHealth.handle(node).await
     }
 }
 
-/// Reads the version that an order about this host or group must name, so that a copy of the order
+/// Reads the version that an order about this subject must name, so that a copy of the order
 /// which is held up cannot undo a later one.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum ReadVersion {
     Host(NodeId),
     Group(GroupId),
+    Cell(CellId),
+    /// The generation of the key group that `init` would replace, or 0 if none is lost.
+    LostKeyGroup,
 }
 
 impl Rpc for ReadVersion {
@@ -94,10 +98,15 @@ impl Rpc for ReadVersion {
     type Response = u64;
 
     async fn handle(self, node: &Node) -> Result<u64> {
+        if let ReadVersion::Cell(cell) = self {
+            return Ok(retirement::version(node, cell).await);
+        }
         let evidence = Evidence::gather(node).await;
         let version = |(_, core): (_, &Overview)| match self {
             ReadVersion::Host(id) => core.versions.iter().find(|it| it.0 == id).map(|it| it.1),
             ReadVersion::Group(id) => core.groups.iter().find(|it| it.id == id).map(|it| it.term),
+            ReadVersion::LostKeyGroup => core.awaits_init.then_some(core.key_generation.into()),
+            ReadVersion::Cell(_) => None,
         };
         Ok(evidence.cores().filter_map(version).max().unwrap_or(0))
     }
@@ -140,13 +149,13 @@ async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
 
 /// Only one host gets the order, since two that do not hear each other would found two cells. It is
 /// the lowest that is heard, so that orders which are given at two hosts at once meet there.
-async fn init(node: &Node) -> Result<()> {
+async fn init(node: &Node, as_of: u64) -> Result<()> {
     let Reply::Overview(overview) = AtCore(Call::Overview).handle(node).await?? else {
         return Err(crate::leader::unexpected());
     };
     let heard = overview.hosts.iter().filter(|host| host.heard).map(|host| host.id);
     let founder = node.own_member(heard.fold(node.info.id, NodeId::min))?;
-    match node.call(&founder, &AtCore(Call::Init)).await? {
+    match node.call(&founder, &AtCore(Call::AsOf(as_of, Box::new(Call::Init)))).await? {
         Ok(_) => {
             node.accept_wiped_folders(&Vec::from_iter(overview.hosts.iter().map(|it| it.id))).await
         }

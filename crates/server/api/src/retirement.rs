@@ -21,21 +21,37 @@ fn etcd_failed(error: anyhow::Error) -> Error {
     Error::caused_by("recording that in etcd", error)
 }
 
-async fn move_to(draft: &mut Draft<'_>, stage: Stage) -> Result<()> {
-    if draft.record.stage == stage {
-        return Ok(());
+/// The version of the record of `cell`, which an order about that cell must name.
+pub async fn version(node: &Node, cell: CellId) -> u64 {
+    // This brings the view up to date. If it fails, so will the order, and that says why.
+    node.registry.draft(cell).await.ok();
+    node.membership.view().record(cell).map_or(0, |record| record.version)
+}
+
+/// Reads the record of `cell` in order to change it, unless it has changed since the order was given.
+async fn draft_as_of(node: &Node, cell: CellId, as_of: u64) -> Result<Draft<'_>> {
+    let draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
+    if draft.record.version != as_of {
+        return Err(nothing_changed(format_args!(
+            "the record of cell {cell} has changed since this order was given; give it again"
+        )));
     }
+    Ok(draft)
+}
+
+/// It writes a new version even of the same stage, which voids any earlier order that is still on its way.
+async fn move_to(draft: &mut Draft<'_>, stage: Stage) -> Result<()> {
     draft.record.stage = stage;
     draft.save().await.map_err(etcd_failed)
 }
 
 /// Closes this node's cell to new matches. It succeeds only once the cell may be stopped.
-pub async fn close(node: &Node) -> Result<()> {
+pub async fn close(node: &Node, as_of: u64) -> Result<()> {
     let (view, cell) = (node.membership.view(), node.info.cell);
     if !view.cells().into_iter().any(|other| other != cell && *view.stage(other) == Stage::Open) {
         return Err(nothing_changed("no other cell is open to take the new matches"));
     }
-    let mut draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
+    let mut draft = draft_as_of(node, cell, as_of).await?;
     move_to(&mut draft, Stage::Closed).await?;
     confirm_empty(node, &draft.record).await?;
     // A create that was under way may have finished since its host was asked.
@@ -47,16 +63,18 @@ pub async fn close(node: &Node) -> Result<()> {
     }
 }
 
-pub async fn reopen(node: &Node) -> Result<()> {
+pub async fn reopen(node: &Node, as_of: u64) -> Result<()> {
     let cell = node.info.cell;
     if node.membership.view().is_only_cell() {
         return Err(nothing_changed(format_args!("cell {cell} is not closed")));
     }
-    let mut draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
-    if draft.record.stage == Stage::Open {
+    let mut draft = draft_as_of(node, cell, as_of).await?;
+    let was_open = draft.record.stage == Stage::Open;
+    move_to(&mut draft, Stage::Open).await?;
+    if was_open {
         return Err(nothing_changed(format_args!("cell {cell} is not closed")));
     }
-    move_to(&mut draft, Stage::Open).await
+    Ok(())
 }
 
 fn not_yet(node: &Node, why: impl Display) -> Error {
@@ -168,7 +186,7 @@ impl Rpc for ConfirmEmpty {
 }
 
 /// Records that `cell` is gone for good, and that this node's cell is its heir.
-pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool) -> Result<()> {
+pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool, as_of: u64) -> Result<()> {
     let view = node.membership.view();
     if view.is_retired(cell) {
         return Err(nothing_changed(format_args!("cell {cell} is already retired")));
@@ -186,7 +204,7 @@ pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool) -> Result<()>
     if view.record(cell).is_none() {
         return Err(Error::not_found(format_args!("no cell {cell} is known here")));
     }
-    let mut draft = node.registry.draft(cell).await.map_err(etcd_failed)?;
+    let mut draft = draft_as_of(node, cell, as_of).await?;
     if draft.record.retired {
         return Err(nothing_changed(format_args!("cell {cell} is already retired")));
     }

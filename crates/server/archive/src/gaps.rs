@@ -73,10 +73,15 @@ impl Archive {
         }
     }
 
-    /// Puts an empty batch in each gap that this host knows of. Returns false if there is none.
-    pub async fn accept_gaps(&self, cell: &impl Cell) -> Result<bool> {
-        let (gaps, mut is_changed) = (self.gaps.all().clone(), false);
-        for name in gaps.into_keys() {
+    /// The missing batches that this host's readers wait for.
+    pub fn gaps(&self) -> Vec<Name> {
+        self.gaps.all().keys().copied().collect()
+    }
+
+    /// Puts an empty batch in each of these gaps that this host knows of. Returns false if there is none.
+    pub async fn accept_gaps(&self, cell: &impl Cell, meant: &[Name]) -> Result<bool> {
+        let mut is_changed = false;
+        for name in self.gaps().into_iter().filter(|name| meant.contains(name)) {
             let (Name::Batch { number, .. }, Lookup::Absent) =
                 (name.as_written(), self.find(cell, name).await)
             else {

@@ -110,6 +110,7 @@ impl Identity {
             right_at,
             retention,
             sees_token: false,
+            episode: crate::random(),
             history: History::Unwitnessed,
             roster: roster.clone(),
         };
@@ -280,6 +281,9 @@ impl Archive {
         }
         let problem = match verdict {
             Verdict::Right => {
+                if Some(&*standing) != recorded.as_ref() {
+                    state.own.episode = crate::random();
+                }
                 state.own.right_at = state.own.record.as_ref().map(|record| record.moves);
                 (*standing, state.problem) = (recorded.expect("it was judged by one"), None);
                 return;

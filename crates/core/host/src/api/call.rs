@@ -85,7 +85,7 @@ pub enum Call {
     AcceptDamage(GroupId),
     /// A `GiveUp`, `AcceptLoss` or `AcceptDamage` that may be held up on its way. It is refused if
     /// something has been decided since the caller read this one of [`Overview::versions`], or this term of
-    /// the group.
+    /// the group. An `Init` is refused if the key group is later than this [`Overview::key_generation`].
     AsOf(u64, Box<Call>),
     /// Gives an official's order about a match. The answer is `Reply::Status`, once the order's
     /// effect is saved.
@@ -169,6 +169,8 @@ pub struct Overview {
     pub ready: bool,
     /// Whether the cell has no key group, and cannot found one by itself as things stand.
     pub awaits_init: bool,
+    /// How many key groups the cell has had.
+    pub key_generation: u32,
     pub hosts: Vec<HostView>,
     /// A number that rises with each order about a host, even one that has been removed.
     pub versions: Vec<(NodeId, u64)>,

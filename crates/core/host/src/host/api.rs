@@ -38,7 +38,7 @@ impl Host {
                 return self.on_order(id, call, None);
             }
             Call::AsOf(version, order) => return self.on_order(id, *order, Some(version)),
-            Call::Init => self.init(),
+            Call::Init => self.init(None),
         };
         self.cx.out.reply(id, reply);
     }

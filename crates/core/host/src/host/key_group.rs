@@ -98,12 +98,14 @@ impl Host {
     /// Carries out `Call::Init`. The operator's word stands in for the votes of a new cell's absent
     /// hosts, and for what damaged disks cannot tell. It never replaces a key group that a silent
     /// host may hold.
-    pub(super) fn init(&mut self) -> Result<Reply, Refusal> {
+    pub(super) fn init(&mut self, as_of: Option<u64>) -> Result<Reply, Refusal> {
         let (cell, now) = (&self.cx.cell, self.cx.now);
         let is_new = cell.register.key_group.is_none();
         let voters = cell.hosts_not_lost().filter(|&host| !(is_new && cell.is_silent(now, host)));
         if !self.awaits_init() {
             Err(Refusal::NoEffect("the cell is already founded".into()))
+        } else if as_of.is_some_and(|it| it < cell.register.generation().into()) {
+            Err(Refusal::NoEffect("the key group was lost after this order was given".into()))
         } else if !self.is_unanimous(voters) {
             Err(Refusal::Unavailable)
         } else if self.propose_key_group() {

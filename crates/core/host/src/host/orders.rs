@@ -20,6 +20,10 @@ impl Host {
                 let reply = self.accept_damage(group, as_of);
                 return self.cx.out.reply(id, reply);
             }
+            Call::Init => {
+                let reply = self.init(as_of);
+                return self.cx.out.reply(id, reply);
+            }
             _ => Err(Refusal::Invalid("that call has no version".into())),
         };
         match decided {

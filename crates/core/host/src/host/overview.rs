@@ -63,6 +63,7 @@ impl Host {
         Overview {
             ready,
             awaits_init: self.awaits_init(),
+            key_generation: cx.cell.register.generation(),
             hosts: cx.cell.views(cx.now),
             versions: cx.cell.register.decisions.versions().collect(),
             groups,

@@ -362,7 +362,11 @@ fn a_key_group_whose_three_disks_were_wiped_is_replaced_only_after_init() {
     holders.iter().for_each(|&host| come_back(&mut cell, host, Wiped, &Disk::default()));
     cell.run_ms(15_000);
     assert!(!claim(&mut cell, 2) && cell.overview(NodeId(1)).awaits_init);
-    assert_eq!(cell.call(NodeId(1), Call::Init), Ok(Reply::Done));
+    let init = |as_of| Call::AsOf(as_of, Box::new(Call::Init));
+    let late = cell.call(NodeId(1), init(0));
+    assert!(matches!(late, Err(Refusal::NoEffect(_))), "it was given before the loss");
+    let lost = cell.overview(NodeId(1)).key_generation;
+    assert_eq!(cell.call(NodeId(1), init(lost.into())), Ok(Reply::Done));
     cell.run_ms(2000);
     assert!(claim(&mut cell, 2));
 }

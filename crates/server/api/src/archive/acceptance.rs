@@ -4,23 +4,64 @@ use super::failed;
 use crate::admin::nothing_changed;
 use crate::rpc::Rpc;
 use crate::{Node, Result};
-use ironfield_protocol::NodeId;
-use ironfield_server_archive::COPIES_NEEDED;
+use ironfield_protocol::{NodeId, NodeInfo};
+use ironfield_server_archive::{COPIES_NEEDED, Name};
 use serde::{Deserialize, Serialize};
 
+/// What one order accepts. It is never both, since a move may bring missing batches back.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Loss {
+    /// Whatever the archive lacks, as long as the hosts find what has this digest.
+    Move(u64),
+    /// These batches of the feed.
+    Gaps(Vec<Name>),
+}
+
+/// Asks what an order would accept at present. The order names that, so that a copy of it which is held
+/// up accepts nothing that is lost later.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadLoss;
+
+impl Rpc for ReadLoss {
+    const NAME: &str = "archive-loss";
+    type Response = Loss;
+
+    async fn handle(self, node: &Node) -> Result<Loss> {
+        let hosts = node.hosts_not_lost().await?;
+        let ids = Vec::from_iter(hosts.iter().map(|host| host.id));
+        if let Some(as_of) =
+            node.host()?.archive.pending_move(node, &ids).await.map_err(nothing_changed)?
+        {
+            return Ok(Loss::Move(as_of));
+        }
+        let gaps: Result<Vec<_>> = node.call_each(&hosts, &ListGaps).await.into_iter().collect();
+        Ok(Loss::Gaps(gaps?.concat()))
+    }
+}
+
 impl Node {
-    /// Accepts that the archive has moved, or else the loss of the batches of the feed that are known
-    /// to be missing. One order never does both, since a move may bring those batches back.
-    pub(crate) async fn accept_archive(&self) -> Result<()> {
+    async fn hosts_not_lost(&self) -> Result<Vec<NodeInfo>> {
         let (lost, mut hosts) = (self.lost_hosts().await?, self.own_hosts());
         hosts.retain(|host| !lost.contains(&host.id));
-        let ids: Vec<_> = hosts.iter().map(|host| host.id).collect();
-        if self.host()?.archive.accept_move(self, &ids).await.map_err(nothing_changed)? {
-            tracing::warn!("an operator has accepted that the archive has moved");
-            return Ok(());
-        }
-        let answers: Result<Vec<_>> =
-            self.call_each(&hosts, &AcceptGaps).await.into_iter().collect();
+        Ok(hosts)
+    }
+
+    pub(crate) async fn accept_archive(&self, loss: Loss) -> Result<()> {
+        let hosts = self.hosts_not_lost().await?;
+        let gaps = match loss {
+            Loss::Gaps(gaps) => AcceptGaps(gaps),
+            Loss::Move(as_of) => {
+                let ids = Vec::from_iter(hosts.iter().map(|host| host.id));
+                self.host()?
+                    .archive
+                    .accept_move(self, &ids, as_of)
+                    .await
+                    .map_err(nothing_changed)?;
+                tracing::warn!("an operator has accepted that the archive has moved");
+                return Ok(());
+            }
+        };
+        let answers: Result<Vec<_>> = self.call_each(&hosts, &gaps).await.into_iter().collect();
         match answers?.contains(&true) {
             true => Ok(()),
             false => Err(nothing_changed(
@@ -41,15 +82,28 @@ impl Node {
     }
 }
 
-/// Has a host give up the missing batches that its readers wait for, and say whether there were any.
+/// Asks a host for the missing batches that its readers wait for.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct AcceptGaps;
+pub struct ListGaps;
+
+impl Rpc for ListGaps {
+    const NAME: &str = "archive-gaps";
+    type Response = Vec<Name>;
+
+    async fn handle(self, node: &Node) -> Result<Vec<Name>> {
+        Ok(node.host()?.archive.gaps())
+    }
+}
+
+/// Has a host give up those of these batches that its readers wait for, and say whether there were any.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AcceptGaps(Vec<Name>);
 
 impl Rpc for AcceptGaps {
     const NAME: &str = "archive-accept-gaps";
     type Response = bool;
 
     async fn handle(self, node: &Node) -> Result<bool> {
-        node.host()?.archive.accept_gaps(node).await.map_err(failed)
+        node.host()?.archive.accept_gaps(node, &self.0).await.map_err(failed)
     }
 }

@@ -4,7 +4,7 @@ mod acceptance;
 mod ingest;
 pub mod peers;
 
-pub use acceptance::AcceptGaps;
+pub use acceptance::{AcceptGaps, ListGaps, Loss, ReadLoss};
 
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Reply};

@@ -47,6 +47,7 @@ fn sound_cell() -> Evidence {
             unix_s: Some(0),
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
+                key_generation: 1,
                 ready: true,
                 awaits_init: false,
                 versions: Vec::new(),

@@ -120,6 +120,8 @@ fn rpcs() -> Vec<Route> {
         route::<admin::ReadVersion>(),
         route::<admission::Reserve>(),
         route::<archive::AcceptGaps>(),
+        route::<archive::ListGaps>(),
+        route::<archive::ReadLoss>(),
         route::<crate::clocks::ReadClock>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),

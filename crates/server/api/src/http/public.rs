@@ -5,6 +5,7 @@ use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Nothing, Query, S
 use super::key_shares::Resource;
 use super::scopes::ScopedRoutes;
 use crate::admin::{AdminCommand, ReadVersion};
+use crate::archive::ReadLoss;
 use crate::cluster::Scrape;
 use crate::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
@@ -45,14 +46,17 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
             node.call_cell(cell, &command(id, as_of)).await.map(Reply)
         }
     };
-    let on_cell = |command: AdminCommand| {
+    let on_cell = |command: fn(u64) -> AdminCommand| {
         async move |State(node): Shared, Id(cell): Id<CellId>| {
-            node.call_cell(cell, &command).await.map(Reply)
+            let as_of = node.call_cell(cell, &ReadVersion::Cell(cell)).await?;
+            node.call_cell(cell, &command(as_of)).await.map(Reply)
         }
     };
     let give_up = |host, as_of| AdminCommand::GiveUp { host, given_up: true, as_of };
     let take_back = |host, as_of| AdminCommand::GiveUp { host, given_up: false, as_of };
     let accept_loss = |host, as_of| AdminCommand::AcceptLoss { host, as_of };
+    let close = |as_of| AdminCommand::CloseCell { as_of };
+    let reopen = |as_of| AdminCommand::ReopenCell { as_of };
     ScopedRoutes::new(node)
         .add(ReadOnly, "/v1/matches", get(list))
         .add(ReadOnly, "/v1/matches/{id}", get(inspect))
@@ -73,8 +77,8 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Operator, "/v1/cluster/init", post(init))
         .add(Operator, "/v1/cluster/accept-archive", post(accept_archive))
         .add(Operator, "/v1/groups/{id}/accept-damage", post(accept_damage))
-        .add(Operator, "/v1/cells/{id}/close", post(on_cell(AdminCommand::CloseCell)))
-        .add(Operator, "/v1/cells/{id}/close", delete(on_cell(AdminCommand::ReopenCell)))
+        .add(Operator, "/v1/cells/{id}/close", post(on_cell(close)))
+        .add(Operator, "/v1/cells/{id}/close", delete(on_cell(reopen)))
         .add(Operator, "/v1/cells/{id}/retire", post(retire_cell))
         .add(Operator, "/v1/nodes", post(add_node))
         .add(Operator, "/v1/nodes/{id}", delete(on_process(AdminCommand::Remove)))
@@ -85,14 +89,18 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
 }
 
 async fn init(State(node): Shared, Query(cell): Query<InCell>) -> Result<impl IntoResponse> {
-    node.call_cell(cell.or_own(&node), &AdminCommand::Init).await.map(Reply)
+    let cell = cell.or_own(&node);
+    let as_of = node.call_cell(cell, &ReadVersion::LostKeyGroup).await?;
+    node.call_cell(cell, &AdminCommand::Init { as_of }).await.map(Reply)
 }
 
 async fn accept_archive(
     State(node): Shared,
     Query(cell): Query<InCell>,
 ) -> Result<impl IntoResponse> {
-    node.call_cell(cell.or_own(&node), &AdminCommand::AcceptArchive).await.map(Reply)
+    let cell = cell.or_own(&node);
+    let loss = node.call_cell(cell, &ReadLoss).await?;
+    node.call_cell(cell, &AdminCommand::AcceptArchive(loss)).await.map(Reply)
 }
 
 async fn accept_damage(
@@ -119,8 +127,10 @@ async fn retire_cell(
     Id(cell): Id<CellId>,
     Query(query): Query<Retirement>,
 ) -> Result<impl IntoResponse> {
-    let command = AdminCommand::RetireCell { cell, accepts_loss: query.accept_loss };
-    node.call_cell(query.cell.unwrap_or(node.info.cell), &command).await.map(Reply)
+    let heir = query.cell.unwrap_or(node.info.cell);
+    let as_of = node.call_cell(heir, &ReadVersion::Cell(cell)).await?;
+    let command = AdminCommand::RetireCell { cell, accepts_loss: query.accept_loss, as_of };
+    node.call_cell(heir, &command).await.map(Reply)
 }
 
 /// The answer to a create. The audit line takes the new match's id from its `Location`.

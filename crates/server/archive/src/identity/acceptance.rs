@@ -6,7 +6,7 @@ use crate::store::FOLDERS;
 use crate::{Archive, Cell, Lookup, Result};
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
-use ironfield_protocol::NodeId;
+use ironfield_protocol::{NodeId, frame};
 use tokio::time::timeout;
 
 impl Archive {
@@ -26,21 +26,22 @@ impl Archive {
         join_all(hosts.iter().map(if_wiped)).await.into_iter().flatten().collect()
     }
 
-    /// Takes the archive that every one of `hosts` is set to use for the cell's, whatever it lacks.
-    /// Returns false if it is that already.
-    pub async fn accept_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<bool> {
+    /// If some of `hosts` wait for an operator to accept a move, a digest of how things stand.
+    pub async fn pending_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<Option<u64>> {
         let all = self.survey(cell, hosts, None).await?;
         let setting = self.setting(cell, &self.identity.state());
-        let all: Vec<_> = all.iter().collect();
-        let awaits_order = |host: &&Whereabouts| {
-            matches!(
-                judge(host, &all, &setting).1,
-                Verdict::Wrong(_) | Verdict::Wiped | Verdict::Unproven
-            )
+        let awaits_order = |host| {
+            let (_, verdict) = judge(host, &Vec::from_iter(&all), &setting);
+            matches!(verdict, Verdict::Wrong(_) | Verdict::Wiped | Verdict::Unproven)
         };
-        if !all.iter().any(awaits_order) {
-            return Ok(false);
-        }
+        Ok(all.iter().any(awaits_order).then(|| digest(&all)))
+    }
+
+    /// Takes the archive that every one of `hosts` is set to use for the cell's, whatever it lacks.
+    /// `as_of` is what [`pending_move`](Self::pending_move) said when the order was given.
+    pub async fn accept_move(&self, cell: &impl Cell, hosts: &[NodeId], as_of: u64) -> Result<()> {
+        let all = self.survey(cell, hosts, None).await?;
+        ensure!(digest(&all) == as_of, "the archive has changed since the order was given");
         if all.iter().all(|host| host.mark == Lookup::Absent) {
             self.store.write_mark(self.new_mark()).await?;
         }
@@ -63,8 +64,7 @@ impl Archive {
                 state.own.right_at = Some(moves);
             }
         }
-        self.save_record().await?;
-        Ok(true)
+        self.save_record().await
     }
 
     /// What each of `hosts` finds at present. It fails unless all can look in the same place.
@@ -90,4 +90,11 @@ impl Archive {
         }
         Ok(all)
     }
+}
+
+fn digest(all: &[Whereabouts]) -> u64 {
+    let moves = all.iter().filter_map(|host| Some(host.record.as_ref()?.moves)).max();
+    let (found, mut bytes) = (all.iter().map(|host| (host.episode, &host.mark)), Vec::new());
+    frame::put_value(&mut bytes, &(moves, Vec::from_iter(found)));
+    u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("it has 32"))
 }

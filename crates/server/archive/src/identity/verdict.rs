@@ -27,6 +27,8 @@ pub struct Whereabouts {
     pub(super) retention: Option<Duration>,
     /// Whether its bucket has the asker's token.
     pub(super) sees_token: bool,
+    /// Tells one time of doubt from the next. It is drawn at the start, and whenever a doubt ends.
+    pub(super) episode: u64,
     pub(super) history: History,
     /// The roster that it has on its disk.
     pub(super) roster: Roster,
@@ -181,6 +183,7 @@ mod tests {
             right_at: Some(0),
             retention: None,
             sees_token: false,
+            episode: 0,
             history,
             roster,
         }
