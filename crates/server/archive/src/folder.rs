@@ -177,7 +177,7 @@ impl Folder {
             let new = Blob::Memory(crate::random().to_le_bytes().to_vec().into());
             // Another thread may have been quicker.
             self.draft(&new, 0)?.persist_noclobber(&path).ok();
-            File::open(parent_of(&path))?.sync_all()?;
+            File::open(parent_of(&self.private))?.sync_all()?;
         }
         // One that is damaged only seems to be another.
         Ok(fs::read(&path)?.try_into().map_or(0, u64::from_le_bytes))
