@@ -19,15 +19,19 @@ time. So one jump still expires nothing. A borrowed time never votes, so an erro
 have it. A node also reads the system's clock again if all systems agree with each other and with one process.
 `health` fails for a node that is still a minute off.
 
-If all of a cell started with the same wrong time, that cannot be told from a jump of all their clocks. The new
-alert then fires, and restarting one host puts all right. The systemd unit waits for `time-sync.target` to make that
-rare.
+If all of a cell started with the same wrong time, putting that right looks like a jump of all their clocks. The kernel tells the two apart: it knows
+whether NTP has synchronised the clock. A node notes if its own time has ever agreed with a synchronised clock. If none has, and the systems of three
+or more machines all agree, they are followed. A host deletes nothing from the archive for a day after it has moved its time ahead.
+
+If NTP had confirmed the old time, one of its two answers was wrong, and nothing says which. The cell keeps its time, the new alert fires, and
+restarting one host moves all.
 
 ## Test
 
-`a_node_that_started_with_a_wrong_clock_goes_by_its_cells`, `a_clock_gives_way_only_to_most_machines`.
+`a_node_that_started_with_a_wrong_clock_goes_by_its_cells`, `a_clock_gives_way_only_to_most_machines`,
+`a_cell_that_started_with_one_wrong_time_follows_its_systems_and_expires_nothing_at_once`.
 
 ## Cost
 
 A new call from each node to each host of its cell every 10 s, and a new field in reports. A node with the right
-time follows a majority that agrees on a wrong one, for as long as it does.
+time follows a majority that agrees on a wrong one, for as long as it does. On machines without NTP, a wrong jump of every clock is followed too, and can expire passes.

@@ -6,13 +6,17 @@
 
 use crate::layout::{FEED, REPLAYS};
 use crate::{Archive, Cell, Name, Result};
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 /// How long the results feed is kept, which is how long a studio's backend may be down without
 /// missing a result.
 const FEED_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
+
+/// Nothing is deleted for this long after the clock has been put ahead. All machines may have taken
+/// that time from one server that is wrong.
+const WAIT_AFTER_LEAP: Duration = Duration::from_secs(24 * 3600);
 
 const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
 
@@ -93,6 +97,8 @@ impl Archive {
             let gap = SWEEP_EVERY_MAX.min(retention / 2);
             tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
             let sweep = async {
+                let has_leapt = ironfield_server_net::clock::has_leapt_within(WAIT_AFTER_LEAP);
+                ensure!(!has_leapt, "the clock has been put ahead within the last day");
                 let (cutoff, mut deleted) = (self.cutoff(cell, section)?, 0);
                 for owner in [self.store.cell].into_iter().chain(cell.inherited()) {
                     deleted += self.store.expire(section, owner, cutoff).await?;

@@ -2,12 +2,13 @@
 //! monotonic clock. So a later jump of the wall clock expires no ticket and no certificate.
 //!
 //! That reading may have been wrong, as before NTP has run. So it is compared with those of the
-//! cell's other machines, and gives way if most of them disagree: see [`reconcile`].
+//! cell's other machines, and gives way if most of them disagree: see [`reconcile`]. It also gives
+//! way if every system's clock has moved to one other time, unless NTP had confirmed it before.
 
 use ironfield_protocol::Time;
 use serde::{Deserialize, Serialize};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 struct Anchor {
@@ -26,6 +27,12 @@ static REREAD_MS: AtomicI64 = AtomicI64::new(0);
 
 /// What is added on top of that while this machine's time is far from the cell's.
 static BORROWED_MS: AtomicI64 = AtomicI64::new(0);
+
+/// Whether this process's time has agreed with the system's while NTP had that synchronised.
+static IS_CONFIRMED: AtomicBool = AtomicBool::new(false);
+
+/// When this process last moved its own time ahead.
+static LEAPT_AT: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// A smaller difference between two clocks is not worth correcting.
 pub const TOLERANCE_MS: i64 = 5000;
@@ -85,39 +92,68 @@ pub struct Reading {
     /// Its process's [`own_unix`].
     own: i64,
     system: i64,
+    /// Whether NTP has confirmed its process's time.
+    is_confirmed: bool,
 }
 
 impl Reading {
     pub fn now() -> Reading {
-        Reading { own: own_unix().as_millis() as i64, system: system_clock().as_millis() as i64 }
+        // The kernel is asked first, since NTP may be about to step the clock.
+        let is_synchronised = is_synchronised();
+        let (own, system) = (own_unix().as_millis() as i64, system_clock().as_millis() as i64);
+        IS_CONFIRMED.fetch_or(is_synchronised && is_near(own, system), Ordering::Relaxed);
+        Reading { own, system, is_confirmed: IS_CONFIRMED.load(Ordering::Relaxed) }
     }
 
     /// How far each of its clocks is ahead of this process's own time at present.
     pub fn lead(self) -> Reading {
         let ours = Reading::now().own;
-        Reading { own: self.own - ours, system: self.system - ours }
+        Reading { own: self.own - ours, system: self.system - ours, ..self }
     }
 }
 
 /// Puts this process's clock right, given the [`Reading::lead`] of each other machine. Returns by how
 /// many milliseconds [`unix`] has moved.
 pub fn reconcile(others: &[Reading]) -> i64 {
-    let Some((reread, borrowed)) = corrections(Reading::now().lead().system, others) else {
+    let Some((reread, borrowed)) = corrections(Reading::now().lead(), others) else {
         return 0;
     };
+    if reread > 0 {
+        *crate::lock(&LEAPT_AT) = Some(Instant::now());
+    }
     REREAD_MS.fetch_add(reread, Ordering::Relaxed);
     reread + borrowed - BORROWED_MS.swap(borrowed, Ordering::Relaxed)
 }
 
+/// Whether this process has moved its own time ahead as lately as this.
+pub fn has_leapt_within(time: Duration) -> bool {
+    crate::lock(&LEAPT_AT).is_some_and(|at| at.elapsed() < time)
+}
+
+fn is_near(a: i64, b: i64) -> bool {
+    (a - b).abs() <= TOLERANCE_MS
+}
+
+/// Whether the kernel has been told, by NTP or the like, that the system's clock is right.
+fn is_synchronised() -> bool {
+    // SAFETY: zeros are a valid `timex`, and ask for no change. It is valid for the call's one write.
+    #[cfg(target_os = "linux")]
+    return (0..libc::TIME_ERROR).contains(&unsafe { libc::adjtimex(&mut std::mem::zeroed()) });
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
 /// How far to move this machine's own time, and how much to borrow on top. It moves to the system's
 /// only if other machines bear that out, so one jump changes nothing. It is `None` without a majority.
-fn corrections(system: i64, others: &[Reading]) -> Option<(i64, i64)> {
-    let is_near = |a: i64, b: i64| (a - b).abs() <= TOLERANCE_MS;
+fn corrections(me: Reading, others: &[Reading]) -> Option<(i64, i64)> {
+    let (system, is_any_confirmed) =
+        (me.system, others.iter().chain([&me]).any(|it| it.is_confirmed));
     // Most processes may have started wrong, as after a power cut. All systems have since been put
-    // right if they agree with each other, and with a process that never saw them jump.
+    // right if they agree with each other, and with a process that never saw them jump. If all
+    // processes saw it, the systems are believed unless NTP had confirmed the time before.
     if others.len() >= 2
         && others.iter().all(|it| is_near(it.system, system))
-        && others.iter().any(|it| is_near(it.own, system))
+        && (others.iter().any(|it| is_near(it.own, system)) || !is_any_confirmed)
     {
         return Some((if is_near(system, 0) { 0 } else { system }, 0));
     }
@@ -152,8 +188,8 @@ mod tests {
     fn a_clock_gives_way_only_to_most_machines() {
         const HOUR: i64 = 3_600_000;
         let given = |system, others: &[(i64, i64)]| {
-            let others = others.iter().map(|&(own, system)| Reading { own, system });
-            corrections(system, &Vec::from_iter(others))
+            let reading = |&(own, system)| Reading { own, system, is_confirmed: true };
+            corrections(reading(&(0, system)), &Vec::from_iter(others.iter().map(reading)))
         };
         let (ahead, level, jumped) = ((HOUR, HOUR), (9, 9), (9, HOUR));
         assert_eq!(given(0, &[ahead, ahead]), Some((0, HOUR)));
@@ -165,6 +201,17 @@ mod tests {
         assert_eq!([given(HOUR, &[]), given(0, &[ahead])], [None; 2]);
         // Two of three started wrong, and every system has been put right.
         assert_eq!(given(HOUR, &[jumped, ahead]), Some((HOUR, 0)));
+    }
+
+    #[test]
+    fn a_time_that_ntp_never_confirmed_gives_way_once_every_system_has_another() {
+        let moved = |system, is_confirmed| Reading { own: 0, system, is_confirmed };
+        let (still, later, confirmed) =
+            (moved(0, false), moved(99_000, false), moved(99_000, true));
+        assert_eq!(corrections(later, &[later, later]), Some((99_000, 0)));
+        for others in [&[later][..], &[later, still], &[later, confirmed]] {
+            assert_eq!(corrections(later, others), Some((0, 0)));
+        }
     }
 
     #[test]

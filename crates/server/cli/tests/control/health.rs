@@ -1,5 +1,6 @@
 //! What `ironfield admin` tells an operator: whether the cell is safe, and what an order did.
 
+use crate::archive::HASTY;
 use crate::lab::{Lab, text, until};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::MatchPage;
@@ -86,6 +87,27 @@ fn a_node_that_started_with_a_wrong_clock_goes_by_its_cells() {
     assert_passes_are_good("before the system's clock is put right");
     lab.switch(1, "clock_jump 46800");
     assert_passes_are_good("after");
+}
+
+#[test]
+fn a_cell_that_started_with_one_wrong_time_follows_its_systems_and_expires_nothing_at_once() {
+    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --retention-days 0.00005"));
+    (1..=3).for_each(|id| lab.kill(id));
+    lab.restart_with_wrong_clock(1, -46800);
+    [2, 3].into_iter().for_each(|id| lab.start(id));
+    lab.await_members(1, 3);
+    (1..=3).for_each(|id| lab.switch(id, "clock_jump 46800"));
+    for id in 1..=3 {
+        until("its passes are good elsewhere", || {
+            let created = lab.api(id).create(&fastrand::u64(..).to_string(), serde_json::json!({}));
+            let now = ironfield_server_net::clock::unix_s();
+            lab.keys.tickets().verify(&created.passes[0].ticket, now).ok()
+        });
+    }
+    until("a sweep is put off", || {
+        let log = std::fs::read_to_string(lab.path("node-1.log")).unwrap();
+        log.contains("the clock has been put ahead").then_some(())
+    });
 }
 
 #[test]

@@ -2,6 +2,7 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <stdlib.h>
+#include <sys/timex.h>
 #include <time.h>
 
 static int (*real_clock_gettime)(clockid_t, struct timespec *);
@@ -18,3 +19,6 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     if (clock == CLOCK_REALTIME) time->tv_sec += error_s;
     return result;
 }
+
+/* NTP has not confirmed such a clock. */
+int adjtimex(struct timex *state) { return TIME_ERROR; }
