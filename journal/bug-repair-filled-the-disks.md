@@ -15,8 +15,7 @@ Repair never looked at the free space.
 A host refuses a repair's copy that would leave it less than one and a half times `--disk-reserve-mib`. Repair then
 prefers other hosts, and `health` says that there is no room.
 
-A large replay on its way to or from a client likewise gets no temporary file that would take the reserve,
-unless it comes from another host's folder, as it does for archiving.
+A large replay on its way to or from a client likewise gets no temporary file that would take the reserve.
 
 ## Test
 

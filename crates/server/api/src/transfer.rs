@@ -27,8 +27,11 @@ pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static
     /// Its name in the URL. Requests are always sent in the first format, so one that changes shape
     /// needs a new name.
     const NAME: &str;
+
     /// Whether the file that comes back may take the caller's reserve of disk space.
-    const MAY_USE_RESERVE: bool = false;
+    fn may_use_reserve(&self) -> bool {
+        false
+    }
 
     /// Takes the file that was sent, if any, and returns the file to send back, if any.
     fn handle(
@@ -98,7 +101,7 @@ impl Node {
                 return Ok(Err(Error(response.json().await?)));
             }
             let chunks = response.bytes_stream().err_into::<anyhow::Error>();
-            let keep_free = if T::MAY_USE_RESERVE { 0 } else { self.reserve_bytes() };
+            let keep_free = if request.may_use_reserve() { 0 } else { self.reserve_bytes() };
             let file = match streaming::spool(chunks, &self.scratch, keep_free).await {
                 // A failure of this node's own disk says nothing about the peer.
                 Err(error) if error.is::<io::Error>() => {

@@ -48,7 +48,13 @@ pub trait Cell: Sync {
     ) -> impl Future<Output = Result<Lookup<Checksum>>> + Send;
 
     /// [`Store::get_for_archiving`](crate::Store::get_for_archiving), with `None` unless the host has an undamaged copy.
-    fn get(&self, host: NodeId, name: Name) -> impl Future<Output = Result<Option<Blob>>> + Send;
+    /// The copy may take this host's reserve of disk space only if it `is_for_archiving`.
+    fn get(
+        &self,
+        host: NodeId,
+        name: Name,
+        is_for_archiving: bool,
+    ) -> impl Future<Output = Result<Option<Blob>>> + Send;
 
     /// [`Store::put`](crate::Store::put).
     fn put(

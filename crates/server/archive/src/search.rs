@@ -23,7 +23,7 @@ impl Archive {
                 continue;
             }
             if let Ok(Lookup::Found(_)) = answer
-                && let Some(blob) = fetch(cell, host, name).await
+                && let Some(blob) = fetch(cell, host, name, false).await
             {
                 return Lookup::Found(blob);
             }
@@ -48,7 +48,7 @@ impl Archive {
         let holders = hosts.iter().zip(&answers).filter(|(_, it)| matches!(it, Lookup::Found(_)));
         match holders.max_by_key(|(_, its)| answers.iter().filter(|other| other == its).count()) {
             Some((&host, _)) => {
-                fetch(cell, host, name).await.map_or(Lookup::Unreadable, Lookup::Found)
+                fetch(cell, host, name, true).await.map_or(Lookup::Unreadable, Lookup::Found)
             }
             None if answers.contains(&Lookup::Unreadable) => Lookup::Unreadable,
             None => Lookup::Absent,
@@ -67,7 +67,7 @@ impl Archive {
     }
 }
 
-async fn fetch(cell: &impl Cell, host: NodeId, name: Name) -> Option<Blob> {
-    let blob = cell.get(host, name).await.ok()??;
+async fn fetch(cell: &impl Cell, host: NodeId, name: Name, is_for_archiving: bool) -> Option<Blob> {
+    let blob = cell.get(host, name, is_for_archiving).await.ok()??;
     checksum::verify(name, &blob).await.map(|_| blob)
 }

@@ -57,6 +57,6 @@ pub fn spawn(root: PathBuf, tuning: &Tuning, mailbox: &Mailbox) -> io::Result<Mo
     Ok(Monitor { running, thread })
 }
 
-fn free_bytes(root: &Path) -> Option<u64> {
+pub fn free_bytes(root: &Path) -> Option<u64> {
     rustix::fs::statvfs(root).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
 }

@@ -55,8 +55,13 @@ impl Cell for Node {
         Ok(self.call(&self.keeper(host)?, &ChecksumOf(name)).await?)
     }
 
-    async fn get(&self, host: NodeId, name: Name) -> anyhow::Result<Option<Blob>> {
-        Ok(self.transfer(&self.keeper(host)?, Get(name), None).await?)
+    async fn get(
+        &self,
+        host: NodeId,
+        name: Name,
+        is_for_archiving: bool,
+    ) -> anyhow::Result<Option<Blob>> {
+        Ok(self.transfer(&self.keeper(host)?, Get { name, is_for_archiving }, None).await?)
     }
 
     async fn put(
@@ -143,14 +148,20 @@ impl Rpc for ChecksumOf {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Get(Name);
+pub struct Get {
+    name: Name,
+    is_for_archiving: bool,
+}
 
 impl Transfer for Get {
     const NAME: &str = "archive-get";
-    const MAY_USE_RESERVE: bool = true;
+
+    fn may_use_reserve(&self) -> bool {
+        self.is_for_archiving
+    }
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
-        Ok(node.host()?.archive.store().get_for_archiving(self.0).await.map_err(failed)?.found())
+        Ok(node.host()?.archive.store().get_for_archiving(self.name).await.map_err(failed)?.found())
     }
 }
 

@@ -186,7 +186,7 @@ impl ironfield_server_archive::Cell for Host<'_> {
         self.cell.reach(host)?.store().checksum_of(name).await
     }
 
-    async fn get(&self, host: NodeId, name: Name) -> Result<Option<Blob>> {
+    async fn get(&self, host: NodeId, name: Name, _: bool) -> Result<Option<Blob>> {
         Ok(self.cell.reach(host)?.store().get(name).await?.found())
     }
 

@@ -2,6 +2,7 @@
 
 use crate::archive::{HASTY, end, plan_s3, replay, start_s3};
 use crate::lab::Lab;
+use crate::openapi::Api;
 use ironfield_protocol::Seat;
 use ironfield_protocol::api::{Created, NodeStatus};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
@@ -10,7 +11,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 /// A log of about `mib` MiB that does not compress.
-fn recorded(mib: u32) -> Replay {
+pub fn recorded(mib: u32) -> Replay {
     let (mut replay, mut payload) = (Replay::new(Header::default()), [0; 1024]);
     for number in 0..mib << 10 {
         fastrand::fill(&mut payload);
@@ -121,4 +122,36 @@ fn uploads_whose_callers_hang_up_are_checked_within_their_keys_share() {
     }
     let more = threads().saturating_sub(before);
     assert!(more < 12, "the checks took {more} threads");
+}
+
+#[test]
+fn nor_does_a_replay_from_another_hosts_folder_or_from_its_segments() {
+    let (mut lab, old) = (Lab::new(false).with_cell(HASTY), recorded(2));
+    let route = |id| format!("GET /v1/matches/{id}/replay");
+    let stored = archived(&lab, &old).status.id;
+    lab.await_members(1, 3);
+    (1..=3).for_each(|host| lab.switch(host, "archive_down on"));
+    let made = lab.api(1).send("POST /v1/matches/from-replay", Some("2"), old.write(Codec::Zstd));
+    let held = made.json::<Created>().status.id;
+    end(&lab.api(1), held);
+
+    (1..=3).for_each(|host| lab.kill(host));
+    std::fs::remove_dir_all(lab.path("data-3.archive/replays")).ok();
+    // No host can archive, and none has the reserve.
+    for host in 1..=3 {
+        lab.server(host).arguments.push("--disk-reserve-mib=4000000000".into());
+        std::fs::create_dir_all(lab.path(&format!(
+            "data-{host}.archive/replays/0/{}/{held}.replay/in-the-way",
+            held.group()
+        )))
+        .unwrap();
+        lab.start(host);
+    }
+    let leader = lab.api(1).status_once(held, |status| status.leader.is_some()).leader.unwrap().0;
+    let asked = [(3, stored), (leader, held), (2, stored)].map(|(host, id)| (lab.api(host), id));
+    let statuses = std::thread::scope(|threads| {
+        let ask = |(api, id): (Api, _)| threads.spawn(move || api.call(&route(id)).status);
+        asked.map(ask).map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(statuses, [503, 503, 200]);
 }

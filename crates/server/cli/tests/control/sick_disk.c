@@ -2,9 +2,11 @@
  *
  *     CALL PART_OF_PATH ERRNO
  *
- * CALL is "sync" or "read". With an ERRNO of 0, the call hangs until the file is gone. */
+ * CALL is "sync", "read" or "list". With an ERRNO of 0, the call hangs until the file is gone. */
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -30,4 +32,11 @@ int fdatasync(int fd) { return fails("sync", fd) ? -1 : syscall(SYS_fdatasync, f
 
 ssize_t pread64(int fd, void *to, size_t size, off64_t at) {
     return fails("read", fd) ? -1 : syscall(SYS_pread64, fd, to, size, at);
+}
+
+DIR *opendir(const char *path) {
+    int fd = open(path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (fd < 0 || !fails("list", fd)) return fd < 0 ? NULL : fdopendir(fd);
+    close(fd);
+    return NULL;
 }

@@ -3,7 +3,9 @@
 use crate::archive::{HASTY, end, follow, replay, result_of};
 use crate::archive_faults::{archive_a_match, folder};
 use crate::lab::{Lab, root, until};
-use ironfield_protocol::api::Cluster;
+use crate::large_replays::recorded;
+use ironfield_protocol::api::{Cluster, Created};
+use ironfield_protocol::replay::Codec;
 use ironfield_protocol::{MatchId, NodeId};
 use std::fs;
 use std::process::Command;
@@ -74,6 +76,19 @@ fn a_leader_whose_segment_write_hangs_hands_its_matches_over() {
     let api = lab.api(other);
     let turns = api.status_once(id, |status| status.leader != Some(NodeId(sick))).room.turns;
     api.status_once(id, |status| status.room.turns > turns + 20);
+}
+
+#[test]
+fn a_leader_whose_temporary_file_hangs_leaves_the_archiving_to_another() {
+    let lab = cell("");
+    let (api, file) = (lab.api(1), recorded(2).write(Codec::Zstd));
+    let id = api.send("POST /v1/matches/from-replay", Some("k"), file).json::<Created>().status.id;
+    let sick = api.status_once(id, |status| status.leader.is_some()).leader.unwrap().0;
+    // A file with no name is shown by its inode's number.
+    sicken(&lab, "read", &format!("data-{sick}/#"), HANGS);
+    let api = lab.api(sick % 3 + 1);
+    end(&api, id);
+    follow(&api, &mut String::new(), result_of(id));
 }
 
 #[test]

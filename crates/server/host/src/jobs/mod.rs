@@ -76,6 +76,8 @@ pub struct Jobs {
     pub scrubbed: Scrubbed,
     pub watch: Watch,
     archiver: Archiver,
+    /// The free space that a download must leave. Archiving may use it, since it frees more.
+    reserve_bytes: u64,
 }
 
 impl Jobs {
@@ -115,6 +117,7 @@ impl Jobs {
             scrubbed,
             watch,
             archiver,
+            reserve_bytes: tuning.disk_reserve_bytes,
         };
         Ok((jobs, thread))
     }
@@ -168,10 +171,11 @@ impl Jobs {
 
     /// Queues the building of a replay for a caller.
     pub fn download(&self, Download { recording, caller }: Download) {
+        let keep_free = self.reserve_bytes;
         run(&self.downloads, move |reader| {
             let Caller { reply, _slot } = caller;
             if !reply.is_closed() {
-                reply.send(reader.replay(&recording).ok_or(Refusal::Unavailable)).ok();
+                reply.send(reader.replay(&recording, keep_free).ok_or(Refusal::Unavailable)).ok();
             }
         });
     }
@@ -202,7 +206,7 @@ impl Jobs {
                     replay: None,
                     receipt,
                 });
-            } else if let replay @ Some(_) = reader.replay(&recording) {
+            } else if let replay @ Some(_) = reader.replay(&recording, 0) {
                 archiver(ArchiveJob::Store { status: recording.status.into(), replay, receipt });
             }
         });

@@ -27,7 +27,7 @@ pub struct Reader {
     /// A folder for replays that are too large to put together in memory.
     pub scratch: PathBuf,
     pub mailbox: Mailbox,
-    watch: Watch,
+    pub watch: Watch,
 }
 
 /// Starts a reading thread, and returns its queue.

@@ -1,12 +1,15 @@
 //! Puts a match's replay file together from its segments, holding one block in memory at a time.
 
 use super::reader::Reader;
+use super::watch::Watch;
 use crate::mailbox::Message;
+use crate::monitor::free_bytes;
 use ironfield_core_host::{Recording, SegmentId, SegmentNumber};
 use ironfield_protocol::replay::{Chain, Header, ReplayError, stream};
 use ironfield_protocol::{TurnNumber, frame};
 use ironfield_server_storage::{Blob, BlobWriter};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -22,10 +25,10 @@ enum Failure {
 
 impl Reader {
     /// Builds the match's replay file. Returns `None` unless every turn is there, and the hash
-    /// chain holds from the seed to the last turn.
-    pub fn replay(&mut self, recording: &Recording) -> Option<Blob> {
+    /// chain holds from the seed to the last turn. Its temporary files leave `keep_free` bytes on the disk.
+    pub fn replay(&mut self, recording: &Recording, keep_free: u64) -> Option<Blob> {
         let room = recording.status.id;
-        match self.body(recording).and_then(|body| Ok(self.pack(&body)?)) {
+        match self.body(recording, keep_free).and_then(|body| Ok(self.pack(&body, keep_free)?)) {
             Ok(file) => return Some(file),
             Err(Failure::Segment(number)) => {
                 self.mailbox.post(Message::Damaged(SegmentId { group: room.group(), number }));
@@ -38,8 +41,9 @@ impl Reader {
     fn body(
         &mut self,
         Recording { status, segments, tail, .. }: &Recording,
+        keep_free: u64,
     ) -> Result<Blob, Failure> {
-        let (mut body, mut chain) = (BlobWriter::new(&self.scratch), Chain::new(&status.spec));
+        let (mut body, mut chain) = (self.draft(keep_free), Chain::new(&status.spec));
         let (label, spec, mut header) = (status.label.clone(), status.spec.clone(), Vec::new());
         frame::put(&mut header, &Header { match_id: status.id, label, spec });
         body.write_all(&header)?;
@@ -60,9 +64,52 @@ impl Reader {
         Ok(body.finish()?)
     }
 
-    fn pack(&self, body: &Blob) -> io::Result<Blob> {
-        let mut file = BlobWriter::new(&self.scratch);
-        io::copy(&mut stream::packed_file(body.reader(), body.size())?, &mut file)?;
+    fn pack(&self, body: &Blob, keep_free: u64) -> io::Result<Blob> {
+        let (mut file, watched) = (self.draft(keep_free), Watched(body.reader(), &self.watch));
+        io::copy(&mut stream::packed_file(watched, body.size())?, &mut file)?;
         file.finish()
+    }
+
+    fn draft(&self, keep_free: u64) -> Draft {
+        let (folder, watch) = (self.scratch.clone(), self.watch.clone());
+        Draft { writer: BlobWriter::new(&folder), folder, keep_free, watch }
+    }
+}
+
+/// A temporary file that is being written. It is on the segments' disk, and may hang as they do.
+struct Draft {
+    writer: BlobWriter,
+    folder: PathBuf,
+    keep_free: u64,
+    watch: Watch,
+}
+
+impl Draft {
+    fn finish(self) -> io::Result<Blob> {
+        self.watch.during(|| self.writer.finish())
+    }
+}
+
+impl Write for Draft {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if !self.writer.would_spill(bytes.len()) {
+            return self.writer.write(bytes);
+        }
+        self.watch.during(|| match free_bytes(&self.folder) {
+            Some(free) if free < self.keep_free => Err(io::ErrorKind::StorageFull.into()),
+            _ => self.writer.write(bytes),
+        })
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct Watched<'a, R>(R, &'a Watch);
+
+impl<R: Read> Read for Watched<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.1.during(|| self.0.read(buffer))
     }
 }

@@ -1,4 +1,4 @@
-//! Notices a read or write of a segment that does not return. Such a disk gives no error.
+//! Notices a read or write of a file that does not return. Such a disk gives no error.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
