@@ -92,6 +92,15 @@ fn a_leader_whose_temporary_file_hangs_leaves_the_archiving_to_another() {
 }
 
 #[test]
+fn health_fails_while_a_hosts_scrub_hangs() {
+    let lab = cell("");
+    sicken(&lab, "list", "data-2/segments", HANGS);
+    lab.await_problem(1, "Host 2 has not finished verifying");
+    fs::remove_file(lab.path("rule")).unwrap();
+    lab.await_members(1, 3);
+}
+
+#[test]
 fn a_leader_that_cannot_read_even_repaired_segments_hands_its_matches_over() {
     let lab = cell("");
     let (id, sick, other) = play(&lab);

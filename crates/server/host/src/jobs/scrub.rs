@@ -3,6 +3,7 @@
 
 use super::budget::Class;
 use super::in_core;
+use super::watch::Watch;
 use crate::mailbox::{Mailbox, Message};
 use crossbeam_channel::{RecvTimeoutError, Sender, TryRecvError};
 use ironfield_server_storage::segment::{SegmentError, Segments};
@@ -21,13 +22,18 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 /// Looking for files that have vanished takes only a listing, so it is done far more often.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
-/// Whether the latest pass read every segment. It is false until the first pass has finished.
+/// Whether the latest pass read every segment. It is false until the first pass has finished, and
+/// while the scrub waits for a call that is overdue.
 #[derive(Clone, Default)]
-pub struct Scrubbed(Arc<AtomicBool>);
+pub struct Scrubbed {
+    is_complete: Arc<AtomicBool>,
+    /// It is not the other threads' watch, since a busy machine may starve this thread alone.
+    watch: Watch,
+}
 
 impl Scrubbed {
     pub fn get(&self) -> bool {
-        self.0.load(Ordering::Acquire)
+        self.is_complete.load(Ordering::Acquire) && self.watch.is_overdue() != Some(true)
     }
 }
 
@@ -40,18 +46,18 @@ pub fn spawn(
 ) -> io::Result<Sender<()>> {
     let (running, stopped) = crossbeam_channel::bounded(0);
     class.spawn(move |mut budget| {
-        let mut looked_at = Instant::now();
+        let (mut looked_at, watch) = (Instant::now(), &scrubbed.watch);
         loop {
-            let listed = segments.list();
+            let listed = watch.during(|| segments.list());
             let mut is_complete = listed.is_ok();
             for id in listed.unwrap_or_default() {
                 if stopped.try_recv() == Err(TryRecvError::Disconnected) {
                     return;
                 }
                 if looked_at.elapsed() >= LOOK_EVERY {
-                    looked_at = report_vanished(&segments, &mailbox);
+                    looked_at = report_vanished(&segments, &mailbox, watch);
                 }
-                match segments.verify(id) {
+                match watch.during(|| segments.verify(id)) {
                     Ok(bytes) => budget.spend(bytes),
                     Err(SegmentError::Damaged) => {
                         tracing::warn!(group = %id.group, id.number, "a segment is damaged");
@@ -66,14 +72,14 @@ pub fn spawn(
                     }
                 }
             }
-            looked_at = report_vanished(&segments, &mailbox);
-            scrubbed.0.store(is_complete, Ordering::Release);
+            looked_at = report_vanished(&segments, &mailbox, watch);
+            scrubbed.is_complete.store(is_complete, Ordering::Release);
             let next_pass = looked_at + if is_complete { REST } else { RETRY_AFTER };
             while looked_at < next_pass {
                 if stopped.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Disconnected) {
                     return;
                 }
-                looked_at = report_vanished(&segments, &mailbox);
+                looked_at = report_vanished(&segments, &mailbox, watch);
             }
         }
     })?;
@@ -81,8 +87,8 @@ pub fn spawn(
 }
 
 /// Has the core fetch the segments whose files are gone, and returns the time.
-fn report_vanished(segments: &Segments, mailbox: &Mailbox) -> Instant {
-    let vanished = segments.vanished();
+fn report_vanished(segments: &Segments, mailbox: &Mailbox, watch: &Watch) -> Instant {
+    let vanished = watch.during(|| segments.vanished());
     if let Some(first) = vanished.first() {
         let count = vanished.len();
         tracing::warn!(count, group = %first.group, first.number, "segments have vanished");
