@@ -38,6 +38,9 @@ const ARCHIVE_QUEUE: usize = 16;
 
 const HALT_CHECK_EVERY: Duration = Duration::from_millis(100);
 
+/// How long the last writes are waited for. A host may be killed at any moment, so leaving them is safe.
+const STOP_WITHIN: Duration = Duration::from_secs(10);
+
 const LOG_LINES_QUEUED_MAX: usize = 4096;
 
 pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
@@ -160,11 +163,12 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     }
     // Stopping blocks, so it is done on another thread. This one must go on taking archive jobs
     // until the host has stopped.
-    tokio::task::spawn_blocking(move || {
+    let stopping = tokio::task::spawn_blocking(move || {
         edge_too.stop();
         core.inspect(|core| core.stop());
-    })
-    .await?;
+    });
+    let stopped = tokio::time::timeout(STOP_WITHIN, stopping).await;
+    stopped.context("the disk does not answer, so this host stops as if it had been killed")??;
     tracing::info!("stopped");
     Ok(())
 }

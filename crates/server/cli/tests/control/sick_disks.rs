@@ -101,6 +101,19 @@ fn health_fails_while_a_hosts_scrub_hangs() {
 }
 
 #[test]
+fn a_host_whose_data_disk_hangs_can_be_stopped_and_comes_back() {
+    let mut lab = cell("");
+    let (id, sick, other) = play(&lab);
+    sicken(&lab, "sync", &format!("data-{sick}/"), HANGS);
+    lab.api(other).status_once(id, |status| status.leader.is_some_and(|it| it != NodeId(sick)));
+    lab.signal(sick, libc::SIGTERM);
+    lab.await_error(sick, "the disk does not answer");
+    fs::remove_file(lab.path("rule")).unwrap();
+    lab.start(sick);
+    lab.await_members(other, 3);
+}
+
+#[test]
 fn a_leader_that_cannot_read_even_repaired_segments_hands_its_matches_over() {
     let lab = cell("");
     let (id, sick, other) = play(&lab);
