@@ -9,6 +9,7 @@ use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{Phase, ProblemCode};
 use ironfield_protocol::replay::{Codec, stream};
 use ironfield_protocol::{MatchId, MatchResult, Remarks};
+use ironfield_server_archive::streaming::Waiter;
 use ironfield_server_archive::{Blob, Lookup, Name};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
@@ -51,22 +52,26 @@ impl Node {
             }
             false => None,
         };
-        let reader = tokio::task::spawn_blocking(move || rewrite(&blob, codec, result));
+        let waiter = Waiter::default();
+        let whole = waiter.guard(blob.reader());
+        let reader = tokio::task::spawn_blocking(move || {
+            // The new file's own checksum must not vouch for damaged bytes.
+            stream::check_sum(whole, blob.size())?;
+            rewrite(&blob, codec, result)
+        });
         let reader = reader.await.map_err(Error::unavailable)?;
         let reader = reader.map_err(|error| Error::caused_by("the stored replay", error))?;
         Ok(ReplayFile { reader, len: None })
     }
 }
 
-/// A stored replay, unpacked or with a result added. It blocks while it checks the stored checksum,
-/// because the new file's own checksum must not vouch for damaged bytes.
+/// A stored replay, unpacked or with a result added.
 fn rewrite(
     blob: &Blob,
     codec: Codec,
     result: Option<(MatchResult, Remarks)>,
 ) -> Result<Box<dyn Read + Send>, stream::StreamError> {
     let (file, len) = (blob.reader(), blob.size());
-    stream::check_sum(blob.reader(), len)?;
     Ok(match (codec, result.as_ref().map(|(result, remarks)| (result, remarks))) {
         (Codec::Plain, result) => Box::new(stream::plain_file(stream::unpack(file, len)?, result)),
         (Codec::Zstd, Some(result)) => Box::new(stream::with_result(file, len, result)?),

@@ -7,6 +7,7 @@
 //!
 //! Each object also says inside what it is, and one that is found under another's name is damaged.
 
+use crate::streaming::Waiter;
 use crate::{Blob, Name, Result};
 use anyhow::Context;
 use ironfield_protocol::MatchId;
@@ -53,15 +54,18 @@ pub fn decode_checked<T: DeserializeOwned>(file: &[u8]) -> Option<T> {
 
 /// Reads the whole object, and returns its checksum unless it is damaged.
 pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
-    let blob = blob.clone();
-    crate::blocking(move || Ok(check(name, &blob))).await.ok()?
+    let (blob, waiter) = (blob.clone(), Waiter::default());
+    let reader = waiter.guard(blob.reader());
+    crate::blocking(move || Ok(check(name, &blob, reader))).await.ok()?
 }
 
 /// The same, on the caller's thread. A file that is open and cannot be read has a bad sector, which is
-/// damage too.
-pub fn check(name: Name, blob: &Blob) -> Option<Checksum> {
+/// damage too. A replay, which may be large, is read through `reader`.
+pub fn check(name: Name, blob: &Blob, reader: impl Read) -> Option<Checksum> {
     let hash = match name {
-        Name::Replay(id) => verify_replay(blob).ok()?.filter(|_| may_be_replay_of(id, blob)),
+        Name::Replay(id) => {
+            verify_replay(reader, blob.size()).ok()?.filter(|_| may_be_replay_of(id, blob))
+        }
         Name::Status(_) | Name::Batch { .. } | Name::InheritedBatch { .. } => {
             let file = read_all(blob).ok()?;
             verify_json(&file).filter(|_| may_be_named(name.as_written(), &file))
@@ -70,9 +74,9 @@ pub fn check(name: Name, blob: &Blob) -> Option<Checksum> {
     Some(Checksum(hash?.into()))
 }
 
-fn verify_replay(blob: &Blob) -> io::Result<Option<blake3::Hash>> {
-    let (mut reader, mut written) = (blob.reader(), [0; blake3::OUT_LEN]);
-    let covered = (&mut reader).take(blob.size().saturating_sub(written.len() as u64));
+fn verify_replay(mut reader: impl Read, len: u64) -> io::Result<Option<blake3::Hash>> {
+    let mut written = [0; blake3::OUT_LEN];
+    let covered = (&mut reader).take(len.saturating_sub(written.len() as u64));
     let hash = blake3::Hasher::new().update_reader(covered)?.finalize();
     reader.read_exact(&mut written)?;
     Ok((hash == written).then_some(hash))

@@ -286,7 +286,9 @@ impl Store {
         if !self.is_folder() {
             return Ok(checksum::verify(name, &blob).await);
         }
-        self.with_bytes(blob.size(), move |_| Ok(checksum::check(name, &blob))).await
+        let waiter = streaming::Waiter::default();
+        let reader = waiter.guard(blob.reader());
+        self.with_bytes(blob.size(), move |_| Ok(checksum::check(name, &blob, reader))).await
     }
 
     async fn read(&self, name: Name, keep_free: u64) -> Result<Lookup<Blob>> {

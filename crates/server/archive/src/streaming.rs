@@ -8,12 +8,33 @@ use ironfield_server_storage::BlobWriter;
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::pin::pin;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock, Weak};
 
 pub const CHUNK_BYTES: usize = 256 << 10;
 
 /// Watches the disk that has this process's temporary files.
 static SCRATCH: LazyLock<Watchdog> = LazyLock::new(|| Watchdog::new(4));
+
+/// Stands for a caller that waits for work on another thread. That work cannot be cancelled, so it
+/// must notice by itself when this has been dropped.
+#[derive(Default)]
+pub struct Waiter(Arc<()>);
+
+impl Waiter {
+    /// Wraps a reader, which then fails once this is gone.
+    pub fn guard<R: Read>(&self, reader: R) -> impl Read + use<R> {
+        Awaited(reader, Arc::downgrade(&self.0))
+    }
+}
+
+struct Awaited<R>(R, Weak<()>);
+
+impl<R: Read> Read for Awaited<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.1.upgrade().ok_or_else(|| io::Error::other("the caller has gone"))?;
+        self.0.read(buffer)
+    }
+}
 
 /// Reads a chunk only when one is wanted, so a slow consumer ties up neither memory nor a thread.
 pub fn chunks_of(
