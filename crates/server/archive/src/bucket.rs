@@ -1,4 +1,4 @@
-//! An archive in an S3 bucket. Every write carries the condition that its name is still free.
+//! An archive in an S3 bucket. Every new object is written on the condition that its name is still free.
 
 use crate::{Blob, Result, streaming};
 use futures_util::TryStreamExt;

@@ -97,8 +97,9 @@ impl Archive {
             let puts = join_all(hosts.map(|host| cell.put(host, name, file.clone(), date))).await;
             let path = layout::path(self.store.cell, name);
             ensure!(
-                puts.iter().any(Result::is_ok),
-                "cannot write {path}; if it is still listed, delete it first"
+                puts.iter().any(Result::is_ok)
+                    || self.store.overwrite_lost(name, file).await.is_ok(),
+                "cannot write {path}"
             );
             tracing::warn!(?name, "an operator has accepted the loss of a batch of the feed");
             self.gaps.all().remove(&name);

@@ -241,6 +241,16 @@ impl Store {
         Ok(())
     }
 
+    /// Stores a small object in the place of one that a bucket has lost, and whose name it still holds.
+    pub(crate) async fn overwrite_lost(&self, name: Name, blob: Blob) -> Result<()> {
+        let (Place::Bucket(bucket), Blob::Memory(bytes)) = (&self.place, blob) else {
+            bail!("only a bucket is overwritten")
+        };
+        ensure!(self.checksum_of(name).await? == Lookup::Absent, "it is not lost");
+        bucket.objects.put(&layout::path(self.cell, name).into(), bytes.into()).await?;
+        Ok(())
+    }
+
     /// Reads an object, and checks it against its checksum.
     pub async fn get(&self, name: Name) -> Result<Lookup<Blob>> {
         Ok(self.get_verified(name, self.reserve_bytes).await?.map(|(blob, _)| blob))

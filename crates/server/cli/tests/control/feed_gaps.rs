@@ -1,10 +1,13 @@
 //! The results feed passes only what has expired, or what an operator has given up.
 
-use crate::archive::{HASTY, follow, result_of};
+use crate::archive::{HASTY, follow, plan_s3, result_of, start_s3};
 use crate::archive_faults::{archive_a_match, folder, objects};
 use crate::lab::{Lab, until};
 use ironfield_protocol::api::FeedPage;
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
 
 /// Reads on until a page is empty, and returns the cursor. `None` if the feed says to wait.
 pub fn catch_up(lab: &Lab, mut cursor: String) -> Option<String> {
@@ -38,6 +41,47 @@ fn a_batch_that_is_missing_before_its_time_is_waited_for_until_its_loss_is_accep
     lab.run_ok(2, "admin accept-archive");
     assert!(catch_up(&lab, String::new()).is_some());
     lab.await_members(2, 3);
+}
+
+/// Forwards to S3, but denies that it has `lost` until that is written with no condition.
+fn deny(listener: TcpListener, s3: SocketAddr, lost: Arc<Mutex<Option<String>>>) {
+    for mut from in listener.incoming().flatten() {
+        let (mut to, lost) = (TcpStream::connect(s3).unwrap(), lost.clone());
+        let (mut back_from, mut back_to) = (to.try_clone().unwrap(), from.try_clone().unwrap());
+        std::thread::spawn(move || std::io::copy(&mut back_from, &mut back_to));
+        std::thread::spawn(move || {
+            let mut buffer = [0; 1 << 16];
+            while let Ok(len @ 1..) = from.read(&mut buffer) {
+                let (text, mut lost) =
+                    (String::from_utf8_lossy(&buffer[..len]), lost.lock().unwrap());
+                let is =
+                    |method, path: &String| text.starts_with(&format!("{method} /bucket/{path} "));
+                lost.take_if(|path| is("PUT", path) && !text.contains("if-none-match"));
+                match lost.as_ref().is_some_and(|path| is("GET", path)) {
+                    true => {
+                        from.write_all(b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n").ok()
+                    }
+                    false => to.write_all(&buffer[..len]).ok(),
+                };
+            }
+        });
+    }
+}
+
+#[test]
+fn the_loss_of_a_batch_that_a_bucket_still_lists_can_be_accepted() {
+    let (mut lab, lost) = (Lab::new(false), Arc::<Mutex<Option<String>>>::default());
+    let (listener, s3) =
+        (TcpListener::bind(plan_s3(&mut lab)).unwrap(), lab.ports.claim().unwrap());
+    let (_s3, also) = (start_s3(&lab, s3), lost.clone());
+    std::thread::spawn(move || deny(listener, s3, also));
+    let lab = lab.with_cell(&format!("{HASTY} --archive s3://bucket"));
+    archive_a_match(&lab, "lost");
+    let batch = objects(&lab.path("s3/bucket")).into_keys().find(|it| it.starts_with("./feed"));
+    *lost.lock().unwrap() = Some(batch.unwrap().to_str().unwrap()["./".len()..].into());
+    assert_eq!(catch_up(&lab, String::new()), None);
+    lab.run_ok(2, "admin accept-archive");
+    assert!(catch_up(&lab, String::new()).is_some());
 }
 
 #[test]
