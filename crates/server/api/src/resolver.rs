@@ -4,6 +4,7 @@
 //! thread of its own: a lookup cannot be cancelled, so those of a few dead nodes' names would
 //! otherwise fill the blocking pool, which the archive needs.
 
+use ironfield_server_net::addresses;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use std::collections::HashMap;
 use std::io;
@@ -15,7 +16,6 @@ use tokio::sync::watch;
 /// How long a lookup is waited for when an earlier answer is at hand.
 const PATIENCE: Duration = Duration::from_millis(50);
 
-#[derive(Default)]
 struct State {
     is_under_way: bool,
     /// The last answer that had an address.
@@ -37,7 +37,9 @@ impl Default for Resolver {
 
 impl Resolver {
     async fn addresses(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
-        let state = self.names.lock().unwrap().entry(name.into()).or_default().clone();
+        let recalled =
+            || watch::Sender::new(State { is_under_way: false, known: addresses::recall(name, 0) });
+        let state = self.names.lock().unwrap().entry(name.into()).or_insert_with(recalled).clone();
         let mut changes = state.subscribe();
         if state.send_if_modified(|it| !std::mem::replace(&mut it.is_under_way, true)) {
             self.start_lookup(name.into(), state.clone());
@@ -52,6 +54,7 @@ impl Resolver {
         let (look_up, answer) = (self.look_up, state.clone());
         let thread = std::thread::Builder::new().name("lookup".into()).spawn(move || {
             let found = look_up(&name);
+            addresses::remember(&name, &found);
             answer.send_modify(|it| {
                 it.is_under_way = false;
                 if !found.is_empty() {

@@ -1,6 +1,7 @@
 //! The I/O that every Ironfield server shares. The cores do none of their own, so their drivers get
 //! clocks, keys and sockets from here. This is also where a fault test cuts a process off.
 
+pub mod addresses;
 pub mod clock;
 mod descriptors;
 pub mod faults;

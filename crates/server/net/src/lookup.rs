@@ -1,5 +1,6 @@
 //! Name resolution that does not block an event loop. Each lookup runs on a thread of its own.
 
+use crate::addresses;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::mpsc::{self, Receiver};
@@ -23,6 +24,12 @@ impl Lookup {
         Lookup(answered)
     }
 
+    /// What an earlier lookup of `host:port` found, perhaps in an earlier process.
+    pub fn recall(address: &str) -> Vec<SocketAddr> {
+        let recall = |(name, port): (&str, &str)| Some(addresses::recall(name, port.parse().ok()?));
+        address.rsplit_once(':').and_then(recall).unwrap_or_default()
+    }
+
     /// Takes the result if it is ready. It is an error or at least one address, and is returned
     /// only once.
     pub fn poll(&mut self) -> Option<io::Result<Vec<SocketAddr>>> {
@@ -35,6 +42,7 @@ fn resolve(name: &str) -> io::Result<Vec<SocketAddr>> {
     if found.is_empty() {
         Err(io::Error::other(format!("{name} has no address")))
     } else {
+        addresses::remember(name.rsplit_once(':').map_or(name, |(host, _)| host), &found);
         Ok(found)
     }
 }

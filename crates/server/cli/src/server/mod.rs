@@ -14,8 +14,9 @@ use ironfield_server_api::{AUDIT_TARGET, AuditWriter, HostConfig};
 use ironfield_server_archive::{Archive, Home, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Registry};
-use ironfield_server_net::{Faults, Keys};
+use ironfield_server_net::{Faults, Keys, addresses};
 use std::net::{Ipv6Addr, SocketAddr, TcpListener};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +41,8 @@ const HALT_CHECK_EVERY: Duration = Duration::from_millis(100);
 
 /// How long the last writes are waited for. A host may be killed at any moment, so leaving them is safe.
 const STOP_WITHIN: Duration = Duration::from_secs(10);
+
+const SAVE_ADDRESSES_EVERY: Duration = Duration::from_secs(1);
 
 const LOG_LINES_QUEUED_MAX: usize = 4096;
 
@@ -116,6 +119,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     if let Some(data) = &args.data {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
         membership.restore(data);
+        addresses::restore(data);
     }
     for seed in args.peers() {
         membership.update(|view| view.add_seed(seed));
@@ -127,6 +131,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     if let Some(data) = &args.data {
         // This starts late, so that a host that refuses its data directory writes nothing to it.
         tokio::spawn(membership.clone().keep_saved(data.clone()));
+        keep_addresses_saved(data.clone())?;
     }
     let keys_too = keys.clone();
     let registry = Registry::follow(membership.clone(), etcd, move || keys_too.registry_secrets());
@@ -171,6 +176,18 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     stopped.context("the disk does not answer, so this host stops as if it had been killed")??;
     tracing::info!("stopped");
     Ok(())
+}
+
+fn keep_addresses_saved(data: PathBuf) -> std::io::Result<()> {
+    let mut saved = String::new();
+    let keep_saving = move || {
+        loop {
+            std::thread::sleep(SAVE_ADDRESSES_EVERY);
+            // A disk that fails is reported by those who need it more.
+            addresses::save(&data, &mut saved).ok();
+        }
+    };
+    std::thread::Builder::new().name("addresses".into()).spawn(keep_saving).map(drop)
 }
 
 /// Waits until this process has met something that it cannot read, or has lost its place.

@@ -210,3 +210,22 @@ fn a_host_whose_api_cannot_be_reached_hands_its_groups_over() {
     api.create("second", json!({}));
     crate::season::order::<MatchStatus>(&api, id, "end", json!({}));
 }
+
+#[test]
+fn hosts_that_restart_while_the_name_server_is_down_find_each_other() {
+    let (mut lab, named) = (Lab::new(false), |text: String| text.replace("127.0.0.1", "localhost"));
+    (1..=3).for_each(|id| lab.plan(id, "host", ""));
+    let peers: Vec<_> = (1..=3).map(|id| named(lab.as_peer(id))).collect();
+    for server in lab.servers.values_mut() {
+        server.arguments.extend(peers.clone());
+        server.arguments.push(named(format!("--advertise-api={}", server.api)));
+    }
+    (1..=3).for_each(|id| lab.start(id));
+    lab.await_members(1, 3);
+    let has_saved = |id| lab.path(&format!("data-{id}/addresses")).exists();
+    until("the addresses are saved", || (1..=3).all(has_saved).then_some(()));
+    (1..=3).for_each(|id| lab.kill(id));
+    lab.preload("no_names");
+    (1..=3).for_each(|id| lab.start(id));
+    lab.await_members(1, 3);
+}

@@ -125,15 +125,23 @@ impl Lab {
         self.server(id).process = Some(self.spawn(command, &format!("node-{id}")));
     }
 
+    /// Builds one of the C files beside this one, for the servers that are started from now on.
+    pub fn preload(&mut self, name: &str) {
+        let (shim, mut gcc) = (self.path(&format!("{name}.so")), Command::new("gcc"));
+        gcc.args(["-shared", "-fPIC", &format!("{name}.c"), "-o"]).arg(&shim);
+        assert!(
+            gcc.current_dir(root().join("crates/server/cli/tests/control"))
+                .status()
+                .unwrap()
+                .success()
+        );
+        self.environment.push(("LD_PRELOAD", shim.display().to_string()));
+    }
+
     /// Restarts host `id` on a machine whose wall clock is off.
     pub fn restart_with_wrong_clock(&mut self, id: u32, error_s: i32) {
-        let (source, shim) =
-            (root().join("crates/server/cli/tests/control"), self.path("clock.so"));
-        let mut gcc = Command::new("gcc");
-        gcc.args(["-shared", "-fPIC", "wrong_clock.c", "-o"]).arg(&shim).current_dir(source);
-        assert!(gcc.status().unwrap().success());
+        self.preload("wrong_clock");
         self.kill(id);
-        self.environment.push(("LD_PRELOAD", shim.display().to_string()));
         self.environment.push(("CLOCK_ERROR_S", error_s.to_string()));
         self.start(id);
     }

@@ -2,25 +2,19 @@
 
 use crate::archive::{HASTY, end, follow, replay, result_of};
 use crate::archive_faults::{archive_a_match, folder};
-use crate::lab::{Lab, root, until};
+use crate::lab::{Lab, until};
 use crate::large_replays::recorded;
 use ironfield_protocol::api::{Cluster, Created};
 use ironfield_protocol::replay::Codec;
 use ironfield_protocol::{MatchId, NodeId};
 use std::fs;
-use std::process::Command;
 
 const HANGS: i32 = 0;
 
 /// A cell whose disks obey [`sicken`].
 fn cell(flags: &str) -> Lab {
     let mut lab = Lab::new(false);
-    let mut gcc = Command::new("gcc");
-    gcc.args(["-shared", "-fPIC", "sick_disk.c", "-o"]).arg(lab.path("disk.so"));
-    assert!(
-        gcc.current_dir(root().join("crates/server/cli/tests/control")).status().unwrap().success()
-    );
-    lab.environment.push(("LD_PRELOAD", lab.path("disk.so").display().to_string()));
+    lab.preload("sick_disk");
     lab.environment.push(("SICK_DISK", lab.path("rule").display().to_string()));
     lab.with_cell(&format!("{HASTY} {flags}"))
 }

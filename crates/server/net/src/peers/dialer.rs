@@ -58,7 +58,7 @@ impl Dialer {
     /// be that one end has just taken over its id, so that the other will now accept it.
     pub fn aim(&mut self, address: String, meant: Identity) {
         if address != self.address {
-            (self.lookup, self.known) = (None, Vec::new());
+            (self.lookup, self.known) = (None, Lookup::recall(&address));
         }
         (self.address, self.meant, self.due) = (address, meant, Time::ZERO);
     }
