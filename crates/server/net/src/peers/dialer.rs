@@ -104,7 +104,9 @@ impl Dialer {
     pub fn handshake_timeout(&self) -> Duration {
         let is_first = self.is_foreign && self.failed_at.is_none();
         let usual = if is_first { FIRST_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
-        usual + self.round_trip.min(ROUND_TRIP_MAX)
+        // No round trip is known before the first connection, so now and then a long one is allowed for.
+        let is_trial = self.round_trip.is_zero() && self.outage.failures % 4 == 3;
+        usual + if is_trial { HANDSHAKE_TIMEOUT } else { self.round_trip.min(ROUND_TRIP_MAX) }
     }
 
     /// Makes the next attempt no later than it would be within a cell.
@@ -151,6 +153,16 @@ mod tests {
         assert!(dial(&mut dialer).is_ok());
         dialer.aim("moved".into(), Identity::default());
         assert!(dial(&mut dialer).is_err());
+    }
+
+    #[test]
+    fn a_first_connection_is_now_and_then_given_time_for_any_round_trip_that_a_link_can_bear() {
+        let mut dialer = Dialer::default();
+        let mut attempt = || {
+            dialer.failed(Time::ZERO, &io::ErrorKind::TimedOut.into());
+            dialer.handshake_timeout() > super::super::SILENCE_MAX
+        };
+        assert_eq!([(); 4].map(|()| attempt()), [false, false, true, false]);
     }
 
     #[test]
