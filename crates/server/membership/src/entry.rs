@@ -30,6 +30,9 @@ pub struct Entry {
     pub run: RunId,
     /// The process from which it took the id, because that one did not answer.
     pub replaces: Option<RunId>,
+    /// Whether the id has been taken over from another address, so that `--peer` flags may be out of date.
+    #[serde(default)]
+    pub has_moved: bool,
     /// Whether the process follows etcd, so that its cluster may have other cells.
     #[serde(default)]
     pub has_registry: bool,

@@ -139,6 +139,13 @@ impl View {
         nodes
     }
 
+    /// The address that a host of this cell advertises, if it has moved. It is dialed in turn with that of
+    /// a `--peer` flag, since the flag may name the old machine, or a NAT that leads to the new one.
+    pub fn moved_to(&self, id: NodeId) -> Option<&String> {
+        let entry = &self.peers.get(&id)?.entry;
+        entry.info.peer_address.as_ref().filter(|_| entry.has_moved)
+    }
+
     /// Has this node's edge dial its own host at `address`. A NAT may not lead the advertised one
     /// back to the same machine.
     pub fn set_local_peer_address(&mut self, address: String) -> bool {
@@ -264,6 +271,8 @@ impl View {
     pub(crate) fn outbid(&mut self, silent: &Entry) -> bool {
         let Some(rival) = self.rival.take_if(|rival| rival == silent) else { return false };
         (self.me.version, self.me.replaces) = (rival.version.saturating_add(1), Some(rival.run));
+        self.me.has_moved |=
+            rival.has_moved || rival.info.peer_address != self.me.info.peer_address;
         true
     }
 

@@ -60,6 +60,22 @@ fn a_process_that_was_replaced_while_it_hung_stops_when_it_wakes() {
 }
 
 #[test]
+fn a_host_that_has_moved_is_found_though_the_flags_name_its_old_address() {
+    let mut lab = Lab::new(false).with_cell("");
+    lab.kill(3);
+    plan_twin(&mut lab, 4, 3, "host");
+    std::fs::rename(lab.path("data-3"), lab.path("data-4")).unwrap();
+    lab.start(4);
+    lab.await_members(1, 3);
+    // Neither end forgets that.
+    for slot in [4, 1] {
+        lab.kill(slot);
+        lab.start(slot);
+        lab.await_members(1, 3);
+    }
+}
+
+#[test]
 fn a_directory_of_another_cluster_cell_or_founding_is_kept_out() {
     let mut staging = Lab::new(false).with_cell("");
     (1..=3).for_each(|id| staging.kill(id));

@@ -32,9 +32,20 @@ struct Outage {
     warning_due: Time,
 }
 
+/// One address at which the host may be.
+struct Route {
+    address: String,
+    /// The lookup that is under way, and when it began.
+    lookup: Option<(Lookup, Time)>,
+    /// What the last successful lookup of `address` found.
+    known: Vec<SocketAddr>,
+    attempts: usize,
+}
+
 #[derive(Default)]
 pub(super) struct Dialer {
-    address: String,
+    /// The first is in use. They take turns while attempts fail.
+    routes: Vec<Route>,
     /// Who must answer there.
     pub meant: Identity,
     /// Whether the host is in another cell.
@@ -43,10 +54,6 @@ pub(super) struct Dialer {
     pub connection: Option<ConnectionId>,
     /// The round trip of the last connection that was up.
     pub round_trip: Duration,
-    /// The lookup that is under way, and when it began.
-    lookup: Option<(Lookup, Time)>,
-    /// What the last successful lookup of `address` found.
-    known: Vec<SocketAddr>,
     due: Time,
     /// When an attempt or a connection last failed, if any has.
     failed_at: Option<Time>,
@@ -56,11 +63,16 @@ pub(super) struct Dialer {
 impl Dialer {
     /// Takes the latest news of the host, and dials at once if it is not connected. The news may
     /// be that one end has just taken over its id, so that the other will now accept it.
-    pub fn aim(&mut self, address: String, meant: Identity) {
-        if address != self.address {
-            (self.lookup, self.known) = (None, Lookup::recall(&address));
+    pub fn aim(&mut self, addresses: impl IntoIterator<Item = String>, meant: Identity) {
+        let addresses = Vec::from_iter(addresses);
+        self.routes.retain(|route| addresses.contains(&route.address));
+        for address in addresses {
+            if self.routes.iter().all(|route| route.address != address) {
+                let known = Lookup::recall(&address);
+                self.routes.push(Route { address, lookup: None, known, attempts: 0 });
+            }
         }
-        (self.address, self.meant, self.due) = (address, meant, Time::ZERO);
+        (self.meant, self.due) = (meant, Time::ZERO);
     }
 
     pub fn deadline(&self) -> Time {
@@ -75,25 +87,26 @@ impl Dialer {
         // The name is resolved afresh each time, because a replaced host keeps its name but not its
         // address. If that fails or is slow, the last answer is used, so that no link depends on a
         // name server. Should another process have that address now, the hellos show it.
+        let route = &mut self.routes[0];
         let (lookup, began) =
-            self.lookup.get_or_insert_with(|| (Lookup::start(&self.address), now));
+            route.lookup.get_or_insert_with(|| (Lookup::start(&route.address), now));
         match lookup.poll() {
             Some(found) => {
-                self.lookup = None;
+                route.lookup = None;
                 match found {
-                    Ok(all) => self.known = all,
-                    Err(error) if self.known.is_empty() => return Some(Err(error)),
+                    Ok(all) => route.known = all,
+                    Err(error) if route.known.is_empty() => return Some(Err(error)),
                     Err(_) => {}
                 }
             }
-            None if self.known.is_empty() || now - *began < LOOKUP_PATIENCE => {
+            None if route.known.is_empty() || now - *began < LOOKUP_PATIENCE => {
                 self.due = now + LOOKUP_POLL;
                 return None;
             }
             None => {}
         }
-        let attempt = self.outage.failures as usize;
-        Some(TcpStream::connect(self.known[attempt % self.known.len()]))
+        let attempt = route.attempts;
+        Some(TcpStream::connect(route.known[attempt % route.known.len()]))
     }
 
     /// How long each step of the handshake that is starting may take.
@@ -120,10 +133,16 @@ impl Dialer {
 
     pub fn failed(&mut self, now: Time, error: &io::Error) {
         let Outage { failures, warnings, warning_due } = &mut self.outage;
+        let route = &mut self.routes[0];
         if now >= *warning_due {
-            tracing::warn!(address = self.address, %error, "cannot connect to this host; still trying");
+            tracing::warn!(address = route.address, %error, "cannot connect to this host; still trying");
             *warning_due = now + SECOND_WARNING_AFTER * 6u32.pow((*warnings).min(3));
             *warnings += 1;
+        }
+        // The loss of a connection that was up says nothing against its address.
+        if *failures > 0 {
+            route.attempts += 1;
+            self.routes.rotate_left(1);
         }
         let pause_max = if self.is_foreign { FOREIGN_PAUSE_MAX } else { PAUSE_MAX };
         self.due = now + (PAUSE_MIN * (1 << (*failures).min(8))).min(pause_max);
@@ -136,6 +155,12 @@ impl Dialer {
 mod tests {
     use super::*;
 
+    fn aimed() -> Dialer {
+        let mut dialer = Dialer::default();
+        dialer.aim(["host:1".into()], Identity::default());
+        dialer
+    }
+
     #[test]
     fn a_host_whose_name_no_longer_resolves_is_dialed_at_its_last_address() {
         let host = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -146,18 +171,18 @@ mod tests {
             std::thread::sleep(LOOKUP_POLL);
         };
         let mut dialer = Dialer::default();
-        dialer.aim(host.local_addr().unwrap().to_string(), Identity::default());
+        dialer.aim([host.local_addr().unwrap().to_string()], Identity::default());
         assert!(dial(&mut dialer).is_ok());
         // Without a port, this fails at once on any machine.
-        dialer.address = "unresolvable".into();
+        dialer.routes[0].address = "unresolvable".into();
         assert!(dial(&mut dialer).is_ok());
-        dialer.aim("moved".into(), Identity::default());
+        dialer.aim(["moved".into()], Identity::default());
         assert!(dial(&mut dialer).is_err());
     }
 
     #[test]
     fn a_first_connection_is_now_and_then_given_time_for_any_round_trip_that_a_link_can_bear() {
-        let mut dialer = Dialer::default();
+        let mut dialer = aimed();
         let mut attempt = || {
             dialer.failed(Time::ZERO, &io::ErrorKind::TimedOut.into());
             dialer.handshake_timeout() > super::super::SILENCE_MAX
@@ -167,7 +192,7 @@ mod tests {
 
     #[test]
     fn an_outage_is_logged_once_and_then_rarely_whatever_its_errors() {
-        let mut dialer = Dialer::default();
+        let mut dialer = aimed();
         let errors = [io::ErrorKind::TimedOut, io::ErrorKind::HostUnreachable];
         let mut warned_at = Vec::new();
         for second in 0..3000 {

@@ -417,7 +417,11 @@ impl PeerConnections {
                 let remote = Remote { cell: host.cell, node: host.id, purpose };
                 let mut dialer = old.remove(&remote).unwrap_or_default();
                 let address = host.peer_address.clone().unwrap_or_default();
-                dialer.aim(address, view.identity_of(host.cell, Some(host.id)));
+                let moved_to = view.moved_to(host.id).filter(|_| host.cell == view.me().info.cell);
+                dialer.aim(
+                    [address].into_iter().chain(moved_to.cloned()),
+                    view.identity_of(host.cell, Some(host.id)),
+                );
                 dialer.is_foreign = host.cell != self.config.membership.me().cell;
                 self.dialers.insert(remote, dialer);
             }
