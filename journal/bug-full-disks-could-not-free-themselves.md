@@ -1,6 +1,6 @@
 # Disks that filled during an outage of the archive never freed themselves
 
-**State:** open. **Found by:** an independent review (S5).
+**State:** fixed. **Found by:** an independent review (S5).
 
 ## How it showed
 
@@ -18,15 +18,15 @@ A host says when it has less than half its reserve, or 128 MiB if that is less. 
 of its voters have more. Archiving, releasing and compacting go on in the room that is left, and turns resume once they
 have freed some.
 
-**Still open.** A segment that also holds turns of a live match is not freed, and no match can be ended while its group is
-out of room, since that takes a turn. So only segments older than the group's oldest live match are freed. If that is
-too little, the disks need more room. The next thing to try is to close the turns that end a match all the same.
+A segment is deleted only once all of its matches are released, and no match ends while its group is out of room. So such a host also *trims* its
+segments after each compaction: it rewrites them without the matches that its saved checkpoint no longer has. The disks need more room only if the turns of
+live matches fill them.
 
 ## Test
 
-`turns_stop_before_a_majority_of_disks_is_full_and_ended_matches_still_leave`. The open part is
-`an_ended_match_that_shares_a_segment_with_a_stopped_one_frees_its_room`, which is expected to fail.
+`turns_stop_before_a_majority_of_disks_is_full_and_ended_matches_still_leave`. `an_ended_match_that_shares_a_segment_with_a_stopped_one_frees_its_room`.
+`a_trimmed_segment_keeps_the_rooms_that_are_named_unless_one_is_damaged`.
 
 ## Cost
 
-Matches stop up to 128 MiB sooner. A host's status has a new field.
+Matches stop up to 128 MiB sooner. A host's status has a new field. Two damaged copies of a segment cannot mend each other if only one has been trimmed.

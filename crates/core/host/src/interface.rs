@@ -14,6 +14,7 @@ use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::Urgency;
 use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId, TurnNumber};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// The size limit of a frame between two hosts. The largest frames hold a whole log or segment.
@@ -226,6 +227,9 @@ pub enum Job {
     InstallSegment { id: SegmentId, file: Vec<u8> },
     /// Delete this segment's file. No [`Done`] follows.
     DeleteSegment(SegmentId),
+    /// Take the blocks of all other rooms out of this segment's file, atomically, if that is sound. No
+    /// [`Done`] follows.
+    TrimSegment { id: SegmentId, rooms: Arc<[MatchId]> },
     /// Check an uploaded snapshot with `ironfield_core_room::check_snapshot`.
     CheckSnapshot { token: u64, header: SnapshotHeader, packed: Bytes },
     /// Put an ended match's replay in the archive. The same match may be asked for more than once.

@@ -162,3 +162,20 @@ fn a_host_without_a_segment_makes_one_from_the_damaged_copies_that_it_is_sent() 
         assert_eq!(segments.read_raw(ID).unwrap(), good);
     }
 }
+
+#[test]
+fn a_trimmed_segment_keeps_the_rooms_that_are_named_unless_one_is_damaged() {
+    let (root, dir) = with_segment(Disk::default());
+    let (segments, kept) = (dir.segments(), block(9));
+    let path = root.path().join(format!("segments/{}-3.seg", ID.group));
+    let whole = segments.read_raw(ID).unwrap();
+    let damaged = &whole[..whole.len() - 1];
+    fs::write(&path, damaged).unwrap();
+    assert!(segments.trim(ID, &[kept.room]).is_err() && fs::read(&path).unwrap() == damaged);
+
+    fs::write(&path, &whole).unwrap();
+    segments.trim(ID, &[kept.room]).unwrap();
+    assert!(segments.verify(ID).unwrap() < whole.len());
+    assert_eq!(read_whole(segments, block(0).room).unwrap(), None);
+    assert_eq!(read_whole(segments, kept.room).unwrap(), Some(kept));
+}

@@ -10,9 +10,10 @@ use crate::interface::{Block, Job};
 use crate::raft::consensus::Consensus;
 use crate::raft::log::Checkpoint;
 use crate::raft::position::Position;
-use ironfield_protocol::Time;
 use ironfield_protocol::format::Format;
+use ironfield_protocol::{MatchId, Time};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long compacted turns and entries stay in memory, for resuming players and slow followers.
@@ -32,6 +33,7 @@ struct Writing {
     bytes: usize,
     written: bool,
     checkpoint: Checkpoint,
+    rooms: Arc<[MatchId]>,
 }
 
 /// A compaction that is on disk or nearly so, and whose turns and entries are still in memory.
@@ -44,6 +46,8 @@ struct Cooling {
     /// The segments that its checkpoint names. Any other segment up to `number` can be deleted,
     /// since no later checkpoint names it either.
     needed: Vec<SegmentNumber>,
+    /// The rooms in its checkpoint. No other room's turns in those segments are needed.
+    rooms: Arc<[MatchId]>,
 }
 
 /// One replica's unfinished compactions, oldest first.
@@ -81,7 +85,14 @@ impl Compaction {
             state: format.tagged(state).into(),
         };
         let bytes = blocks.iter().map(|block| block.turns.len()).sum();
-        self.writing.push_back(Writing { number, bytes, written: blocks.is_empty(), checkpoint });
+        let rooms = state.rooms().map(|(_, hosted)| hosted.id).collect();
+        self.writing.push_back(Writing {
+            number,
+            bytes,
+            written: blocks.is_empty(),
+            checkpoint,
+            rooms,
+        });
         if !blocks.is_empty() {
             let id = SegmentId { group: consensus.group, number };
             cx.segments.begin_store(id);
@@ -95,7 +106,7 @@ impl Compaction {
 
     /// Logs the checkpoints whose segments are written, and drops what they have made obsolete.
     pub fn tick(&mut self, consensus: &mut Consensus, state: &mut State, cx: &mut Context) {
-        while let Some(Writing { number, bytes, checkpoint, .. }) =
+        while let Some(Writing { number, bytes, checkpoint, rooms, .. }) =
             self.writing.pop_front_if(|w| w.written)
         {
             let (index, needed) = (checkpoint.at.index, checkpoint.segments.clone());
@@ -108,6 +119,7 @@ impl Compaction {
                 batch,
                 at: cx.now + WARM_FOR,
                 needed,
+                rooms,
             });
         }
         while let Some(cool) = self.take_cooled(cx) {
@@ -119,6 +131,11 @@ impl Compaction {
             let unneeded =
                 |number| number <= cool.number && cool.needed.binary_search(&number).is_err();
             cx.segments.delete(consensus.group, &mut cx.out, unneeded);
+            // A segment goes with its last room. But no room ends while its group is out of room.
+            for &number in cool.needed.iter().filter(|_| cx.out_of_room) {
+                let id = SegmentId { group: consensus.group, number };
+                cx.out.job(Job::TrimSegment { id, rooms: cool.rooms.clone() });
+            }
         }
     }
 
@@ -136,7 +153,6 @@ mod tests {
     use crate::group::command::Command;
     use crate::raft::consensus::rig::{GROUP, Rig, at, message};
     use crate::wire::Kind;
-    use ironfield_protocol::MatchId;
 
     /// A leader whose state has no rooms, so that its checkpoints need no segments.
     struct Compactor {

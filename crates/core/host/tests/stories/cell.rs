@@ -461,6 +461,10 @@ impl Cell {
                 }
                 Done::SegmentInstalled { id, ok }
             }
+            Job::TrimSegment { id, rooms } => {
+                segments.entry(id).and_modify(|it| it.retain(|block| rooms.contains(&block.room)));
+                return;
+            }
             Job::DeleteSegment(id) => return drop(segments.remove(&id)),
             Job::Archive(recording) => {
                 let (room, ok) = (recording.status.id, !self.archive_is_down);

@@ -230,9 +230,7 @@ fn turns_stop_before_a_majority_of_disks_is_full_and_ended_matches_still_leave()
     run_out_of_room(5000);
 }
 
-/// A known bug: see `journal/bug-full-disks-could-not-free-themselves.md`.
 #[test]
-#[should_panic(expected = "the ended match still takes room")]
 fn an_ended_match_that_shares_a_segment_with_a_stopped_one_frees_its_room() {
     run_out_of_room(0);
 }

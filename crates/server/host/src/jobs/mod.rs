@@ -128,6 +128,7 @@ impl Jobs {
             Job::WriteSegment { id, blocks } => self.change(Change::Write(id, blocks)),
             Job::InstallSegment { id, file } => self.change(Change::Install(id, file)),
             Job::DeleteSegment(id) => self.change(Change::Delete(id)),
+            Job::TrimSegment { id, rooms } => self.change(Change::Trim(id, rooms)),
             Job::Read { token, room, segments, urgency } => {
                 let queue = match urgency {
                     Urgency::Player => &self.players,

@@ -9,9 +9,11 @@ use super::watch::Watch;
 use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use ironfield_core_host::{Block, Done, SegmentId};
+use ironfield_protocol::MatchId;
 use ironfield_server_storage::segment::{self, Segments};
 use rustc_hash::FxHashSet;
 use std::io;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -22,6 +24,7 @@ pub enum Change {
     Write(SegmentId, Vec<Block>),
     Install(SegmentId, Vec<u8>),
     Delete(SegmentId),
+    Trim(SegmentId, Arc<[MatchId]>),
 }
 
 struct Writer {
@@ -67,7 +70,10 @@ impl Writer {
     fn work_through(&mut self, waiting: &mut Vec<Change>) -> bool {
         let mut stuck = FxHashSet::default();
         waiting.retain(|change| {
-            let (Change::Write(id, _) | Change::Install(id, _) | Change::Delete(id)) = *change;
+            let (Change::Write(id, _)
+            | Change::Install(id, _)
+            | Change::Delete(id)
+            | Change::Trim(id, _)) = *change;
             // After one change has failed, later writes are not tried. They would fail too, after
             // being compressed for nothing.
             let hopeless = !stuck.is_empty() && matches!(change, Change::Write(..));
@@ -103,6 +109,12 @@ impl Writer {
                     self.segments.verify(on_disk(id)).map_err(io::Error::other)?;
                 }
                 self.mailbox.post(Message::Done(Done::SegmentInstalled { id, ok }));
+            }
+            Change::Trim(id, ref rooms) => {
+                // The core asks again after the next compaction.
+                if let Err(error) = self.segments.trim(on_disk(id), rooms) {
+                    tracing::debug!(?id, %error, "cannot trim a segment");
+                }
             }
             Change::Delete(id) => {
                 if let Err(error) = self.segments.delete(on_disk(id)) {

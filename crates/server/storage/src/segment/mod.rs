@@ -160,6 +160,31 @@ impl Segments {
         verify(id, &mended)
     }
 
+    /// Rewrites a segment with only the blocks of `rooms`, if it has others. It fails, and changes
+    /// nothing, if any of those is damaged.
+    pub fn trim(&self, id: SegmentId, rooms: &[MatchId]) -> Result<(), SegmentError> {
+        let file = self.open(id)?;
+        let (Index { mut entries, .. }, base) = file.index(id)?;
+        if entries.extract_if(.., |entry| !rooms.contains(&entry.room)).count() == 0 {
+            return Ok(());
+        }
+        let mut kept = Vec::new();
+        for entry in entries {
+            let [turns, reports] =
+                [&entry.turns, &entry.reports].map(|it| it.unpack(&file.read(it.range(base))?));
+            kept.push((entry, turns?, reports?));
+        }
+        let blocks =
+            kept.iter().map(|&(Entry { room, first, count, .. }, ref turns, ref reports)| Block {
+                room,
+                first,
+                count,
+                turns: &turns[..],
+                reports: &reports[..],
+            });
+        Ok(self.write(id, blocks)?)
+    }
+
     /// Reads the file, checks it, and returns its size.
     pub fn verify(&self, id: SegmentId) -> Result<usize, SegmentError> {
         self.read_raw(id).map(|bytes| bytes.len())
@@ -201,12 +226,17 @@ struct Opened {
 }
 
 impl Opened {
-    /// The room's entry in the index, and the offset from which its parts are counted.
-    fn find(&self, id: SegmentId, room: MatchId) -> Result<Option<(Entry, u64)>, SegmentError> {
+    /// The index, and the offset from which its parts are counted.
+    fn index(&self, id: SegmentId) -> Result<(Index, u64), SegmentError> {
         let header = self.read(0..format::HEADER as u64)?;
         let range = format::index_range(&header)?;
         let base = range.end;
-        let index = Index::decode(id, &header, &self.read(range)?)?;
+        Ok((Index::decode(id, &header, &self.read(range)?)?, base))
+    }
+
+    /// The room's entry in the index, and that offset.
+    fn find(&self, id: SegmentId, room: MatchId) -> Result<Option<(Entry, u64)>, SegmentError> {
+        let (index, base) = self.index(id)?;
         let entry = index.entries.into_iter().find(|entry| entry.room == room);
         Ok(entry.map(|entry| (entry, base)))
     }
