@@ -13,6 +13,7 @@ One thread puts replays together for the archive. Only its reads of segments wer
 ## Fix
 
 Its reads and writes of temporary files are watched too, so after 10 s the host counts as sick and hands its groups over.
+It also refuses a copy that the next leader sends it, if the temporary file for that hangs.
 
 ## Test
 

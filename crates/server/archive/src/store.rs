@@ -204,8 +204,15 @@ impl Store {
     /// replace a good copy. A bucket dates objects by its own clock.
     pub async fn put(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
         self.reach_own()?;
-        let new =
-            checksum::verify(name, &blob).await.context("an object was damaged on its way")?;
+        let new = match blob.clone() {
+            Blob::Memory(_) => checksum::verify(name, &blob).await,
+            // The sender waits for every copy, so it must not wait long for a temporary file that hangs.
+            file => {
+                let check = move || Ok(checksum::check(name, &file, file.reader()));
+                streaming::SCRATCH.run(blob.size(), check).await?
+            }
+        };
+        let new = new.context("an object was damaged on its way")?;
         let created = match &self.place {
             Place::Bucket(bucket) => {
                 bucket.create(&layout::path(self.cell, name).into(), blob.clone()).await

@@ -13,7 +13,7 @@ use std::sync::{Arc, LazyLock, Weak};
 pub const CHUNK_BYTES: usize = 256 << 10;
 
 /// Watches the disk that has this process's temporary files.
-static SCRATCH: LazyLock<Watchdog> = LazyLock::new(|| Watchdog::new(4));
+pub(crate) static SCRATCH: LazyLock<Watchdog> = LazyLock::new(|| Watchdog::new(4));
 
 /// Stands for a caller that waits for work on another thread. That work cannot be cancelled, so it
 /// must notice by itself when this has been dropped.

@@ -149,7 +149,9 @@ impl Driver {
                     && is_hung != self.disk_errors.contains(&DiskError::Hung)
                 {
                     match is_hung {
-                        true => tracing::error!("a read or write of a segment has not returned"),
+                        true => tracing::error!(
+                            "a read or write of a segment or a replay has not returned"
+                        ),
                         false => tracing::info!("the segments' disk answers again"),
                     }
                     self.on_disk_error(now, DiskError::Hung, is_hung);
