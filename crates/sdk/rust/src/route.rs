@@ -23,9 +23,9 @@ const STAGGER: Duration = ms(250);
 /// No second attempt begins until a turn is this late. A dead edge's whole crowd is queueing for
 /// handshakes, and each client that joined a second queue would only make them all longer.
 const RACE_WHEN_LATE: Duration = ms(1400);
-/// On a long path it begins sooner, so that it can still keep P8 (failover within 2 s): it is given
-/// `ATTEMPT_ROUND_TRIPS` before the turn is this late.
-const WELCOME_WHEN_LATE: Duration = ms(1800);
+/// On a long path it begins sooner, so that it and a third can still keep P8 (failover within 2 s):
+/// it is given `ATTEMPT_ROUND_TRIPS` before the turn is this late.
+const WELCOME_WHEN_LATE: Duration = ms(1700);
 const ATTEMPT_ROUND_TRIPS: u32 = 4;
 /// How long a session's first attempt runs alone. Nobody is missing a turn yet, and thousands of clients
 /// may be joining at once, so an edge that is slow to answer is more likely busy than dead.
@@ -33,8 +33,8 @@ const FIRST_STAGGER: Duration = ms(900);
 /// How long an attempt runs alone after each answer from its edge. That edge is working through
 /// handshakes or waiting for a leader election, and any other edge would be too.
 const ANSWERED_STAGGER: Duration = ms(1000);
-/// Once a turn is this late, P8 cannot be kept, and the cell is probably overloaded. An attempt
-/// that has connected then runs alone for as long again.
+/// Once a turn is this late and the edge has been gone for as long, P8 cannot be kept, and the cell is
+/// probably overloaded. An attempt that has connected then runs alone for as long again.
 const OUTAGE: Duration = ms(2000);
 /// How long an attempt runs alone at an edge that has reported a second displacement.
 const DISPLACED_STAGGER: Duration = ms(1500);
@@ -62,6 +62,10 @@ pub(crate) const EDGES_MAX: usize = 16;
 /// How much longer a client may stay with a silent edge while its standby is pushing turns. That
 /// machine's whole crowd would otherwise move in one period, and delay everybody else.
 const RESPITE_MS: Range<u64> = 0..300;
+/// After an outage both ways, what waited during it has this long to be acknowledged.
+const REVIVAL_GRACE: Duration = ms(2500);
+/// A congested edge loses packets on their way in, so it is this many times as slow to acknowledge.
+const UNHEARD_PATIENCES: u32 = 5;
 const SLACK_MIN: Duration = ms(50);
 const SLACK_PART_MAX: Duration = ms(300);
 
@@ -83,6 +87,8 @@ pub(crate) struct Conn {
     pub partial: Vec<u8>,
     dialed: Time,
     heard: Time,
+    /// When it last spoke after it had counted as silent.
+    revived: Option<Time>,
     /// This silence's draw from `RESPITE_MS`, or zero.
     respite: Duration,
     /// When an attempt is given up.
@@ -102,6 +108,8 @@ pub(crate) struct Route {
     /// When the next turn is due. While none is expected, it is when the edge was last heard.
     turn_due: Time,
     expects_turn: bool,
+    /// When a connection that had been welcomed was last heard.
+    last_heard: Time,
     /// Until when an attempt runs alone, however long that is.
     race_from: Time,
     next_dial: Time,
@@ -118,7 +126,9 @@ pub(crate) struct Route {
     silence: Duration,
     /// How much longer than usual the current edge may be silent, because it is congested.
     pub patience: Duration,
-    /// The same, because it may be sending a snapshot, which a move would begin again.
+    /// From when the transport takes the current edge not to hear this client.
+    pub unheard_from: Time,
+    /// How much longer the current edge may be silent, because it may be sending a snapshot, which a move would begin again.
     pub download_patience: Duration,
     interrupted: bool,
     backed_off: bool,
@@ -134,6 +144,7 @@ impl Route {
             was_displaced: false,
             turn_due: now,
             expects_turn: false,
+            last_heard: now,
             race_from: now + FIRST_STAGGER,
             next_dial: now,
             current: None,
@@ -144,6 +155,7 @@ impl Route {
             first_rejection: None,
             silence: Duration::ZERO,
             patience: Duration::ZERO,
+            unheard_from: Time::NEVER,
             download_patience: Duration::ZERO,
             interrupted: true,
             backed_off: false,
@@ -202,21 +214,26 @@ impl Route {
             conn.expires = now + ANSWER_TIMEOUT;
             let sample = now - conn.dialed;
             self.measured(id, sample);
-            // The edge gets the `Hello` only now, so its time to answer starts now.
-            self.hold_off(now, STAGGER);
+            // A frozen edge accepts connections too, so this counts only in an outage.
+            self.hold_off(now, Duration::ZERO);
         }
     }
 
     /// Begins no other attempt for `stagger`, or for longer in an outage.
     fn hold_off(&mut self, now: Time, stagger: Duration) {
-        let stagger = if now >= self.turn_due + OUTAGE { OUTAGE } else { stagger };
+        let stagger =
+            if now >= self.turn_due.max(self.last_heard) + OUTAGE { OUTAGE } else { stagger };
         self.next_dial = self.next_dial.max(now + stagger);
     }
 
     pub fn heard(&mut self, now: Time, id: ConnId) {
         let is_attempt = !self.is_current(id);
+        let was_silent = self.current.as_ref().is_some_and(|conn| now >= self.silent_at(conn));
         let Some(conn) = self.conn(id) else { return };
         (conn.heard, conn.respite) = (now, Duration::ZERO);
+        if was_silent && !is_attempt {
+            conn.revived = Some(now);
+        }
         if is_attempt {
             // What comes on a former standby may have been asked for before its `Hello`.
             if !conn.was_standby {
@@ -224,7 +241,12 @@ impl Route {
                 self.measured(id, waited);
             }
             self.answered(now, id);
-        } else if !self.expects_turn {
+            return;
+        }
+        // An edge with no leader would have said `Bye` by now, so this is a pause whose start was not seen.
+        self.expects_turn &= now < self.turn_due + OUTAGE;
+        self.last_heard = now;
+        if !self.expects_turn {
             self.count_from(now);
         }
     }
@@ -254,7 +276,7 @@ impl Route {
             self.next_edge = at + 1;
         }
         self.edges.iter_mut().for_each(|edge| edge.rejected = false);
-        (self.current, self.silence) = (Some(winner), silence);
+        (self.current, self.silence, self.unheard_from) = (Some(winner), silence, Time::NEVER);
         (self.first_rejection, self.interrupted, self.next_dial) = (None, false, Time::ZERO);
         if !self.expects_turn {
             self.count_from(now);
@@ -379,8 +401,23 @@ impl Route {
         }
     }
 
-    /// The time at which `conn` will have been silent for long enough to count as dead.
+    /// The time at which the current connection will count as dead, in either direction.
     fn due(&self, conn: &Conn) -> Time {
+        self.silent_at(conn).min(self.unheard_at(conn))
+    }
+
+    fn unheard_at(&self, conn: &Conn) -> Time {
+        let from =
+            conn.revived.map_or(self.unheard_from, |at| self.unheard_from.max(at + REVIVAL_GRACE));
+        from + UNHEARD_PATIENCES * self.patience + self.download_patience
+    }
+
+    /// Whether the current edge's turns may be coming, but nothing of this client's gets there.
+    pub fn is_unheard(&self, now: Time) -> bool {
+        self.current.as_ref().is_some_and(|conn| now >= self.unheard_at(conn))
+    }
+
+    fn silent_at(&self, conn: &Conn) -> Time {
         let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
         let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
         conn.heard + self.silence + self.patience + self.download_patience + conn.respite + slack
@@ -394,7 +431,7 @@ impl Route {
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
-        self.current.as_ref().is_some_and(|conn| now >= self.due(conn))
+        self.current.as_ref().is_some_and(|conn| now >= self.silent_at(conn))
     }
 
     /// Whether the attempts so far have run alone for long enough.
@@ -432,10 +469,17 @@ impl Route {
 
     pub fn tick(&mut self, now: Time, ticket: &str, start: Start, out: &mut Output) {
         while let Some(conn) = self.attempts.iter().find(|conn| now >= conn.expires) {
+            out.setback = Some((conn.id, "no answer came".into()));
             self.drop_conn(now, conn.id, out);
         }
         match &self.current {
-            Some(conn) if now >= self.due(conn) => self.interrupt(now, out),
+            Some(conn) if now >= self.due(conn) => {
+                if !self.interrupted {
+                    let why = if self.is_silent(now) { "went silent" } else { "does not hear us" };
+                    out.setback = Some((conn.id, format!("the edge {why}")));
+                }
+                self.interrupt(now, out);
+            }
             Some(conn) if self.interrupted && self.attempts.is_empty() => {
                 out.notify(Notice::Connected { node: conn.node, again: true });
                 self.interrupted = false;
@@ -478,6 +522,10 @@ impl Route {
         let expires = now + ANSWER_TIMEOUT;
         let attempt = Conn { partial, round_trip, expires, was_standby: true, ..attempt };
         self.begin(now, attempt, ticket, out);
+        // The fault is probably near the client then, so the standby is not heard either.
+        if self.is_unheard(now) {
+            self.next_dial = now + STAGGER;
+        }
     }
 
     /// Until when a standby may be taking over, so that the game is not told of an interruption.
@@ -525,6 +573,7 @@ impl Conn {
             partial: Vec::new(),
             dialed: now,
             heard: now,
+            revived: None,
             respite: Duration::ZERO,
             expires: now + CONNECT_TIMEOUT,
             round_trip: None,
