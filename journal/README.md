@@ -159,7 +159,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | What went wrong | State | Id |
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
-| [A busy edge holds a crowd's turns for 110 ms longer than it may](bug-busy-edge-holds-a-crowds-turns.md) | open | B3 |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A joiner who needs a lost segment is never told why it gets no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | open |  |
 | [A lagging replica gives up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | open |  |
@@ -168,17 +167,15 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A run on empty volumes leaves a group stopped after the true ones are back](bug-run-on-empty-volumes-leaves-a-needless-stop.md) | open | F11 |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [After an order on a fast clock, the earlier of two accepted losses can prevail](bug-fast-clock-lets-an-earlier-order-prevail.md) | open | F6 |
-| [An edge behind an unsteady link keeps its clients](bug-slow-edge-keeps-its-clients.md) | open | K11 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | open | S5 |
-| [Each edge that is cut off from a leader holds a client for another 1.2 s](bug-each-cut-off-edge-holds-a-client-afresh.md) | open | N4 |
 | [Eight reboots of two hosts stop a waiting group whose disks are whole](bug-eight-reboots-stop-a-waiting-group.md) | open |  |
-| [On a shared core, overdue spectators and handshakes starve](bug-overdue-work-starves-on-a-shared-core.md) | open | B4 |
 | [The archive cannot tell a wiped host from a new one](bug-a-wiped-host-passes-for-a-new-one.md) | open | S10, S18 |
 | [`accept-damage` for a segment is forgotten at a restart](bug-accepted-loss-of-a-segment-is-forgotten.md) | open |  |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
 | [A broken archive folder kept its host from starting](bug-a-broken-folder-kept-a-host-from-starting.md) | fixed | S13 |
 | [A burst of lies about the past was not flagged within 40 turns](bug-a-burst-of-lies-was-flagged-late.md) | fixed | M13 |
+| [A busy edge held a crowd's turns for 110 ms longer than it may](bug-busy-edge-holds-a-crowds-turns.md) | fixed | B3 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A cell admitted more than it could fail over within 2 s](bug-cell-admits-more-than-it-can-fail-over.md) | fixed | L4 |
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
@@ -193,6 +190,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
 | [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
 | [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
+| [A key that hung up on its requests closed the links between hosts](bug-cancelled-calls-closed-the-links-between-hosts.md) | fixed | V4 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
 | [A late copy of `give-up` or `accept-loss` could undo a later order](bug-late-order-undid-a-later-one.md) | fixed | A2 |
 | [A late copy of an operator's command could drain a node that had restarted](bug-a-late-drain-hit-the-next-process.md) | fixed | A2 |
@@ -227,22 +225,26 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [An API that had fallen behind a crowd never recovered](bug-api-stayed-behind-a-crowd.md) | fixed | L2 |
 | [An archived file that could not be opened counted as a good copy for ever](bug-an-unopenable-file-counted-as-a-copy.md) | fixed | S6 |
 | [An archived file with another match's contents was served as this match's](bug-another-matchs-file-was-served.md) | fixed | S12 |
+| [An edge behind an unsteady link kept its clients](bug-slow-edge-keeps-its-clients.md) | fixed | K11 |
 | [An edge that was cut off from the leader served a withdrawn forgery, and fed a revoked pass](bug-a-cut-off-edge-served-what-was-revoked.md) | fixed | K5, A7 |
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
 | [An order that had been carried out got a 409 because of its own retry](bug-an-order-was-refused-for-its-own-retry.md) | fixed | N6 |
 | [Any stall of half a second threw a snapshot's download away](bug-a-stall-threw-a-download-away.md) | fixed | C2 |
 | [Behind a NAT that does not reflect, a host's edge could not reach its own host](bug-an-edge-could-not-reach-its-own-host.md) | fixed | D6 |
 | [Damage to hash reports alone cost a replay, and ended late flags](bug-lost-reports-cost-a-replay.md) | fixed | K7 |
+| [Each edge that was cut off from a leader held a client for another 1.2 s](bug-each-cut-off-edge-holds-a-client-afresh.md) | fixed | N4 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
 | [Era 256 used the segment numbers of era 0 again](bug-era-256-reused-segment-numbers.md) | fixed | the known limits |
 | [Five addresses could displace every distant caller of the API](bug-five-addresses-displaced-every-caller.md) | fixed | G5 |
 | [Former hosts on backups brought a group's old log back](bug-former-hosts-revived-an-old-log.md) | fixed | R4 |
 | [Four connections with no key held `/readyz` up for 20 s](bug-flood-of-probes-held-readyz-up.md) | fixed | X10 |
+| [Full edges paid again and again for standbys that they refused](bug-full-edges-paid-for-standbys-that-they-refused.md) | fixed | the bursts |
 | [Hash reports were dropped in silence, so a divergence was never flagged](bug-bursts-of-reports-were-dropped.md) | fixed | K9, A3 |
 | [Hostile matches could delay an honest match's flag](bug-hostile-matches-delayed-an-honest-flag.md) | fixed | by reading |
 | [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
 | [On a path with a small MTU, a client never joined and never tried TLS](bug-small-mtu-never-leads-to-tls.md) | fixed | D4 |
+| [On a shared core, overdue spectators and handshakes starved](bug-overdue-work-starves-on-a-shared-core.md) | fixed | B4 |
 | [On a slow link, a browser or TLS client never joined a match that had a snapshot](bug-slow-links-never-joined.md) | fixed | C1 |
 | [One 404 from the bucket made the feed's cursor skip results for good](bug-the-feed-skipped-a-missing-batch.md) | fixed | S8 |
 | [One address could keep a distant server off the peer port](bug-one-address-shut-the-peer-port.md) | fixed | G8 |
@@ -261,6 +263,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [One spectator's pass kept other matches' spectators from catching up](bug-pages-were-fetched-for-clients-that-had-gone.md) | fixed | G6, U7 |
 | [One uploaded replay filled the disks, and stalled its cell](bug-a-replay-filled-the-disks.md) | fixed | X8 |
 | [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
+| [Over TLS, a slow edge was taken for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md) | fixed | the bursts |
 | [Over WebSocket, the C library failed in an `atexit` handler](bug-websocket-fails-at-exit.md) | fixed | C6 |
 | [Retiring a cell by the runbook lost replays and results](bug-retiring-a-cell-lost-its-results.md) | fixed | L5, S17 |
 | [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |

@@ -177,7 +177,7 @@ class Nemesis:
 
     async def view(self):
         whole = {"problems": [], "groups": []}
-        for cell in self.cell.cells:
+        for cell in sorted(set(self.cell.cells) - self.cell.retired):
             code, view = await self.cell.http(
                 random.choice(self.cell.nodes), "GET", f"/v1/cluster?cell={cell}", timeout=3
             )
@@ -322,6 +322,24 @@ class Nemesis:
             is_sound = (retired or chance.random() < 0.75) and await self.recovery()
             victim, retired = None if is_sound else victim, None
         await self.recovery()
+
+    @asynccontextmanager
+    async def storm(self):
+        """Overlapping faults that destroy nothing, for as long as an operator takes over something else."""
+        kinds = STOPS + CUTS + ("kill", "power", "split", "flap", "blackout", "archive_down", "service", "service")
+        faults = []
+
+        async def blow():
+            while True:
+                faults.append(asyncio.create_task(self.strike(self.random.choice(kinds), None)))
+                await sleep(self.random.expovariate(1 / 1.5))
+
+        async with self.several():
+            blowing = asyncio.create_task(blow())
+            yield
+            blowing.cancel()
+            await gather(*faults)
+            await self.heal()
 
     async def accept_loss(self, host, seconds):
         """As the runbook has it, for one disk, with every other host answering. That loses nothing."""

@@ -242,6 +242,7 @@ impl Edge {
         {
             self.check_generation(now, key, seat, ticket.generation)?;
         }
+        self.check_is_not_cut_off(now, ticket.match_id, ticket.grant)?;
         self.displace_holder(now, ticket)?;
         let kind =
             if matches!(ticket.grant, Grant::Seat(_)) { Kind::Player } else { Kind::Spectator };
@@ -283,6 +284,7 @@ impl Edge {
             loaded: None,
             catching_up_since: Some(arrived),
             waiting_since: None,
+            was_asked_to_move: false,
         });
         // If its `Welcome` takes a while, an early `Alive` keeps it from trying other edges too.
         conn.wrote_at = now - (alive_after(feed.period()) - FIRST_ALIVE_AFTER);

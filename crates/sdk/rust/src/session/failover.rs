@@ -4,7 +4,7 @@ use super::receive::ProtocolViolation;
 use super::{Position, Session};
 use crate::output::ConnId;
 use ironfield_protocol::Time;
-use ironfield_protocol::client::{ClientMessage, ServerMessage, Start};
+use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::turn::Turn;
 use std::cmp::Ordering;
 
@@ -39,7 +39,8 @@ impl Session {
             return Time::NEVER;
         };
         let sent_at = self.outbox.oldest_unhedged_sent_at().unwrap_or(Time::NEVER);
-        self.hedge.deadline(sent_at + self.route.round_trip() + spec.period()) + self.route.patience
+        let patience = self.route.patience.max(self.hedge.patience());
+        self.hedge.deadline(sent_at + self.route.round_trip() + spec.period()) + patience
     }
 
     /// Sends the standby a copy of each input that is on its way, if a hedge is under way.
@@ -79,6 +80,9 @@ impl Session {
             }
             ServerMessage::Alive | ServerMessage::Pong { .. } => {
                 self.standby.answered(now, conn, &mut self.out);
+            }
+            ServerMessage::Bye { why: CloseReason::Overloaded, .. } => {
+                self.standby.crowded_out(now, conn, &mut self.out);
             }
             // A `Bye` here is never final: the edge may be full, or too old to know of standbys.
             _ => self.standby.drop_connection(now, conn, &mut self.out),
