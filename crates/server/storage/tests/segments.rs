@@ -179,3 +179,27 @@ fn a_trimmed_segment_keeps_the_rooms_that_are_named_unless_one_is_damaged() {
     assert_eq!(read_whole(segments, block(0).room).unwrap(), None);
     assert_eq!(read_whole(segments, kept.room).unwrap(), Some(kept));
 }
+
+#[test]
+fn a_trimmed_copy_and_a_whole_one_mend_each_other() {
+    let (root, dir) = with_segment(Disk::default());
+    let (segments, kept) = (dir.segments(), block(9));
+    let path = root.path().join(format!("segments/{}-3.seg", ID.group));
+    let whole = segments.read_raw(ID).unwrap();
+    segments.trim(ID, &[kept.room]).unwrap();
+    let trimmed = segments.read_raw(ID).unwrap();
+    // The damage is in the index, at two places in the room's turns, or in its reports.
+    let flipped = |file: &[u8], place: usize| {
+        let mut file = file.to_vec();
+        let at = [20, file.len() - 70, file.len() - 40, file.len() - 1][place];
+        file[at] ^= 1;
+        file
+    };
+    for (own, other) in [(&whole, &trimmed), (&trimmed, &whole)] {
+        for (here, there) in (0..16).map(|it| (it / 4, it % 4)).filter(|(a, b)| a != b) {
+            fs::write(&path, flipped(own, here)).unwrap();
+            segments.install(ID, &flipped(other, there)).unwrap();
+            assert_eq!(read_whole(segments, kept.room).unwrap().as_ref(), Some(&kept));
+        }
+    }
+}

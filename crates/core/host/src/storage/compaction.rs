@@ -11,7 +11,7 @@ use crate::raft::consensus::Consensus;
 use crate::raft::log::Checkpoint;
 use crate::raft::position::Position;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{MatchId, Time};
+use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -132,7 +132,10 @@ impl Compaction {
                 |number| number <= cool.number && cool.needed.binary_search(&number).is_err();
             cx.segments.delete(consensus.group, &mut cx.out, unneeded);
             // A segment goes with its last room. But no room ends while its group is out of room.
-            for &number in cool.needed.iter().filter(|_| cx.out_of_room) {
+            // All replicas trim together, which keeps their copies alike.
+            let is_out = |host: &NodeId| cx.cell.get(*host).is_some_and(|it| it.status.out_of_room);
+            let must_trim = consensus.members.voters.iter().any(is_out);
+            for &number in cool.needed.iter().filter(|_| must_trim) {
                 let id = SegmentId { group: consensus.group, number };
                 cx.out.job(Job::TrimSegment { id, rooms: cool.rooms.clone() });
             }

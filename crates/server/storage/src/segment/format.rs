@@ -15,6 +15,8 @@ use std::io::{self, Read};
 use std::ops::Range;
 
 const MAGIC: &[u8; 8] = b"IFSEG001";
+/// The first bytes of every part.
+const ZSTD_MAGIC: &[u8; 4] = b"\x28\xb5\x2f\xfd";
 pub const HEADER: usize = 16;
 
 /// The level of zstd compression. Every replica compresses every turn, so speed counts for more
@@ -70,10 +72,28 @@ pub fn encode<'a>(
     for Block { room, first, count, turns, reports } in blocks {
         entries.push(Entry { room, first, count, turns: pack(turns)?, reports: pack(reports)? });
     }
+    assemble(id, entries, &parts)
+}
+
+/// The same segment with only the blocks of `rooms`, whose bytes stay as they are. It fails if one of
+/// those is damaged.
+pub fn trim(id: SegmentId, file: &[u8], rooms: &[MatchId]) -> Result<Vec<u8>, SegmentError> {
+    let ((Index { mut entries, .. }, base), mut parts) = (Index::of_file(id, file)?, Vec::new());
+    entries.retain(|entry| rooms.contains(&entry.room));
+    for part in entries.iter_mut().flat_map(|entry| [&mut entry.turns, &mut entry.reports]) {
+        let packed = slice(file, part.range(base))?;
+        part.check(packed)?;
+        part.offset = parts.len() as u64;
+        parts.extend_from_slice(packed);
+    }
+    Ok(assemble(id, entries, &parts)?)
+}
+
+fn assemble(id: SegmentId, entries: Vec<Entry>, parts: &[u8]) -> io::Result<Vec<u8>> {
     let mut index = Vec::new();
     frame::put_value(&mut index, &Index { id, entries });
     let (len, checksum) = (length(&index)?, crc32fast::hash(&index));
-    Ok([&MAGIC[..], &len.to_le_bytes(), &checksum.to_le_bytes(), &index, &parts].concat())
+    Ok([&MAGIC[..], &len.to_le_bytes(), &checksum.to_le_bytes(), &index, parts].concat())
 }
 
 fn length(bytes: &[u8]) -> io::Result<u32> {
@@ -104,6 +124,11 @@ fn slice(file: &[u8], range: Range<u64>) -> Result<&[u8], SegmentError> {
 }
 
 impl Index {
+    /// Every part, with its room, and 0 for the turns or 1 for the reports.
+    pub fn parts(&self) -> impl Iterator<Item = (MatchId, u8, &Part)> {
+        self.entries.iter().flat_map(|it| [(it.room, 0, &it.turns), (it.room, 1, &it.reports)])
+    }
+
     /// Decodes the index at the start of `file`, and returns it with the offset of its end.
     pub fn of_file(id: SegmentId, file: &[u8]) -> Result<(Index, u64), SegmentError> {
         let range = index_range(file)?;
@@ -140,6 +165,12 @@ impl Part {
 
     pub fn check(&self, packed: &[u8]) -> Result<(), SegmentError> {
         (crc32fast::hash(packed) == self.checksum).then_some(()).ok_or(SegmentError::Damaged)
+    }
+
+    /// A sound copy of this part, wherever in `file` it is.
+    pub fn find_in<'a>(&self, file: &'a [u8]) -> Option<&'a [u8]> {
+        let mut places = file.windows(self.packed_len.max(1) as usize);
+        places.find(|it| it.starts_with(ZSTD_MAGIC) && self.check(it).is_ok())
     }
 
     /// Checks and decompresses this part's bytes.

@@ -3,6 +3,8 @@
 //! Every replica cuts a segment from the same entries, so its copies are the same bytes. Where two
 //! copies differ, at least one is wrong, and the checksum of the piece around that place tells
 //! which. The pieces are the index and each room's turns and reports.
+//!
+//! A copy that has been trimmed has fewer pieces, in other places, but each is still the same bytes.
 
 use super::SegmentId;
 use super::format::{self, Index};
@@ -21,22 +23,39 @@ pub fn mend(id: SegmentId, own: &[u8], other: &[u8]) -> Vec<u8> {
 
     let is_index = |bytes: &[u8]| Index::of_file(id, bytes).is_ok();
     // The index's length is in the header, which may be damaged in either copy.
-    for end in [&file, &other].map(|copy| format::claimed_index_end(copy)) {
-        mend_piece(&mut file, &other, 0..end, is_index);
-    }
-    if let Ok((index, base)) = Index::of_file(id, &file) {
-        for part in index.entries.iter().flat_map(|entry| [&entry.turns, &entry.reports]) {
-            mend_piece(&mut file, &other, part.range(base), |bytes| part.check(bytes).is_ok());
+    if !is_index(&file) {
+        for end in [&file, &other].map(|copy| format::claimed_index_end(copy)) {
+            mend_piece(file.get_mut(..end as usize), other.get(..end as usize), is_index);
         }
     }
+    let Ok((index, base)) = Index::of_file(id, &file) else { return own.to_vec() };
+    let (theirs, mut end) = (Index::of_file(id, &other).ok(), base as usize);
+    for (room, which, part) in index.parts() {
+        let (range, is_sound) = (span(part.range(base)), |bytes: &[u8]| part.check(bytes).is_ok());
+        end = end.max(range.end);
+        let Some(piece) = file.get_mut(range.clone()).filter(|it| !is_sound(it)) else { continue };
+        if let Some(sound) = part.find_in(&other).or_else(|| part.find_in(own)) {
+            piece.copy_from_slice(sound);
+            continue;
+        }
+        let there = theirs.as_ref().map_or(Some(range), |(index, base)| {
+            let (.., part) = index.parts().find(|it| (it.0, it.1) == (room, which))?;
+            Some(span(part.range(*base)))
+        });
+        mend_piece(Some(piece), there.and_then(|range| other.get(range)), is_sound);
+    }
+    file.truncate(end);
     file
 }
 
-/// Tries to repair the piece in `range` with bytes from `other`. `file` changes only if that makes
-/// the piece sound.
-fn mend_piece(file: &mut [u8], other: &[u8], range: Range<u64>, is_sound: impl Fn(&[u8]) -> bool) {
-    let range = range.start as usize..range.end as usize;
-    let (Some(own), Some(other)) = (file.get_mut(range.clone()), other.get(range)) else { return };
+fn span(range: Range<u64>) -> Range<usize> {
+    range.start as usize..range.end as usize
+}
+
+/// Tries to repair one piece with bytes from another copy of it. `own` changes only if that makes it
+/// sound.
+fn mend_piece(own: Option<&mut [u8]>, other: Option<&[u8]>, is_sound: impl Fn(&[u8]) -> bool) {
+    let Some((own, other)) = own.zip(other).filter(|(a, b)| a.len() == b.len()) else { return };
     if is_sound(own) {
         return;
     }

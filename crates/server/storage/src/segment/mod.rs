@@ -164,25 +164,10 @@ impl Segments {
     /// nothing, if any of those is damaged.
     pub fn trim(&self, id: SegmentId, rooms: &[MatchId]) -> Result<(), SegmentError> {
         let file = self.open(id)?;
-        let (Index { mut entries, .. }, base) = file.index(id)?;
-        if entries.extract_if(.., |entry| !rooms.contains(&entry.room)).count() == 0 {
+        if file.index(id)?.0.entries.iter().all(|entry| rooms.contains(&entry.room)) {
             return Ok(());
         }
-        let mut kept = Vec::new();
-        for entry in entries {
-            let [turns, reports] =
-                [&entry.turns, &entry.reports].map(|it| it.unpack(&file.read(it.range(base))?));
-            kept.push((entry, turns?, reports?));
-        }
-        let blocks =
-            kept.iter().map(|&(Entry { room, first, count, .. }, ref turns, ref reports)| Block {
-                room,
-                first,
-                count,
-                turns: &turns[..],
-                reports: &reports[..],
-            });
-        Ok(self.write(id, blocks)?)
+        Ok(self.save(id, &format::trim(id, &file.read(0..file.len)?, rooms)?)?)
     }
 
     /// Reads the file, checks it, and returns its size.
