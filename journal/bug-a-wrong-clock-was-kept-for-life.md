@@ -21,7 +21,8 @@ have it. A node also reads the system's clock again if all systems agree with ea
 
 If all of a cell started with the same wrong time, putting that right looks like a jump of all their clocks. The kernel tells the two apart: it knows
 whether NTP has synchronised the clock. A node notes if its own time has ever agreed with a synchronised clock. If none has, and the systems of three
-or more machines all agree, they are followed. A host deletes nothing from the archive for a day after it has moved its time ahead.
+or more machines all agree, they are followed. For a day after any jump of the cell's time, the archive dates new objects by the later time and expires
+by the earlier one. A first version guarded only the sweep, and a review lost replays with clocks that were all a month behind for 25 s.
 
 If NTP had confirmed the old time, one of its two answers was wrong, and nothing says which. The cell keeps its time, the new alert fires, and
 restarting one host moves all.
@@ -29,7 +30,7 @@ restarting one host moves all.
 ## Test
 
 `a_node_that_started_with_a_wrong_clock_goes_by_its_cells`, `a_clock_gives_way_only_to_most_machines`,
-`a_cell_that_started_with_one_wrong_time_follows_its_systems_and_expires_nothing_at_once`.
+`a_cell_that_started_with_one_wrong_time_follows_its_systems`, `a_jump_of_every_clock_shortens_no_objects_life_for_a_day`.
 
 ## Cost
 

@@ -6,17 +6,18 @@
 
 use crate::layout::{FEED, REPLAYS};
 use crate::{Archive, Cell, Name, Result};
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
+use tokio::time::Instant;
 
 /// How long the results feed is kept, which is how long a studio's backend may be down without
 /// missing a result.
 const FEED_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
 
-/// Nothing is deleted for this long after the clock has been put ahead. All machines may have taken
-/// that time from one server that is wrong.
-const WAIT_AFTER_LEAP: Duration = Duration::from_secs(24 * 3600);
+/// For this long after the cell's time has jumped, the old time may still be the true one. All machines may
+/// have taken the new one from a server that is wrong.
+const JUMP_DOUBTED_FOR: Duration = Duration::from_secs(24 * 3600);
 
 const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
 
@@ -39,23 +40,39 @@ impl Bounds {
     }
 }
 
-/// The last reading of the cell's clocks, carried forward on the monotonic clock.
+/// One reading of the cell's time, which is carried forward on the monotonic clock.
+#[derive(Clone, Copy)]
+struct Reading(u64, Instant);
+
+impl Reading {
+    fn at(self, now: Instant) -> u64 {
+        self.0 + (now - self.1).as_secs()
+    }
+}
+
+/// The earliest and the latest time that the cell's clocks have lately given.
 #[derive(Default)]
-pub struct CellClock(Mutex<Option<(Bounds, Instant)>>);
+pub struct CellClock(Mutex<Option<[Reading; 2]>>);
 
 impl CellClock {
     /// Takes one reading from each machine that answered.
     pub fn set(&self, clocks: Vec<u64>) {
-        if let Some(bounds) = Bounds::of(clocks) {
-            *self.0.lock().expect("no holder panics") = Some((bounds, Instant::now()));
-        }
+        let (Some(new), now) = (Bounds::of(clocks), Instant::now()) else { return };
+        let mut readings = self.0.lock().expect("no holder panics");
+        let [earliest, latest] = readings.map_or([None; 2], |both| {
+            both.map(|old| (now - old.1 < JUMP_DOUBTED_FOR).then_some(old))
+        });
+        *readings = Some([
+            earliest.filter(|old| old.at(now) < new.earliest).unwrap_or(Reading(new.earliest, now)),
+            latest.filter(|old| old.at(now) > new.latest).unwrap_or(Reading(new.latest, now)),
+        ]);
     }
 
     fn now(&self) -> Result<Bounds> {
-        let reading = *self.0.lock().expect("no holder panics");
-        let (bounds, at) = reading.context("no other machine has confirmed the time yet")?;
-        let elapsed = at.elapsed().as_secs();
-        Ok(Bounds { earliest: bounds.earliest + elapsed, latest: bounds.latest + elapsed })
+        let readings = *self.0.lock().expect("no holder panics");
+        let readings = readings.context("no other machine has confirmed the time yet")?;
+        let [earliest, latest] = readings.map(|it| it.at(Instant::now()));
+        Ok(Bounds { earliest, latest })
     }
 }
 
@@ -97,8 +114,6 @@ impl Archive {
             let gap = SWEEP_EVERY_MAX.min(retention / 2);
             tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
             let sweep = async {
-                let has_leapt = ironfield_server_net::clock::has_leapt_within(WAIT_AFTER_LEAP);
-                ensure!(!has_leapt, "the clock has been put ahead within the last day");
                 let (cutoff, mut deleted) = (self.cutoff(cell, section)?, 0);
                 for owner in [self.store.cell].into_iter().chain(cell.inherited()) {
                     deleted += self.store.expire(section, owner, cutoff).await?;
@@ -117,6 +132,20 @@ impl Archive {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_jump_of_every_clock_shortens_no_objects_life_for_a_day() {
+        let (start, day) = (1_000_000_000, JUMP_DOUBTED_FOR.as_secs());
+        for jumped in [start - 30 * day, start + 30 * day] {
+            let clock = CellClock::default();
+            [start, jumped].into_iter().for_each(|time| clock.set(vec![time; 3]));
+            let (earliest, latest) = (start.min(jumped), start.max(jumped));
+            assert_eq!(clock.now().unwrap(), Bounds { earliest, latest });
+            tokio::time::advance(JUMP_DOUBTED_FOR).await;
+            clock.set(vec![jumped + day; 3]);
+            assert_eq!(clock.now().ok(), Bounds::of(vec![jumped + day; 3]));
+        }
+    }
 
     #[test]
     fn one_wrong_clock_never_shortens_an_objects_life() {

@@ -1,5 +1,5 @@
 //! The process's clock. The system's wall clock is read once, at start, and is then advanced by the
-//! monotonic clock. So a later jump of the wall clock expires no ticket and no certificate.
+//! monotonic clock. So a jump of one machine's wall clock expires no ticket and no certificate.
 //!
 //! That reading may have been wrong, as before NTP has run. So it is compared with those of the
 //! cell's other machines, and gives way if most of them disagree: see [`reconcile`]. It also gives
@@ -7,8 +7,8 @@
 
 use ironfield_protocol::Time;
 use serde::{Deserialize, Serialize};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
-use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 struct Anchor {
@@ -30,9 +30,6 @@ static BORROWED_MS: AtomicI64 = AtomicI64::new(0);
 
 /// Whether this process's time has agreed with the system's while NTP had that synchronised.
 static IS_CONFIRMED: AtomicBool = AtomicBool::new(false);
-
-/// When this process last moved its own time ahead.
-static LEAPT_AT: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// A smaller difference between two clocks is not worth correcting.
 pub const TOLERANCE_MS: i64 = 5000;
@@ -118,16 +115,8 @@ pub fn reconcile(others: &[Reading]) -> i64 {
     let Some((reread, borrowed)) = corrections(Reading::now().lead(), others) else {
         return 0;
     };
-    if reread > 0 {
-        *crate::lock(&LEAPT_AT) = Some(Instant::now());
-    }
     REREAD_MS.fetch_add(reread, Ordering::Relaxed);
     reread + borrowed - BORROWED_MS.swap(borrowed, Ordering::Relaxed)
-}
-
-/// Whether this process has moved its own time ahead as lately as this.
-pub fn has_leapt_within(time: Duration) -> bool {
-    crate::lock(&LEAPT_AT).is_some_and(|at| at.elapsed() < time)
 }
 
 fn is_near(a: i64, b: i64) -> bool {

@@ -1,6 +1,5 @@
 //! What `ironfield admin` tells an operator: whether the cell is safe, and what an order did.
 
-use crate::archive::HASTY;
 use crate::lab::{Lab, text, until};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::MatchPage;
@@ -90,8 +89,8 @@ fn a_node_that_started_with_a_wrong_clock_goes_by_its_cells() {
 }
 
 #[test]
-fn a_cell_that_started_with_one_wrong_time_follows_its_systems_and_expires_nothing_at_once() {
-    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --retention-days 0.00005"));
+fn a_cell_that_started_with_one_wrong_time_follows_its_systems() {
+    let mut lab = Lab::new(false).with_cell("");
     (1..=3).for_each(|id| lab.kill(id));
     lab.restart_with_wrong_clock(1, -46800);
     [2, 3].into_iter().for_each(|id| lab.start(id));
