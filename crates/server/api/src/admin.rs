@@ -181,6 +181,9 @@ async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
         crate::removal::check(node, id).await.map_err(nothing_changed)?;
     }
     node.ensure_same_run(id, run).await?;
+    if node.own_host(id).is_some() {
+        node.host()?.archive.forget(id);
+    }
     node.membership.update(|view| view.remove(id));
     Ok(())
 }

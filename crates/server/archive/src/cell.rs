@@ -17,6 +17,11 @@ pub trait Cell: Sync {
     /// Every host of the cell, this one included, whether or not it is up.
     fn keepers(&self) -> Vec<Keeper>;
 
+    /// The hosts whose loss an operator has accepted.
+    fn lost(&self) -> impl Future<Output = Vec<NodeId>> + Send {
+        std::future::ready(Vec::new())
+    }
+
     /// The retired cells whose objects this one has taken over.
     fn inherited(&self) -> Vec<CellId> {
         Vec::new()

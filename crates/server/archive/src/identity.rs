@@ -16,7 +16,7 @@ pub use verdict::Whereabouts;
 
 use crate::folder::Folder;
 use crate::store::{FOLDERS, Standing};
-use crate::{Archive, Blob, Cell, Lookup, Result, Store, blocking, checksum};
+use crate::{Archive, Blob, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
 use anyhow::bail;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
@@ -221,6 +221,8 @@ impl Archive {
 
     async fn identify(&self, cell: &impl Cell) {
         let (_, mut hosts) = tokio::join!(self.look_at_store(), self.inquire(cell));
+        let is_empty = self.identity.state().own.mark == Lookup::Absent;
+        let lost = if is_empty { cell.lost().await } else { Vec::new() };
         let verdict = {
             let mut state = self.identity.state();
             for (&host, answer) in &hosts {
@@ -230,14 +232,14 @@ impl Archive {
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
-            let (record, verdict) = judge(&state.own, &all, &self.setting(cell, &state));
+            let (record, verdict) = judge(&state.own, &all, &self.setting(cell, &state, &lost));
             state.roster.begin_move(record.as_ref().map_or(0, |record| record.moves));
             state.own.record = record;
             self.heed(&mut state, &verdict, &all);
             verdict
         };
         if verdict == Verdict::Unmarked
-            || verdict == Verdict::Unfilled && self.may_mark(cell, &hosts)
+            || verdict == Verdict::Unfilled && self.may_mark(cell, &hosts, &lost)
         {
             // Another host may be quicker. The next round shows how it went.
             timeout(MARK_TIMEOUT, self.store.write_mark(self.new_mark())).await.ok();
@@ -249,20 +251,26 @@ impl Archive {
 
     /// Whether the folder has been filled. What a lost folder had may now be only on a silent host, even
     /// one that has been given up.
-    fn may_mark(&self, cell: &impl Cell, heard: &BTreeMap<NodeId, Whereabouts>) -> bool {
+    fn may_mark(
+        &self,
+        cell: &impl Cell,
+        heard: &BTreeMap<NodeId, Whereabouts>,
+        lost: &[NodeId],
+    ) -> bool {
         let (keepers, is_filled) = (cell.keepers(), self.monitor.is_filled(cell));
-        let State { own, roster, .. } = &*self.identity.state();
-        let is_accounted_for = |host| heard.contains_key(&host) || roster.is_written_off(host);
-        is_filled
-            && (own.history != History::Used || keepers.iter().all(|it| is_accounted_for(it.id)))
+        let history = self.identity.state().own.history;
+        let is_accounted_for = |host| heard.contains_key(&host) || lost.contains(&host);
+        is_filled && (history != History::Used || keepers.iter().all(|it| is_accounted_for(it.id)))
     }
 
-    fn setting(&self, cell: &impl Cell, state: &State) -> Setting<'_> {
+    fn setting(&self, cell: &impl Cell, state: &State, lost: &[NodeId]) -> Setting<'_> {
         let hosts = cell.keepers().into_iter().filter(|keeper| !keeper.is_leaving);
         let hosts = Vec::from_iter(hosts.map(|keeper| keeper.id));
         let is_unheard =
             |host: &NodeId| cell.has_joined(*host) && !state.retentions.contains_key(host);
+        let is_lost = |it: &Keeper| lost.contains(&it.id) || state.roster.has_unmended_loss(it.id);
         Setting {
+            has_lost_a_folder: cell.keepers().iter().any(is_lost),
             cluster: &self.identity.home.cluster,
             is_founded: cell.has_joined(cell.me()),
             hosts: hosts.len(),

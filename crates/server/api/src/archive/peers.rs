@@ -31,6 +31,10 @@ impl Cell for Node {
         self.own_hosts().into_iter().map(keeper).collect()
     }
 
+    async fn lost(&self) -> Vec<NodeId> {
+        self.lost_hosts().await.unwrap_or_default()
+    }
+
     fn inherited(&self) -> Vec<CellId> {
         self.membership.view().inherited_cells()
     }

@@ -12,7 +12,13 @@ use tokio::time::timeout;
 impl Archive {
     /// Takes an operator's word that the folders which these hosts have lost are gone for good.
     pub fn write_off(&self, hosts: &[NodeId]) {
-        hosts.iter().for_each(|&host| self.identity.state().roster.write_off(host));
+        hosts.iter().for_each(|&host| self.identity.state().roster.begin_life(host, true));
+        self.identity.wake.notify_one();
+    }
+
+    /// Notes that a host has been removed, so that one which takes its id later is new.
+    pub fn forget(&self, host: NodeId) {
+        self.identity.state().roster.begin_life(host, false);
         self.identity.wake.notify_one();
     }
 
@@ -29,7 +35,8 @@ impl Archive {
     /// If some of `hosts` wait for an operator to accept a move, a digest of how things stand.
     pub async fn pending_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<Option<u64>> {
         let all = self.survey(cell, hosts, None).await?;
-        let setting = self.setting(cell, &self.identity.state());
+        let lost = cell.lost().await;
+        let setting = self.setting(cell, &self.identity.state(), &lost);
         let awaits_order = |host| {
             let (_, verdict) = judge(host, &Vec::from_iter(&all), &setting);
             matches!(verdict, Verdict::Wrong(_) | Verdict::Wiped | Verdict::Unproven)

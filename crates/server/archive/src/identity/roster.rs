@@ -15,10 +15,17 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct Roster {
     /// The record's count of moves. A move accepts whatever the folders had lost before it.
     moves: u64,
-    /// Each host's folders since it was last written off, and how often that has happened.
-    folders: BTreeMap<NodeId, (u64, Folders)>,
+    /// Each host's folders in its present life.
+    folders: BTreeMap<NodeId, (Life, Folders)>,
     /// The hosts that have saved a roster with this host in it.
     witnesses: BTreeSet<NodeId>,
+}
+
+/// A host begins a new life when it is removed, or when the loss of its folders is accepted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Life {
+    number: u64,
+    follows_loss: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -55,20 +62,23 @@ impl Roster {
         self.add(host, (self.of(host).0, folder.map_or(Folders::Used, Folders::Only)))
     }
 
-    /// Notes an operator's word that the folders which `host` has lost are gone for good.
-    pub fn write_off(&mut self, host: NodeId) {
-        self.add(host, (self.of(host).0.saturating_add(1), Folders::None));
+    /// Forgets the folders that `host` has had.
+    pub fn begin_life(&mut self, host: NodeId, follows_loss: bool) {
+        let number = self.of(host).0.number.saturating_add(1);
+        self.add(host, (Life { number, follows_loss }, Folders::None));
     }
 
-    pub fn is_written_off(&self, host: NodeId) -> bool {
-        matches!(self.of(host), (1.., Folders::None))
+    /// Whether the loss of its folder has been accepted, and it has not been filled since.
+    pub fn has_unmended_loss(&self, host: NodeId) -> bool {
+        let (life, folders) = self.of(host);
+        life.follows_loss && folders != Folders::Used
     }
 
-    fn of(&self, host: NodeId) -> (u64, Folders) {
+    fn of(&self, host: NodeId) -> (Life, Folders) {
         self.folders.get(&host).copied().unwrap_or_default()
     }
 
-    fn add(&mut self, host: NodeId, heard: (u64, Folders)) -> bool {
+    fn add(&mut self, host: NodeId, heard: (Life, Folders)) -> bool {
         let known = self.of(host);
         let merged = match (known.1, heard.1) {
             _ if heard.0 != known.0 => std::cmp::max_by_key(known, heard, |it| it.0),
@@ -162,8 +172,8 @@ mod tests {
     fn a_host_that_is_written_off_may_be_new_once_more() {
         let (host, mut own, mut other) = (NodeId(1), Roster::default(), Roster::default());
         own.note(host, None);
-        other.write_off(host);
-        assert!(!other.merge(&own) && own.merge(&other) && own.is_written_off(host));
+        other.begin_life(host, true);
+        assert!(!other.merge(&own) && own.merge(&other) && own.has_unmended_loss(host));
         own.note(host, Some(7));
         assert!(!own.merge(&other) && own.only_folder(host) == Some(7));
     }

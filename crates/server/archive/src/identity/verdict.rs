@@ -78,6 +78,8 @@ pub struct Setting<'a> {
     pub hosts: usize,
     /// One of those that has been a part of the founded cell, and has never answered this host.
     pub unheard: Option<NodeId>,
+    /// Whether some host's loss has been accepted, so that other folders may have the last copies.
+    pub has_lost_a_folder: bool,
 }
 
 /// Returns the record that this host should keep, and its verdict on its own store. `all` includes
@@ -110,7 +112,7 @@ pub fn judge(
         Lookup::Unreadable => Verdict::Unknown,
         // An empty folder is filled from the others, but only if one of them is the real thing.
         Lookup::Absent if place == FOLDERS && all.iter().any(|it| it.finds(FOLDERS, FOLDERS)) => {
-            judge_empty(own, all, record)
+            judge_empty(own, all, record, setting)
         }
         _ => Verdict::Wrong(format!("does not find the cell's archive in the {}", kind(place))),
     };
@@ -118,18 +120,27 @@ pub fn judge(
 }
 
 /// Two folders that are empty may only be unmounted, and may have every copy of an object.
-fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verdict {
+fn judge_empty(
+    own: &Whereabouts,
+    all: &[&Whereabouts],
+    record: &Record,
+    setting: &Setting,
+) -> Verdict {
     let may_have_lost = |host: &&&Whereabouts| {
         host.mark == Lookup::Absent && !matches!(host.history, History::New(_))
     };
     let is_alone = all.iter().filter(may_have_lost).count() < COPIES_NEEDED;
+    let was_right = own.right_at == Some(record.moves);
     match own.history {
         History::Unwitnessed => Verdict::Unwitnessed,
         History::Unsure | History::New(_) => Verdict::Unfilled,
-        History::Used if is_alone => Verdict::Unfilled,
-        History::Used if own.right_at == Some(record.moves) => {
+        History::Used if was_right && !is_alone => {
             Verdict::Wrong("finds its folder empty, and so does another host".into())
         }
+        History::Used if was_right && setting.has_lost_a_folder => {
+            Verdict::Wrong("finds its folder empty, and another host's has been lost".into())
+        }
+        History::Used if is_alone => Verdict::Unfilled,
         History::Used => Verdict::Wiped,
     }
 }
@@ -195,7 +206,13 @@ mod tests {
 
     /// Whether each host finds its store right.
     fn verdicts<const N: usize>(hosts: [Whereabouts; N]) -> [bool; N] {
-        let setting = Setting { cluster: "us", is_founded: true, hosts: N, unheard: None };
+        let setting = Setting {
+            cluster: "us",
+            is_founded: true,
+            hosts: N,
+            unheard: None,
+            has_lost_a_folder: false,
+        };
         std::array::from_fn(|me| {
             let mut all = hosts.clone();
             for (_, other) in all.iter_mut().enumerate().filter(|it| it.0 != me) {
@@ -214,7 +231,13 @@ mod tests {
                 judge(
                     &new,
                     &[&new, &new],
-                    &Setting { cluster: "us", is_founded, hosts, unheard: None }
+                    &Setting {
+                        cluster: "us",
+                        is_founded,
+                        hosts,
+                        unheard: None,
+                        has_lost_a_folder: false
+                    }
                 )
                 .0,
                 None
@@ -234,7 +257,13 @@ mod tests {
     #[test]
     fn a_new_cell_does_not_take_copies_of_a_bucket_for_one() {
         let alone = host("s3://b", Some("us 1"), None);
-        let setting = Setting { cluster: "us", is_founded: true, hosts: 3, unheard: None };
+        let setting = Setting {
+            cluster: "us",
+            is_founded: true,
+            hosts: 3,
+            unheard: None,
+            has_lost_a_folder: false,
+        };
         assert_eq!(judge(&alone, &[&alone; 3], &setting).0, None);
     }
 
@@ -255,7 +284,13 @@ mod tests {
             at(None),
             Whereabouts { right_at: None, history: History::New(7), ..at(None) },
         );
-        let setting = Setting { cluster: "us", is_founded: true, hosts: 3, unheard: None };
+        let setting = Setting {
+            cluster: "us",
+            is_founded: true,
+            hosts: 3,
+            unheard: None,
+            has_lost_a_folder: false,
+        };
         assert_ne!(judge(&emptied, &[&whole, &emptied, &emptied], &setting).1, Verdict::Unfilled);
         let (_, verdict) = judge(&emptied, &[&whole, &emptied, &new], &setting);
         assert_eq!(verdict, Verdict::Unfilled, "the new host has lost nothing");
@@ -269,7 +304,13 @@ mod tests {
             at(None),
             Whereabouts { right_at: None, ..host(FOLDERS, None, None) },
         );
-        let setting = Setting { cluster: "us", is_founded: true, hosts: 3, unheard: None };
+        let setting = Setting {
+            cluster: "us",
+            is_founded: true,
+            hosts: 3,
+            unheard: None,
+            has_lost_a_folder: false,
+        };
         let (_, verdict) = judge(&unmounted, &[&whole, &unmounted, &wiped], &setting);
         assert_ne!(verdict, Verdict::Unfilled, "it may have the last copies");
     }

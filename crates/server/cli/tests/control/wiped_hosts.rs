@@ -138,3 +138,40 @@ fn a_wiped_host_waits_for_one_that_is_given_up_until_its_loss_is_accepted() {
     lab.run_ok(1, "admin accept-loss 2");
     until("the feed answers", || catch_up(&lab, String::new()));
 }
+
+#[test]
+fn an_unmounted_folder_waits_though_another_hosts_loss_is_accepted() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_without_host_1(&mut lab);
+    [2, 3].into_iter().for_each(|host| lab.kill(host));
+    std::fs::rename(folder(&lab, 2), lab.path("volume")).unwrap();
+    [1, 2].into_iter().for_each(|host| lab.start(host));
+    until("the loss is accepted", || {
+        lab.run(1, "admin accept-loss 3").status.success().then_some(())
+    });
+    lab.await_problem(1, "Host 2 finds its folder empty, and another host's has been lost");
+    lab.kill(2);
+    remove_dir_all(folder(&lab, 2)).unwrap();
+    std::fs::rename(lab.path("volume"), folder(&lab, 2)).unwrap();
+    lab.start(2);
+    follow(&lab.api(1), &mut String::new(), result_of(id));
+}
+
+#[test]
+fn new_hosts_that_take_the_ids_of_removed_ones_are_new() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    crate::removal::grow(&mut lab, &[4, 5]);
+    crate::removal::give_up(&lab, &[2, 3]);
+    for host in [2, 3] {
+        until("it has handed its archive over", || {
+            let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+            cell.problems.iter().all(|it| !it.contains("archive")).then_some(())
+        });
+        wipe(&mut lab, host);
+        let remove = || lab.run(1, &format!("admin remove {host}")).status.success().then_some(());
+        until("it is removed", remove);
+    }
+    [2, 3].into_iter().for_each(|host| lab.start(host));
+    let is_marked = |host| folder(&lab, host).join("cells").exists();
+    until("both are filled", || [2, 3].into_iter().all(is_marked).then_some(()));
+}
