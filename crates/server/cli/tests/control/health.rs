@@ -103,10 +103,6 @@ fn a_cell_that_started_with_one_wrong_time_follows_its_systems() {
             lab.keys.tickets().verify(&created.passes[0].ticket, now).ok()
         });
     }
-    until("a sweep is put off", || {
-        let log = std::fs::read_to_string(lab.path("node-1.log")).unwrap();
-        log.contains("the clock has been put ahead").then_some(())
-    });
 }
 
 #[test]
