@@ -27,15 +27,4 @@ equal, since a review showed that strangers with one place each could otherwise 
 
 While a crowd drains, other callers still wait in the kernel's backlog.
 
-On a machine with a load of three times its cores, a crowd delays another key's calls about twice as much as before, and the nodes' calls to each
-other can time out: [N3](audit.md). The likely cause is the new share of turns, but the runs below were too noisy to prove that. Each ran
-`audit/promises/run crowd` beside the others of its seed. The fix stays, since the old bug stopped an API for good.
-
-| Seed | Requests in progress get | The listener yields | Another key's median wait, s | Q22 |
-|---|---|---|---|---|
-| 203 | One turn in 31, at 523b1cd | No | 1.3 | Held |
-| 203 | One turn in 31 | No; yes | 0.7; 0.9 | Held; held |
-| 203 | Every other turn | No; yes | 1.7; 1.8 | Broke; broke |
-| 204 | One turn in 31; one in 7 | Yes | Not read | Broke; broke |
-
-With one turn in 3, 7 or 31, the first reproduction did not recover, on the same busy machine.
+On a machine that was short of cores, a crowd then delayed another key's calls about twice as much as before. That has [its own fix](bug-a-crowd-delayed-another-key.md).

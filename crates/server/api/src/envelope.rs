@@ -66,7 +66,7 @@ pub async fn receive(node: &Node, request: Request, next: Next) -> Result<Respon
         return Ok((StatusCode::MISDIRECTED_REQUEST, headers).into_response());
     }
     let mut response = match decode(request.headers(), FOR_KEY) {
-        Ok(key) => SERVED_KEY.scope(key, next.run(request)).await,
+        Ok(key) => node.limits.serve(key, next.run(request)).await,
         Err(_) => next.run(request).await,
     };
     response.headers_mut().insert(FROM, encode(node.membership.view().me()));

@@ -12,6 +12,7 @@ use axum::http::{HeaderValue, Version, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use ironfield_protocol::api::ProblemCode;
+use ironfield_server_net::keys::KeyName;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -23,6 +24,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Runs a request of `key`, or a call that another node makes for one.
+    pub(crate) async fn serve<T>(&self, key: KeyName, work: impl Future<Output = T>) -> T {
+        SERVED_KEY.scope(key, self.shares.pace(key, work)).await
+    }
+
     /// Waits for a slot in the share of the API key that this task is serving, if there is one.
     pub(crate) async fn take(&self, resource: Resource) -> Result<Option<Slot>> {
         let Ok(key) = SERVED_KEY.try_get() else { return Ok(None) };

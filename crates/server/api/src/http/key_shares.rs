@@ -1,6 +1,7 @@
 //! What one API key may hold of a node at once. No key's use counts against another's, so a key
 //! that has leaked, or a dashboard that has gone wrong, cannot shut a matchmaker out.
 
+use super::pace::Pace;
 use crate::{Error, Result};
 use ironfield_server_net::keys::KeyName;
 use ironfield_server_net::{Descriptors, Share, Shares};
@@ -56,12 +57,15 @@ impl Resource {
     }
 }
 
-/// One key's share: a semaphore for each [`Resource`].
-struct Allowance([Arc<Semaphore>; Resource::ALL.len()]);
+/// One key's share: a semaphore for each [`Resource`], and its part of the thread's time.
+struct Allowance([Arc<Semaphore>; Resource::ALL.len()], Pace);
 
 impl Default for Allowance {
     fn default() -> Allowance {
-        Allowance(Resource::ALL.map(|it| Arc::new(Semaphore::new(it.max_for_one_key()))))
+        Allowance(
+            Resource::ALL.map(|it| Arc::new(Semaphore::new(it.max_for_one_key()))),
+            Pace::default(),
+        )
     }
 }
 
@@ -75,6 +79,11 @@ pub struct Slot {
 pub struct KeyShares(Shares<KeyName, Allowance>);
 
 impl KeyShares {
+    /// Runs a request at the key's pace.
+    pub async fn pace<T>(&self, key: KeyName, request: impl Future<Output = T>) -> T {
+        self.0.of(key).1.run(request).await
+    }
+
     /// Takes a slot if the key has one free.
     pub fn try_take(&self, key: KeyName, resource: Resource) -> Option<Slot> {
         let share = self.0.of(key);

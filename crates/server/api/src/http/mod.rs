@@ -7,6 +7,7 @@ mod download;
 mod extract;
 mod guard;
 mod key_shares;
+mod pace;
 mod public;
 mod readiness;
 mod scopes;

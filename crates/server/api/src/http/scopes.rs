@@ -3,7 +3,6 @@
 use super::audit::Line;
 use super::connection::Caller;
 use super::key_shares::Resource;
-use crate::envelope::SERVED_KEY;
 use crate::{Error, Node};
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
@@ -49,7 +48,7 @@ async fn admit(
     let refusal = if key.scope < needed {
         forbidden(key, needed)
     } else if let Some(_slot) = shares.try_take(key, Resource::Request) {
-        let work = SERVED_KEY.scope(key, next.run(request));
+        let work = node.limits.serve(key, next.run(request));
         return match line {
             Some(line) => node.audit.carry_out(line, work).await.into_response(),
             None => work.await,
