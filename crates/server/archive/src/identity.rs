@@ -74,9 +74,8 @@ struct Saved {
     #[serde(flatten)]
     record: Record,
     right_at: Option<u64>,
-    /// By which endpoint it then reached the bucket.
-    #[serde(default)]
-    endpoint: String,
+    /// By which endpoint it then reached the bucket, if that was recorded.
+    endpoint: Option<String>,
     #[serde(default)]
     roster: Roster,
 }
@@ -100,7 +99,9 @@ impl Identity {
         let saved = fs::read(home.data.join(RECORD_FILE)).ok();
         let saved: Option<Saved> = saved.and_then(|file| checksum::decode_checked(&file));
         let (place, record) = (store.place_name.clone(), saved.clone().map(|it| it.record));
-        let right_at = saved.as_ref().filter(|it| it.endpoint == store.endpoint());
+        let right_at = saved
+            .as_ref()
+            .filter(|it| it.endpoint.as_ref().is_none_or(|it| it == store.endpoint()));
         let right_at = right_at.and_then(|it| it.right_at);
         let roster = saved.as_ref().map(|it| it.roster.clone()).unwrap_or_default();
         let own = Whereabouts {
@@ -345,13 +346,13 @@ impl Archive {
             let state = self.identity.state();
             // An endpoint that was a slip must not replace the one that was right.
             let (right_at, endpoint) = match (state.own.right_at, &state.saved) {
-                (None, Some(old)) => (old.right_at, old.endpoint.as_str()),
-                (right_at, _) => (right_at, self.store.endpoint()),
+                (None, Some(old)) => (old.right_at, old.endpoint.as_deref()),
+                (right_at, _) => (right_at, Some(self.store.endpoint())),
             };
             let saved = |record| Saved {
                 record,
                 right_at,
-                endpoint: endpoint.into(),
+                endpoint: endpoint.map(String::from),
                 roster: state.roster.clone(),
             };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
