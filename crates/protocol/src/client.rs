@@ -282,6 +282,9 @@ pub enum CloseReason {
     NoSuchMatch,
 }
 
+/// How the detail of an `Unreachable` begins if the client's next turn is on no disk, so that no edge can help.
+pub const TURNS_LOST: &str = "turns lost:";
+
 impl CloseReason {
     /// Whether connecting again, here or elsewhere, can help.
     pub fn is_temporary(self) -> bool {

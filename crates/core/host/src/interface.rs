@@ -8,6 +8,7 @@
 use crate::api::call::{Call, CallId, Recording, Refusal, Reply};
 use crate::ids::{BatchNumber, EdgeId, SegmentId, SegmentNumber};
 use crate::storage::late_reports_job::{LateReportsError, LateReportsJob};
+use crate::storage::notes::Marker;
 use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
@@ -35,7 +36,7 @@ pub struct Config {
     /// The founding that the host's data directory names, if it names one.
     pub founding: Option<FoundingId>,
     /// The seed of the host's random numbers, which must differ from one start to the next. It also
-    /// names this run in a [`Marker`](crate::Marker).
+    /// names this run in a [`Marker`].
     pub seed: u64,
     /// The number of live rooms at which a group takes no more.
     pub rooms_per_group: usize,
@@ -134,7 +135,7 @@ pub enum Input<'a> {
     Edge { from: EdgeId, frame: &'a [u8] },
     /// The connection to this edge has ended.
     EdgeClosed(EdgeId),
-    /// This batch and all before it are on stable storage, and its [`Marker`](crate::Marker) is
+    /// This batch and all before it are on stable storage, and its [`Marker`] is
     /// stored if the driver keeps one.
     Logged(BatchNumber),
     /// The disk has begun (`true`) or stopped refusing writes, or is nearly full.
@@ -178,6 +179,8 @@ pub enum Effect {
         /// How far this batch took each group. The driver stores the summary apart from `bytes`,
         /// and passes it to `Restored::summary` if any of `bytes` are lost.
         summary: Vec<u8>,
+        /// What to store once the batch is synced.
+        marker: Marker,
     },
     /// Mark the data directory as needing this format, durably, before any later `Log` is written.
     Adopt(Format),
@@ -220,7 +223,8 @@ pub enum Job {
     /// Run [`LateReportsJob::run`](LateReportsJob::run). A room has at most one such job
     /// unfinished in each term.
     ScanReports { token: u64, job: LateReportsJob },
-    /// Read the whole file, even if it is damaged, for a peer that lacks some or all of it.
+    /// Read the whole file, even if it is damaged, for a peer that lacks some or all of it. If `to` is
+    /// this host, it only wants to know whether the file is whole.
     ExportSegment { id: SegmentId, to: NodeId },
     /// Verify a file that a peer exported and store it durably, replacing any file of that name. If
     /// the peer's copy is damaged, use only its sound pieces, to mend the local file.

@@ -401,14 +401,24 @@ fn an_unwitnessed_backup_beside_a_wiped_disk_waits_for_the_one_host_that_is_down
     assert!(!is_led(&mut cell, &hosts, id), "the match goes on without turns that were delivered");
 }
 
-/// A known bug: see `journal/bug-run-on-empty-volumes-leaves-a-needless-stop.md`.
 #[test]
-#[should_panic(expected = "every disk is whole, and the group stands still")]
-fn a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back_without_a_reboot() {
+fn a_run_on_empty_volumes_does_not_let_backups_pass() {
+    for how in [Wiped, Restored] {
+        let mut cell = Cell::new(3);
+        let (id, hosts, backups) = leave_the_third_behind(&mut cell, 0);
+        (0..2).for_each(|at| come_back(&mut cell, hosts[at], how, &Disk::default()));
+        cell.run_ms(5000);
+        (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &backups[at]));
+        assert_waits_for_the_order(&mut cell, &hosts, id);
+    }
+}
+
+/// Two hosts start on empty volumes in this way, and then get their own back without a reboot.
+fn run_on_empty_volumes(how: Return) {
     let mut cell = Cell::new(3);
     let (id, hosts @ [a, b, _]) = cell.play();
     let own = [a, b].map(|host| cell.disks[&host].clone());
-    [a, b].into_iter().for_each(|host| come_back(&mut cell, host, Wiped, &Disk::default()));
+    [a, b].into_iter().for_each(|host| come_back(&mut cell, host, how, &Disk::default()));
     cell.run_ms(5000);
     assert!(is_stopped(&mut cell, &hosts, id));
     (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &own[at]));
@@ -416,9 +426,19 @@ fn a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back_without_a_r
     assert!(is_led(&mut cell, &hosts, id), "every disk is whole, and the group stands still");
 }
 
-/// A known bug: see `journal/bug-match-with-no-trace-is-denied.md`.
 #[test]
-#[should_panic(expected = "a match that never ended is said not to exist")]
+fn a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back_without_a_reboot() {
+    run_on_empty_volumes(Restored);
+}
+
+/// The hosts see just what they do in the first case of `a_run_on_empty_volumes_does_not_let_backups_pass`.
+#[test]
+#[should_panic(expected = "every disk is whole, and the group stands still")]
+fn a_group_goes_on_by_itself_when_two_machines_that_booted_on_empty_volumes_get_their_own_back() {
+    run_on_empty_volumes(Wiped);
+}
+
+#[test]
 fn a_match_that_only_two_wiped_disks_held_is_not_denied_after_an_order_for_another_group() {
     let mut cell = Cell::new(3);
     let hosts @ [a, b, c] = [1, 2, 3].map(NodeId);
@@ -459,9 +479,8 @@ fn a_waiting_group_goes_on_by_itself_after_two_hosts_have_rebooted_seven_times()
     reboot_beside_a_waiting_group(7);
 }
 
-/// A known bug: see `journal/bug-eight-reboots-stop-a-waiting-group.md`.
 #[test]
-#[should_panic(expected = "every disk is whole, and the group stands still")]
 fn a_waiting_group_goes_on_by_itself_after_two_hosts_have_rebooted_eight_times() {
     reboot_beside_a_waiting_group(8);
+    reboot_beside_a_waiting_group(40);
 }

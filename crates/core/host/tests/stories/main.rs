@@ -17,9 +17,11 @@ mod placement;
 mod reach;
 mod relays;
 mod revival;
+mod rivals;
 mod slow_apply;
 mod slow_copies;
 mod unanimity;
+mod untraced;
 mod uploads;
 
 use cell::{Cell, Disk, MATCH_BYTES_MAX, create_call};
