@@ -7,6 +7,7 @@ use super::readiness::Readiness;
 use crate::envelope::SERVED_KEY;
 use crate::{Error, Result};
 use axum::Extension;
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Version, header};
 use axum::middleware::Next;
@@ -15,6 +16,9 @@ use ironfield_protocol::api::ProblemCode;
 use ironfield_server_net::keys::KeyName;
 use std::sync::Arc;
 use std::time::Instant;
+
+/// A body of this length is read along with its headers.
+const SHORT_BODY_BYTES: u64 = 256;
 
 /// What keeps callers from using up the API.
 #[derive(Default)]
@@ -58,9 +62,11 @@ pub async fn require_api_key(
     request.extensions_mut().insert(key);
     let _in_progress = caller.begin_request();
     let is_kept = caller.keep(key, || node.limits.shares.try_take(key, Resource::Connection));
-    let must_close = !is_kept && request.version() < Version::HTTP_2;
+    let is_http_1 = request.version() < Version::HTTP_2;
+    let is_long = request.body().size_hint().upper().is_none_or(|len| len > SHORT_BODY_BYTES);
     let mut response = next.run(request).await;
-    if must_close {
+    // A refusal may leave some of a long body unread. That ends the connection, so the caller is told.
+    if is_http_1 && (!is_kept || is_long && !response.status().is_success()) {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)

@@ -3,7 +3,7 @@
 use crate::archive::{HASTY, end, follow, replay, result_of};
 use crate::archive_faults::{archive_a_match, folder};
 use crate::feed_gaps::catch_up;
-use crate::lab::{Lab, until};
+use crate::lab::{Lab, text, until};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::Cluster;
 use std::fs::remove_dir_all;
@@ -146,8 +146,9 @@ fn an_unmounted_folder_waits_though_another_hosts_loss_is_accepted() {
     [2, 3].into_iter().for_each(|host| lab.kill(host));
     std::fs::rename(folder(&lab, 2), lab.path("volume")).unwrap();
     [1, 2].into_iter().for_each(|host| lab.start(host));
+    // The first order may reach only one of them.
     until("the loss is accepted", || {
-        lab.run(1, "admin accept-loss 3").status.success().then_some(())
+        text(&lab.run(1, "admin accept-loss 3")).contains("already accepted").then_some(())
     });
     lab.await_problem(1, "Host 2 finds its folder empty, and another host's has been lost");
     lab.kill(2);
