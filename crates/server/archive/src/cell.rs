@@ -1,7 +1,8 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
 use crate::{
-    Blob, Checksum, Difference, Lookup, Name, Probe, ProbeAnswer, Result, Summary, Whereabouts,
+    Blob, Checksum, Difference, Inquiry, Lookup, Name, Probe, ProbeAnswer, Result, Summary,
+    Whereabouts,
 };
 use ironfield_core_archive::Keeper;
 use ironfield_protocol::{CellId, NodeId};
@@ -10,11 +11,16 @@ use ironfield_protocol::{CellId, NodeId};
 pub trait Cell: Sync {
     fn me(&self) -> NodeId;
 
-    /// Whether this host has learnt that its cell has been founded.
-    fn is_founded(&self) -> bool;
+    /// Whether `host`, which may be this one, is known to have learnt that the cell has been founded.
+    fn has_joined(&self, host: NodeId) -> bool;
 
     /// Every host of the cell, this one included, whether or not it is up.
     fn keepers(&self) -> Vec<Keeper>;
+
+    /// The hosts whose loss an operator has accepted.
+    fn lost(&self) -> impl Future<Output = Vec<NodeId>> + Send {
+        std::future::ready(Vec::new())
+    }
 
     /// The retired cells whose objects this one has taken over.
     fn inherited(&self) -> Vec<CellId> {
@@ -29,7 +35,7 @@ pub trait Cell: Sync {
     fn whereabouts(
         &self,
         host: NodeId,
-        afresh: bool,
+        inquiry: Inquiry,
     ) -> impl Future<Output = Result<Whereabouts>> + Send;
 
     /// [`Store::compare`](crate::Store::compare).
@@ -47,7 +53,13 @@ pub trait Cell: Sync {
     ) -> impl Future<Output = Result<Lookup<Checksum>>> + Send;
 
     /// [`Store::get_for_archiving`](crate::Store::get_for_archiving), with `None` unless the host has an undamaged copy.
-    fn get(&self, host: NodeId, name: Name) -> impl Future<Output = Result<Option<Blob>>> + Send;
+    /// The copy may take this host's reserve of disk space only if it `is_for_archiving`.
+    fn get(
+        &self,
+        host: NodeId,
+        name: Name,
+        is_for_archiving: bool,
+    ) -> impl Future<Output = Result<Option<Blob>>> + Send;
 
     /// [`Store::put`](crate::Store::put).
     fn put(

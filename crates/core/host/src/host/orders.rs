@@ -17,6 +17,10 @@ impl Host {
             Call::GiveUp { host, given_up: false } => self.decide(host, Verdict::InService, as_of),
             Call::AcceptLoss(host) => self.decide(host, Verdict::Lost, as_of),
             Call::AcceptDamage(group) => return self.accept_damage(id, group, as_of),
+            Call::Init => {
+                let reply = self.init(as_of);
+                return self.cx.out.reply(id, reply);
+            }
             _ => Err(Refusal::Invalid("that call has no version".into())),
         };
         match decided {

@@ -9,9 +9,10 @@ use crate::ids::{BatchNumber, SegmentId, SegmentNumber};
 use crate::raft::consensus::Consensus;
 use crate::raft::log::Checkpoint;
 use crate::raft::position::Position;
-use ironfield_protocol::Time;
 use ironfield_protocol::format::Format;
+use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long compacted turns and entries stay in memory, for resuming players and slow followers.
@@ -31,6 +32,7 @@ struct Writing {
     bytes: usize,
     written: bool,
     checkpoint: Checkpoint,
+    rooms: Arc<[MatchId]>,
 }
 
 /// A compaction that is on disk or nearly so, and whose turns and entries are still in memory.
@@ -43,6 +45,8 @@ struct Cooling {
     /// The segments that its checkpoint names. Any other segment up to `number` can be deleted,
     /// since no later checkpoint names it either.
     needed: Vec<SegmentNumber>,
+    /// The rooms in its checkpoint. No other room's turns in those segments are needed.
+    rooms: Arc<[MatchId]>,
 }
 
 /// One replica's unfinished compactions, oldest first.
@@ -84,7 +88,14 @@ impl Compaction {
             state: format.tagged(state).into(),
         };
         let bytes = blocks.iter().map(|block| block.turns.len()).sum();
-        self.writing.push_back(Writing { number, bytes, written: blocks.is_empty(), checkpoint });
+        let rooms = state.rooms().map(|(_, hosted)| hosted.id).collect();
+        self.writing.push_back(Writing {
+            number,
+            bytes,
+            written: blocks.is_empty(),
+            checkpoint,
+            rooms,
+        });
         if !blocks.is_empty() {
             cx.segments.write(SegmentId { group: consensus.group, number }, blocks, &mut cx.out);
         }
@@ -96,7 +107,7 @@ impl Compaction {
 
     /// Logs the checkpoints whose segments are written, and drops what they have made obsolete.
     pub fn tick(&mut self, consensus: &mut Consensus, state: &mut State, cx: &mut Context) {
-        while let Some(Writing { number, bytes, checkpoint, .. }) =
+        while let Some(Writing { number, bytes, checkpoint, rooms, .. }) =
             self.writing.pop_front_if(|w| w.written)
         {
             let (index, needed) =
@@ -110,6 +121,7 @@ impl Compaction {
                 batch,
                 at: cx.now + WARM_FOR,
                 needed,
+                rooms,
             });
         }
         while let Some(cool) = self.take_cooled(cx) {
@@ -121,6 +133,14 @@ impl Compaction {
             let unneeded =
                 |number| number <= cool.number && cool.needed.binary_search(&number).is_err();
             cx.segments.delete(consensus.group, &mut cx.out, unneeded);
+            // A segment goes with its last room. But no room ends while its group is out of room.
+            // All replicas trim together, which keeps their copies alike.
+            let is_out = |host: &NodeId| cx.cell.get(*host).is_some_and(|it| it.status.out_of_room);
+            let must_trim = consensus.members.voters.iter().any(is_out);
+            for &number in cool.needed.iter().filter(|_| must_trim) {
+                let id = SegmentId { group: consensus.group, number };
+                cx.out.job(Job::TrimSegment { id, rooms: cool.rooms.clone() });
+            }
         }
     }
 
@@ -139,7 +159,6 @@ mod tests {
     use crate::interface::{Block, Job};
     use crate::raft::consensus::rig::{GROUP, Rig, at, message};
     use crate::wire::Kind;
-    use ironfield_protocol::MatchId;
 
     /// A leader whose state has no rooms, so that its checkpoints need no segments.
     struct Compactor {
