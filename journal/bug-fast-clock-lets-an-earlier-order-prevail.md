@@ -36,4 +36,5 @@ and `the_stop_outlasts_the_wrong_date_and_a_power_cut`. The review added `two_si
 ## Cost
 
 If two sides have each had the other accepted as lost, and the earlier went on playing after the later order, an operator must now choose
-between them even with right clocks. So must one if a side first needed its order long after it was given. The layouts of checkpoints, the register and surveys changed.
+between them even with right clocks. So must one if a side first needed its order long after it was given, or
+its group has ever had dates that went backwards. The layouts of checkpoints, the register and surveys changed.

@@ -6,6 +6,7 @@
 
 Two sides of a cell each have the other accepted as lost. The clocks are right until they part. The first side's is then a day ahead, from its order
 until it stops. The later side stops before that date, and the two meet only after it, with right clocks. The earlier order's log prevails.
+The same happens if the later side's clock falls behind, by less than the time since they parted.
 
 ## Cause
 

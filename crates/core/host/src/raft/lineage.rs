@@ -21,7 +21,8 @@ pub struct Lineage {
     committed: u64,
     /// The era of its checkpoint, and when that was proposed by the leader's wall clock.
     checkpoint: (u64, u64),
-    /// Set if its dates have gone backwards, at or since its last order.
+    /// Set for good once its dates have gone backwards, or it has gone on after a dispute. Later dates
+    /// may come from the same wrong clock, so they prove nothing.
     is_misdated: bool,
     /// Set once it has stood still for a rival, so that the stop does not end when a wrong date comes.
     pub is_disputed: bool,
@@ -34,7 +35,7 @@ impl Lineage {
         if era > self.newest() {
             // An era with the date of the last one follows from the same order.
             if date_of_era(era) > date_of_era(self.newest()) + 1 {
-                self.is_misdated = is_well_before(date_of_era(era), self.checkpoint.1);
+                self.is_misdated |= is_well_before(date_of_era(era), self.checkpoint.1);
             }
             self.eras.push(era);
             self.eras.drain(..self.eras.len().saturating_sub(ERAS_KEPT));
@@ -47,7 +48,7 @@ impl Lineage {
     /// The lineage of a checkpoint that was proposed at this time, and ends this log.
     pub fn checkpointed(self, unix_s: u64) -> Lineage {
         let latest = self.checkpoint.1.max(date_of_era(self.newest()));
-        let is_misdated = self.is_misdated || is_well_before(unix_s, latest);
+        let is_misdated = self.is_misdated || self.is_disputed || is_well_before(unix_s, latest);
         Lineage { checkpoint: (self.newest(), unix_s), is_misdated, is_disputed: false, ..self }
     }
 
@@ -99,11 +100,13 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_that_went_back_no_longer_counts_after_an_order_with_a_sound_date() {
-        let mut log = after([]).checkpointed(90).checkpointed(50);
-        assert!(log.is_misdated);
-        log.extend(Position { term: new_era(0, 100, 0), index: 1 }, true);
-        assert!(!log.is_rival_of(&after([200]), 200));
+    fn a_sign_of_a_wrong_clock_outlasts_later_orders_and_checkpoints() {
+        let disputed = Lineage { is_disputed: true, ..after([]) };
+        for earlier in [after([]).checkpointed(90), disputed] {
+            let mut log = earlier.checkpointed(50);
+            log.extend(Position { term: new_era(0, 100, 0), index: 1 }, true);
+            assert!(log.checkpointed(110).is_rival_of(&after([200]), 200));
+        }
     }
 
     #[test]
