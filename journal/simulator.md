@@ -379,3 +379,23 @@ An independent review found that the first form of that cure could void a segmen
 A later incarnation of that host had apparently been saved only by a machine that was then destroyed. The census now ignores what only destroyed machines saw, and an independent review found it as strict.
 
 So no sweep has been clean at the first attempt. The failures have fallen from one in 11,000 seeds to one in 300,000, and those of the last five sweeps are all cured.
+
+## The sweep from 41,000,000
+
+Over 80,000 seeds ran while recovery was being changed, a third of them mixed, so most ran on builds before the last. No turn changed without an order,
+outside the known issues. Every failure was traced.
+
+| Seeds | What really happened | Cure |
+|---|---|---|
+| 41008417 `--restarts`, 41016736 `--upgrade` | A host rebooted eight times while a group waited. | [Incarnations are kept longer](bug-eight-reboots-stop-a-waiting-group.md). |
+| 41014358, 41017788 and 41029509 of `damage,gray` | A replay was called lost too soon. | [It gets a 503](bug-replay-was-called-lost-while-its-holder-was-down.md). |
+| 41014284 of `plain,losses,forget`, 41021452 of `plain,forget` | Running replicas went round and round in following a peer into its era, by a rule that was new. | They ask that peer even if it is degraded, and begin no era of their own. |
+| 41029434 of `plain,losses,forget` | A lost segment was awaited from a former holder. | [It is asked](bug-lost-segment-was-awaited-from-a-former-holder.md). |
+| 41059160 of `churn,forget` | A segment was called lost while a replica was writing it. | That replica says that it is still to come. |
+| 41063630 and 41069284 of `plain,forget` | Every log was erased, and after `init` a match got a 404. | [It gets a 503](bug-match-with-no-trace-is-denied.md). |
+| 41077262 of `plain,losses,forget` | Hosts took each other for superseded. | [They tell each other](bug-two-superseded-hosts-never-heard-each-other.md). |
+| 41029467 of `plain,losses,forget` | Blank hosts founded a new cell after the loss of the rest had been accepted. | The simulated operator empties the disks of the former cell. |
+| About 30, with damage | A client was rightly told that its turns are lost, which the checks did not know of. | They ask the disks whether that is true. |
+| 41012254 `--officials`, 41056546 of `damage,gray` | A group invited a host that had lost its disk unnoticed, and a second disk was then harmed. It stopped, as it must. | None. The simulator took the first disk for repaired. |
+| 41032210 of `plain,losses,forget` | An accepted loss apparently took the end of a recorded match's loading, which is given up only after ten minutes. | None. The run is shorter than that. |
+| 41022015 `--churn` | Two seats were dropped in an outage of 4 s. The third came back first and left, which ended the match. | None. The check expects every match to go on. |

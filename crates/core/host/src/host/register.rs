@@ -24,8 +24,16 @@ impl Host {
         }
         if sender.incarnation < register.incarnations.of(from) {
             cov_mark::hit!(message_from_a_superseded_incarnation_dropped);
-            if matches!(message, PeerMessage::Status(..)) {
-                self.cx.out.peer(from, &PeerMessage::Register(register.clone()));
+            let me = self.cx.config.id;
+            match message {
+                PeerMessage::Status(..) => {
+                    self.cx.out.peer(from, &PeerMessage::Register(register.clone()))
+                }
+                // This host may be superseded too, and neither would ever learn it from the other.
+                PeerMessage::Register(other) => {
+                    register.incarnations.merge([(me, other.incarnations.of(me))])
+                }
+                _ => {}
             }
             return false;
         }

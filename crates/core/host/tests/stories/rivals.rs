@@ -186,3 +186,21 @@ fn an_order_does_not_prevail_if_the_dates_of_either_side_have_gone_backwards() {
 fn an_order_on_a_fast_clock_does_not_prevail_though_all_were_down_until_its_date() {
     meet_two_days_later([0, DAY_S, DAY_S, 0]);
 }
+
+/// Each order supersedes the hosts that it names, so each side drops what the other says.
+#[test]
+fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    cell.cut_off.insert(c);
+    cell.run_ms(1000);
+    for (at, lost) in [(a, c), (c, a), (c, b)] {
+        cell.call(at, Call::AcceptLoss(lost)).unwrap();
+    }
+    cell.run_ms(1000);
+    cell.cut_off.clear();
+    cell.run_ms(5000);
+    assert!(cell.overview(a).hosts.iter().all(|host| host.heard));
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+}
