@@ -251,6 +251,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Full edges paid again and again for standbys that they refused](bug-full-edges-paid-for-standbys-that-they-refused.md) | fixed | the bursts |
 | [Hash reports were dropped in silence, so a divergence was never flagged](bug-bursts-of-reports-were-dropped.md) | fixed | K9, A3 |
 | [Hostile matches could delay an honest match's flag](bug-hostile-matches-delayed-an-honest-flag.md) | fixed | by reading |
+| [Hosts that each took the other for superseded never heard each other again](bug-two-superseded-hosts-never-heard-each-other.md) | fixed |  |
 | [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
 | [On a busy machine, one key's crowd held up every other call to the API](bug-a-crowd-delayed-another-key.md) | fixed | N3 |
