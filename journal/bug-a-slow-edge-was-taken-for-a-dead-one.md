@@ -16,17 +16,21 @@ For the same reason, each turn that was 140 ms late made its player ask the stan
 ## Fix
 
 Both SDKs infer it. For 10 s after an edge has used all but 100 ms of its announced silence, they wait 600 ms longer, but never past the time at
-which a new attempt can still keep P8 (failover within 2 s). The same three runs then had 158, 125 and 115 moves.
+which a new attempt can still keep P8 (failover within 2 s). The same three runs then had under 200 moves each.
+
+At first every client waited so. A review showed that one stall before a death then made a cold crowd miss P8, so now only a player waits
+that has a standby, or has fled to one in the last 10 s.
 After four late turns in a row they also wait 600 ms longer before they ask the standby, which took those runs from 1,029 to 1,518 fetches to 371 to 540.
 
 An edge that goes from punctual to silent in one step still loses its clients once, since that is just how a death looks.
 
 ## Test
 
+`a_cold_crowd_is_no_later_because_its_edge_stalled_before_it_died`,
 `the_clients_of_slow_edges_do_not_take_them_for_dead`, `an_edge_that_has_just_been_slow_is_given_longer_before_the_standby_takes_the_seat`,
 `an_edge_that_is_overloaded_is_given_longer_before_the_standby_is_asked`, and their twins in `web/test/standby.test.ts`.
 
 ## Cost
 
-If an edge dies within 10 s of a stall, of its own or of the client's path, a client without a standby is up to 600 ms later.
+A player whose edge dies within 10 s of its flight from another, and before it has a new standby, may be 600 ms later.
 For 10 s after four late turns in a row, a standby hides no stall of the player's own path.

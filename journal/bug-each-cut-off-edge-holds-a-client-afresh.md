@@ -23,3 +23,4 @@ of a group that has no leader at all would dial without a pause, and be backing 
 ## Cost
 
 While a group has no leader, each of its clients makes up to one more handshake at each edge thread.
+Each refusal doubles its back-off, which added about 200 ms to the worst gap in a simulation of one edge with 12 threads.

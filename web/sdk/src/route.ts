@@ -77,10 +77,13 @@ const RESPITE_MS_MAX = 300;
 const SLOW_WITHIN_MS = 100;
 /**
  * For a while after that, an edge may be silent for this much longer. It is probably overloaded,
- * and so are the others. Moving would only add to their work.
+ * and so are the others. Moving would only add to their work. That is only for a client that has a
+ * standby, or has just fled to it. A cold crowd needs the time for its handshakes.
  */
 const SLOW_PATIENCE_MS = 600;
 const SLOW_FOR_MS = 10_000;
+/** How long a client tries to follow a `move`, if its old connection still brings turns. */
+const LEAVING_FOR_MS_MAX = 10_000;
 const SLACK_MS_MIN = 50;
 const SLACK_PART_MS_MAX = 300;
 
@@ -113,7 +116,7 @@ export interface EdgeConnection extends OpenConnection {
   respiteMs: number;
   /** When an attempt is given up. */
   expires: number;
-  /** Whether the edge has sent `move`, which means that it is about to shut down. */
+  /** Whether the edge has sent `move`, and the client is still trying to follow it. */
   leaving: boolean;
   /** Whether it was the standby, so that turns which were fetched may come before its welcome. */
   wasStandby: boolean;
@@ -123,6 +126,7 @@ export interface EdgeConnection extends OpenConnection {
 export interface RouteOwner {
   dial: Dial;
   notify: Notify;
+  hasStandby(): boolean;
   hello(): { ticket: string; start: Start };
   message(conn: EdgeConnection, message: ServerMessage): void;
 }
@@ -157,6 +161,10 @@ export class Route {
   private silenceMs = 0;
   /** Until when edges count as slow. */
   private slowUntil = -Infinity;
+  /** Until when the client counts as having just fled to its standby from a silent edge. */
+  private fledUntil = -Infinity;
+  /** When the latest `move` is given up. */
+  private leavingUntil = -Infinity;
   private jitterMs = 0;
   private interrupted = false;
 
@@ -178,6 +186,7 @@ export class Route {
 
   /** Sends `hello` on the standby. It is then an attempt like any other, but needs no handshake. */
   promote(standby: OpenConnection, now: number): void {
+    if (this.current && now >= this.silenceDeadline(this.current)) this.fledUntil = now + SLOW_FOR_MS;
     const conn = this.begin(standby, now);
     standby.connection.listener = this.listener(() => conn);
     conn.wasStandby = true;
@@ -211,12 +220,15 @@ export class Route {
   progressed(now: number, nextDue: number | null, jitterMs: number): void {
     [this.jitterMs, this.expectsTurn] = [jitterMs, nextDue !== null];
     this.countFrom(nextDue ?? now);
-    for (const edge of this.edges) edge.backoffMs = BACKOFF_MS_MIN;
+    // While it is leaving, these turns say nothing about the edges that are refusing it.
+    if (this.current?.leaving) this.current.leaving = now < this.leavingUntil;
+    else for (const edge of this.edges) edge.backoffMs = BACKOFF_MS_MIN;
   }
 
   moved(conn: EdgeConnection, addresses: EdgeAddress[]): void {
     this.prefer(addresses);
-    if (conn === this.current) conn.leaving = true;
+    if (conn === this.current)
+      [conn.leaving, this.leavingUntil] = [true, performance.now() + LEAVING_FOR_MS_MAX];
     else this.drop(conn, "the edge is about to stop");
   }
 
@@ -424,7 +436,8 @@ export class Route {
     const jitter = Math.min(4 * this.jitterMs, SLACK_PART_MS_MAX);
     const patience = conn.respiteMs + this.downloadPatienceMs;
     const usual = conn.heard + this.silenceMs + patience + SLACK_MS_MIN + path + jitter;
-    const ifSlow = conn.heard < this.slowUntil ? SLOW_PATIENCE_MS : 0;
+    const canWait = this.owner.hasStandby() || conn.heard < this.fledUntil;
+    const ifSlow = canWait && conn.heard < this.slowUntil ? SLOW_PATIENCE_MS : 0;
     // That patience ends while there is still time for an attempt within P8.
     return Math.max(usual, Math.min(usual + ifSlow, this.raceFrom));
   }

@@ -89,6 +89,7 @@ export class Session {
   ) {
     this.stream = new Stream(settings.fromSeed ? FROM_SEED : FROM_NEWEST);
     this.route = new Route({
+      hasStandby: () => this.seat !== null && this.standby.ready !== null,
       dial: settings.dial,
       notify: (notice) => this.notify(notice),
       hello: () => ({ ticket: this.ticket, start: this.stream.start }),

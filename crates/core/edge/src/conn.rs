@@ -74,8 +74,8 @@ pub struct Client {
     pub catching_up_since: Option<Time>,
     /// Since when the edge has owed it something without moving its cursor, if it has.
     pub waiting_since: Option<Time>,
-    /// Whether it has been asked to move because of this edge's path to its leader.
-    pub was_asked_to_move: bool,
+    /// When it was last asked to move because of this edge's path to its leader.
+    pub asked_to_move_at: Option<Time>,
 }
 
 pub enum Role {

@@ -284,7 +284,7 @@ impl Edge {
             loaded: None,
             catching_up_since: Some(arrived),
             waiting_since: None,
-            was_asked_to_move: false,
+            asked_to_move_at: None,
         });
         // If its `Welcome` takes a while, an early `Alive` keeps it from trying other edges too.
         conn.wrote_at = now - (alive_after(feed.period()) - FIRST_ALIVE_AFTER);

@@ -7,7 +7,7 @@
 use crate::alternatives::{MOVES_PER_SWEEP, OtherEdge, move_to};
 use crate::conn::Cursor;
 use crate::scheduler::{Class, Work};
-use crate::upstream::SLOW_ROUND_TRIP;
+use crate::upstream::{PING_EVERY, SLOW_ROUND_TRIP};
 use crate::{ConnId, Edge};
 use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;
@@ -19,6 +19,13 @@ const RUN_GAP_MAX: Duration = Duration::from_secs(15);
 /// then any other edge that is as late has told the host so.
 const LASTING_PINGS: u32 = 3;
 const LASTING_FOR: Duration = Duration::from_secs(4);
+
+/// The host is told of a ping that is this late. A stall that makes one edge's ping late can meet
+/// another's up to an interval later, and that edge must not pass for prompt.
+const WORTH_TELLING: Duration = SLOW_ROUND_TRIP.saturating_sub(PING_EVERY);
+
+/// A client that stays is asked again after this.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(60);
 
 /// Clients are asked to move only for this long after a late ping, since the path may have healed.
 const MOVING_FOR: Duration = Duration::from_secs(3);
@@ -36,6 +43,7 @@ pub struct Path {
     /// The shortest round trip. Lateness counts from it, because distance alone makes no turn late.
     best: Option<Duration>,
     run: Option<Run>,
+    tells_until: Time,
     /// The edges that the host last named as prompt, if they were most of the others.
     better_edges: Vec<OtherEdge>,
 }
@@ -46,14 +54,17 @@ impl Path {
         if self.run.take_if(|run| now - run.latest > RUN_GAP_MAX).is_some() {
             self.better_edges.clear();
         }
+        if round_trip >= best + WORTH_TELLING {
+            self.tells_until = now + RUN_GAP_MAX;
+        }
         if round_trip >= best + SLOW_ROUND_TRIP {
             let run = self.run.get_or_insert(Run { began: now, latest: now, pings: 0 });
             (run.latest, run.pings) = (now, run.pings + 1);
         }
     }
 
-    pub fn has_been_late(&self) -> bool {
-        self.run.is_some()
+    pub fn has_been_late(&self, now: Time) -> bool {
+        now < self.tells_until
     }
 
     /// Whether it is lastingly worse than the paths of most other edges.
@@ -70,8 +81,8 @@ impl Path {
 }
 
 impl Edge {
-    /// Asks a client to move, once, if its match's leader is better reached from other edges. The
-    /// sweep calls this. The client is served on, so one that can reach no other edge loses nothing.
+    /// Asks a client to move if its match's leader is better reached from other edges. The
+    /// sweep calls this. The client is served on, so one that can reach no other edge plays on.
     pub(crate) fn move_off_slow_path(&mut self, now: Time, id: ConnId) {
         let Some(conn) = self.conns.get_mut(id) else { return };
         let Some(client) = conn.client() else { return };
@@ -79,11 +90,11 @@ impl Edge {
         let edges = route.and_then(|it| self.upstreams[&it.host].path.edges_to_move_to(now));
         // A move would begin a snapshot again.
         if let (Some(edges), Cursor::Turn(_)) = (edges, client.cursor)
-            && !client.was_asked_to_move
+            && client.asked_to_move_at.is_none_or(|at| now - at >= ASK_AGAIN_AFTER)
             && self.sweep.moves < MOVES_PER_SWEEP
         {
             cov_mark::hit!(client_moved_off_a_slow_path);
-            client.was_asked_to_move = true;
+            client.asked_to_move_at = Some(now);
             self.sweep.moves += 1;
             let message = move_to(edges, client.claim.serial as usize);
             conn.notify(&message);

@@ -119,7 +119,7 @@ impl Upstream {
             (self.pinged_at, self.awaits_pong) = (now, true);
             self.bytes_before_ping = self.unread_bytes + self.out.len();
             self.send(&ToHost::Ping);
-            if self.cell == home && self.path.has_been_late() {
+            if self.cell == home && self.path.has_been_late(now) {
                 self.send(&ToHost::Late);
             }
         }

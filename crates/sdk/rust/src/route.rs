@@ -66,12 +66,16 @@ const RESPITE_MS: Range<u64> = 0..300;
 const SLOW_WITHIN: Duration = ms(100);
 /// For a while after that, an edge may be silent for this much longer. It is probably overloaded, and
 /// so are the others, and a stream has no flag to say so. Moving would only add to their work.
+/// That is only for a client that has a standby, or has just fled to it. A cold crowd needs the time
+/// for its handshakes.
 const SLOW_PATIENCE: Duration = ms(600);
 const SLOW_FOR: Duration = ms(10_000);
 /// After an outage both ways, what waited during it has this long to be acknowledged.
 const REVIVAL_GRACE: Duration = ms(2500);
 /// A congested edge loses packets on their way in, so it is this many times as slow to acknowledge.
 const UNHEARD_PATIENCES: u32 = 5;
+/// How long a client tries to follow a `Move`, if its old connection still brings turns.
+const LEAVING_FOR_MAX: Duration = ms(10_000);
 const SLACK_MIN: Duration = ms(50);
 const SLACK_PART_MAX: Duration = ms(300);
 
@@ -100,7 +104,7 @@ pub(crate) struct Conn {
     /// When an attempt is given up.
     expires: Time,
     round_trip: Option<Duration>,
-    /// Whether the edge has sent `Move`, which means that it is about to shut down.
+    /// Whether the edge has sent `Move`, and the client is still trying to follow it.
     leaving: bool,
     /// It was the standby, so turns that were fetched there may come before its `Welcome`.
     pub was_standby: bool,
@@ -138,6 +142,11 @@ pub(crate) struct Route {
     pub download_patience: Duration,
     /// Until when edges count as slow.
     slow_until: Time,
+    pub has_standby: bool,
+    /// Until when the client counts as having just fled to its standby from a silent edge.
+    fled_until: Time,
+    /// When the latest `Move` is given up.
+    leaving_until: Time,
     interrupted: bool,
     backed_off: bool,
     jitter: Duration,
@@ -166,6 +175,9 @@ impl Route {
             unheard_from: Time::NEVER,
             download_patience: Duration::ZERO,
             slow_until: Time::ZERO,
+            has_standby: false,
+            fled_until: Time::ZERO,
+            leaving_until: Time::ZERO,
             interrupted: true,
             backed_off: false,
             jitter: Duration::ZERO,
@@ -309,7 +321,10 @@ impl Route {
     pub fn progressed(&mut self, now: Time, next_due: Option<Time>, jitter: Duration) {
         (self.jitter, self.expects_turn) = (jitter, next_due.is_some());
         self.count_from(next_due.unwrap_or(now));
-        if std::mem::take(&mut self.backed_off) {
+        if let Some(conn) = self.current.as_mut().filter(|conn| conn.leaving) {
+            // These turns say nothing about the edges that are refusing it.
+            conn.leaving = now < self.leaving_until;
+        } else if std::mem::take(&mut self.backed_off) {
             self.edges.iter_mut().for_each(|edge| edge.backoff = BACKOFF_MIN);
         }
     }
@@ -317,7 +332,9 @@ impl Route {
     pub fn moved(&mut self, now: Time, id: ConnId, edges: Vec<EdgeAddress>, out: &mut Output) {
         self.prefer(edges);
         match &mut self.current {
-            Some(conn) if conn.id == id => conn.leaving = true,
+            Some(conn) if conn.id == id => {
+                (conn.leaving, self.leaving_until) = (true, now + LEAVING_FOR_MAX)
+            }
             _ => self.drop_conn(now, id, out),
         }
     }
@@ -436,7 +453,9 @@ impl Route {
         let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
         let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
         let usual = conn.heard + self.silence + self.download_patience + conn.respite + slack;
-        let if_slow = if conn.heard < self.slow_until { SLOW_PATIENCE } else { Duration::ZERO };
+        let can_wait = self.has_standby || conn.heard < self.fled_until;
+        let if_slow =
+            if can_wait && conn.heard < self.slow_until { SLOW_PATIENCE } else { Duration::ZERO };
         // That patience ends while there is still time for an attempt within P8.
         (usual + self.patience).max((usual + if_slow).min(self.race_from))
     }
@@ -534,6 +553,9 @@ impl Route {
         start: Start,
         out: &mut Output,
     ) {
+        if self.is_silent(now) {
+            self.fled_until = now + SLOW_FOR;
+        }
         let standby::Connection { id, node, partial, round_trip, .. } = standby;
         let attempt = Conn::new(now, id, node, start);
         // It is connected already, and giving it up early would cost a busy edge a handshake.

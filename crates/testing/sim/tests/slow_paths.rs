@@ -44,3 +44,17 @@ fn no_client_is_moved_when_the_other_edges_are_as_late_or_the_stall_passes() {
     play(&GATEWAYS, &[0, 1, 2].map(Target::Machine), 10, false);
     play(&GATEWAYS, &gateways[..1], 1, false);
 }
+
+/// Such a stall makes late only the pings that were sent at its very start.
+#[test]
+fn no_client_is_moved_when_all_paths_stall_briefly_together() {
+    cov_mark::check_count!(client_moved_off_a_slow_path, 0);
+    sweep(3, 20, |cell, step| {
+        (cell.edges, cell.heal_at) = (GATEWAYS.to_vec(), ms(65_000));
+        let stall = |at: u64, gateway| {
+            let from = 4000 + 7010 * at + (37 * step + 53 * at * at) % 150;
+            fault(from, Fault::StallPathTo(gateway), LEADER, 300)
+        };
+        cell.faults = (0..8).flat_map(|at| GATEWAYS.map(|it| stall(at, it))).collect();
+    });
+}

@@ -301,6 +301,7 @@ impl Session {
     }
 
     fn flush(&mut self, now: Time) {
+        self.route.has_standby = self.seat.and(self.standby.ready()).is_some();
         if let Some(conn) = self.acting_conn() {
             self.outbox.flush(now, conn, &mut self.out);
         }

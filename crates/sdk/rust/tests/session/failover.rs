@@ -295,3 +295,18 @@ fn inputs_that_waited_out_an_outage_get_time_to_be_acknowledged() {
     rig.live(0, 2);
     assert_eq!(rig.conns.len(), before + 1);
 }
+
+#[test]
+fn a_move_that_no_edge_accepts_is_given_up_while_the_old_one_serves() {
+    let mut rig = Rig::playing(5);
+    rig.say(0, ServerMessage::Move { edges: vec![edge(2), edge(3)] });
+    for _ in 0..600 {
+        rig.live(0, 1);
+        for conn in 1..rig.conns.len() {
+            if rig.conns[conn].open {
+                rig.hang_up(conn);
+            }
+        }
+    }
+    assert!(rig.conns[0].open && rig.conns.len() < 50, "{} dials", rig.conns.len());
+}
