@@ -186,7 +186,8 @@ export class Route {
 
   /** Sends `hello` on the standby. It is then an attempt like any other, but needs no handshake. */
   promote(standby: OpenConnection, now: number): void {
-    if (this.current && now >= this.silenceDeadline(this.current)) this.fledUntil = now + SLOW_FOR_MS;
+    if (this.current && now >= this.silenceDeadline(this.current))
+      this.fledUntil = now + SLOW_FOR_MS;
     const conn = this.begin(standby, now);
     standby.connection.listener = this.listener(() => conn);
     conn.wasStandby = true;
