@@ -16,10 +16,11 @@ For the same reason, each turn that was 140 ms late made its player ask the stan
 ## Fix
 
 Both SDKs infer it. For 10 s after an edge has used all but 100 ms of its announced silence, they wait 600 ms longer, but never past the time at
-which a new attempt can still keep P8 (failover within 2 s). The same three runs then had under 200 moves each.
+which a new attempt can still keep P8 (failover within 2 s).
 
 At first every client waited so. A review showed that one stall before a death then made a cold crowd miss P8, so now only a player waits
-that has a standby, or has fled to one in the last 10 s.
+that has a standby, or has fled to one in the last 10 s. Three such runs, in which all have their standbys, have 99 to 114 moves.
+Players without one, and spectators, still leave a slow edge as they did.
 After four late turns in a row they also wait 600 ms longer before they ask the standby, which took those runs from 1,029 to 1,518 fetches to 371 to 540.
 
 An edge that goes from punctual to silent in one step still loses its clients once, since that is just how a death looks.
