@@ -1,6 +1,6 @@
 # A client that sends no `Loaded` is not told of a withdrawal if no hashes differ
 
-**State:** open, no fix is possible. **Found by:** an independent review (K2).
+**State:** open. **Found by:** an independent review (K2).
 
 ## How it showed
 
@@ -19,7 +19,10 @@ Such a client knows three ways to be told, and none will do.
 
 ## Fix
 
-None for such a client. One that sends `Loaded` is told in every case, as the SDKs and the Python example are. It takes forgers who were
+None that tells such a client. It could be kept from every snapshot, by serving them only to clients that announce `Loaded` beforehand. We refuse
+that: every older client would play each match from its seed, and so lose P13 (late joiners catch up) in all long matches.
+
+A client that sends `Loaded` is told in every case, as the SDKs and the Python example are. It takes forgers who were
 a majority of the seats in play, against whom P16 (colluders do not win) promises nothing.
 
 ## Test

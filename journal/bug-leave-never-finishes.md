@@ -13,7 +13,8 @@ The session ended only on a `Left` that came after `leave` was called. The room 
 
 ## Fix
 
-The SDKs remember their seat's `Left`, and then refuse inputs and outcomes. Where no turn can show it, the new, optional `WantDeparture` is
+The SDKs remember their seat's `Left`, and then refuse inputs and outcomes. They also refuse a first outcome after `leave`, which used to be taken and lost.
+Where no turn can show it, the new, optional `WantDeparture` is
 answered by `Departure`, once the room has saved that the seat is given up. It names a turn after all of the seat's inputs, and the session
 ends when it has the turns before that, so no saved input is called lost. The SDKs ask when they leave, and when they come from a snapshot.
 

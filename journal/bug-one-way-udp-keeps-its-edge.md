@@ -25,5 +25,7 @@ A connection that goes silent before it has brought a turn is such a stall as we
 
 ## Cost
 
-A client whose own link holds packets for over a second moves to another edge needlessly, and may end up on TLS. `Session` has one more
+A client whose own link holds packets for over a second moves to another edge needlessly, and may end up on TLS. So does one on a very lossy path: an independent
+review's model had no false alarm up to 5% loss, 3 to 9 an hour at 20%, and 28 to 45 at 30%. From 20% on, up to three an hour sent the client to TLS,
+which suits such a path least, and it stays there while that connection lives. `Session` has one more
 optional call, `set_unheard_from`, for an owner with a datagram transport of its own.

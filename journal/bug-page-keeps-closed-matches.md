@@ -13,6 +13,7 @@ A runner removed its hidden tick only at a later `advance`, which a game does no
 ## Fix
 
 The session owns that tick, and stops it when it ends or fails. So a client that is renewed in a hidden page now plays on there too.
+The tick is held weakly, so a match that the game leaves and drops before its last turns is freed as well.
 
 ## Test
 

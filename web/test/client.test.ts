@@ -474,3 +474,15 @@ test("leaving ends with no `left`, once the turns before its departure have come
   edge.say(new Writer().u32(12).u32(1)).turns(log.add(items.paused, items.input(0, seq, [1])));
   assert.deepEqual(play("input_saved", "ended"), [{ kind: "input_saved", seq }, { kind: "ended" }]);
 });
+
+for (const hasOne of [false, true]) {
+  test(`after \`leave\`, an outcome ${hasOne ? "may be repeated" : "is refused"}`, (t) => {
+    const { client, newest } = scripted(t);
+    newest().open().welcome();
+    const finish = () => client.finishWith(Uint8Array.of(1));
+    if (hasOne) finish();
+    client.leave();
+    if (hasOne) finish();
+    else assert.throws(finish, new SendError("over"));
+  });
+}

@@ -2,7 +2,11 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { items, scripted } from "./support/script.js";
+import { setImmediate } from "node:timers/promises";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
+import { Client, Runner } from "../sdk/src/index.js";
+import { counting, Edge, items, scripted } from "./support/script.js";
 
 const BAD_TICKET = 7;
 
@@ -56,4 +60,24 @@ test("a hidden page plays to the end, though its client has failed and been rene
   newest().open().welcome().turns(log.add(), log.add(items.ended));
   await hide()!();
   assert.deepEqual([client.playedTurns, client.isOver, hide()], [2, true, null]);
+});
+
+test("a page frees a match that it has left, though it never plays the last turns", async (t) => {
+  const { hide } = page(t);
+  const watch = <Kept extends object>(keep: (client: Client) => Kept) => {
+    const pass = { match_id: "", seat: null, ticket: "T", edges: [{ node: 1, websocket: "a" }] };
+    const client = new Client(pass, { dial: (url) => new Edge(url) as never });
+    const kept = keep(client);
+    client.leave();
+    return new WeakRef(kept);
+  };
+  watch((client) => client);
+  assert.equal(hide(), null, "a client with no runner has nothing to play");
+  const runner = watch((client) => new Runner(client, counting));
+  setFlagsFromString("--expose-gc");
+  await setImmediate();
+  runInNewContext("gc")();
+  assert.equal(runner.deref(), undefined);
+  await hide()!();
+  assert.equal(hide(), null);
 });

@@ -203,8 +203,10 @@ export class Client {
   finishWith(outcome: Uint8Array): void {
     if (this.seat === null) throw new SendError("spectator");
     if (outcome.length > OUTCOME_BYTES_MAX) throw new SendError("too_large");
-    if (this.session.hasNoSay) throw new SendError("over");
-    this.session.outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) });
+    const { hasNoSay, outbox } = this.session;
+    // A first outcome would come behind the `leave`. A game may repeat one on every frame.
+    if (hasNoSay || (outbox.isLeaving && !outbox.hasOutcome)) throw new SendError("over");
+    outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) });
     this.finish();
   }
 
@@ -298,7 +300,7 @@ export class Client {
 
   /** @internal Has `advance` called in a hidden page, whenever the client is not over. */
   advanceWhileHidden(advance: () => void): void {
-    this.session.advance = advance;
+    this.session.advanceWhileHidden(advance);
   }
 
   private get playback() {

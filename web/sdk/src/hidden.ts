@@ -25,6 +25,12 @@ export function whileHidden(tick: () => void): () => void {
   };
 }
 
+/** The same, but only while something else keeps `tick`. A game may just drop a match that it has left. */
+export function whileHiddenAndKept(tick: WeakRef<() => void>): () => void {
+  const stop = whileHidden(() => (tick.deref() ?? stop)());
+  return stop;
+}
+
 function startOrStopWorker(): void {
   if (document.hidden && ticks.size > 0) {
     worker ??= startWorker();

@@ -59,6 +59,10 @@ export class Outbox {
     return this.intents.has("leave");
   }
 
+  get hasOutcome(): boolean {
+    return this.intents.has("outcome");
+  }
+
   /** When the oldest input that only the first connection has was sent, or `Infinity`. */
   get oldestUnhedgedSentAt(): number {
     return this.inputs.find((input) => input.unhedgedSince !== null)?.unhedgedSince ?? Infinity;

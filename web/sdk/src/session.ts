@@ -3,7 +3,7 @@
 
 import type { Dial } from "./connection.js";
 import { Hedge } from "./hedge.js";
-import { whileHidden } from "./hidden.js";
+import { whileHidden, whileHiddenAndKept } from "./hidden.js";
 import { Jitter } from "./jitter.js";
 import type { ClientMessage, EdgeAddress, ServerMessage, Start, Welcome } from "./messages.js";
 import { Failure, type Notice } from "./notice.js";
@@ -69,7 +69,7 @@ export class Session {
   readonly route: Route;
   readonly standby: Standby;
   /** What plays the game in a hidden page, which has no frames. */
-  advance = () => {};
+  advance: (() => void) | null = null;
   private readonly hedge = new Hedge();
   /** Once the seat is known to be given up, a turn after all of its inputs. */
   private departure: number | null = null;
@@ -105,6 +105,14 @@ export class Session {
     this.route.prefer(edges);
     this.standby.learn(edges);
     if (this.stage === "failed") this.start();
+  }
+
+  advanceWhileHidden(advance: () => void): void {
+    this.advance = advance;
+    this.stopAdvancing();
+    if (this.stage === "receiving" || this.stage === "complete") {
+      this.stopAdvancing = whileHiddenAndKept(new WeakRef(advance));
+    }
   }
 
   notify(notice: Notice): void {
@@ -186,7 +194,7 @@ export class Session {
     };
     const timer = setInterval(tickUnlessLate, TICK_MS);
     const stopHiddenTicks = whileHidden(tickUnlessLate);
-    this.stopAdvancing = whileHidden(() => this.advance());
+    if (this.advance) this.advanceWhileHidden(this.advance);
     this.stopTicking = () => {
       clearInterval(timer);
       stopHiddenTicks();

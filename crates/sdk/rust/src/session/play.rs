@@ -195,7 +195,9 @@ impl Session {
         if outcome.len() > OUTCOME_BYTES_MAX {
             return Err(SendError::TooLarge);
         }
-        if self.has_no_say() {
+        // A first outcome would come behind the `Leave`. A game may repeat one on every frame.
+        let intents = self.outbox.intents;
+        if self.has_no_say() || (intents.leave && !intents.has_outcome) {
             return Err(SendError::Over);
         }
         self.outbox.set_outcome(outcome);

@@ -104,3 +104,16 @@ fn leaving_ends_with_no_left_once_the_turns_before_its_departure_have_come() {
     rig.turn(1, &[(seq, b"a")], &[Event::Paused]);
     assert!(rig.notices.ends_with(&[Notice::InputSaved { seq }, Notice::Ended]));
 }
+
+#[test]
+fn an_outcome_is_refused_after_leave_unless_it_only_repeats_one() {
+    for has_one in [false, true] {
+        let mut rig = Rig::playing(1);
+        if has_one {
+            rig.session.finish_with(rig.now, b"won").unwrap();
+        }
+        rig.session.leave(rig.now);
+        let expected = if has_one { Ok(()) } else { Err(SendError::Over) };
+        assert_eq!(rig.session.finish_with(rig.now, b"won"), expected);
+    }
+}
