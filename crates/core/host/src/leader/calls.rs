@@ -87,6 +87,9 @@ impl Leading<'_> {
                 self.tell_sequencer(id, |sequencer, _| sequencer.request_end());
                 (None, Operation::Ended(id))
             }
+            Call::AcceptDamage(group) => {
+                (Some(Command::GiveUpSegments(self.cx.segments.given_up(group))), Operation::Done)
+            }
             Call::Inspect(id) => (None, Operation::Status(id)),
             Call::Recording(id) => (None, Operation::Recording(id)),
             _ => return Err(Refusal::Invalid("that call is not for a group".into())),
@@ -220,7 +223,10 @@ impl Leading<'_> {
                 _ => return Ok(None),
             },
             Operation::Recording(id) => match find(id)? {
-                _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::TurnsLost),
+                _ if self.cx.segments.has_lost_turns(id, &self.cx.cell) => {
+                    return Err(Refusal::TurnsLost);
+                }
+                _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::Unavailable),
                 hosted if hosted.room.is_ended() => Reply::Recording(self.recording(hosted)),
                 _ => return Err(Refusal::NotEnded),
             },
@@ -228,6 +234,7 @@ impl Leading<'_> {
                 hosted if hosted.room.has_pending_order() => return Ok(None),
                 hosted => status(hosted),
             },
+            Operation::Done => Reply::Done,
             Operation::Refuse(ref refusal) => return Err(refusal.clone()),
             Operation::Key => return Err(Refusal::Unavailable),
         }))
@@ -241,7 +248,7 @@ impl Leading<'_> {
             spec: hosted.room.spec().clone(),
             leader: Some(self.cx.me()),
             replicas: self.consensus.members.voters.clone(),
-            turns_lost: self.cx.segments.loss(hosted.id).is_some(),
+            turns_lost: self.cx.segments.has_lost_turns(hosted.id, &self.cx.cell),
             room: hosted.room.status(),
             policy: hosted.room.policy(),
             result: Some(hosted.room.result()),

@@ -156,7 +156,7 @@ impl ironfield_server_archive::Cell for Host<'_> {
         NodeId(self.index as u32)
     }
 
-    fn is_founded(&self) -> bool {
+    fn has_joined(&self, _: NodeId) -> bool {
         true
     }
 
@@ -174,8 +174,8 @@ impl ironfield_server_archive::Cell for Host<'_> {
         Ok(self.cell.reach(host)?.answer_probe(probe))
     }
 
-    async fn whereabouts(&self, host: NodeId, afresh: bool) -> Result<Whereabouts> {
-        Ok(self.cell.reach(host)?.whereabouts(afresh).await)
+    async fn whereabouts(&self, host: NodeId, inquiry: Inquiry) -> Result<Whereabouts> {
+        Ok(self.cell.reach(host)?.whereabouts(inquiry).await)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {
@@ -186,7 +186,7 @@ impl ironfield_server_archive::Cell for Host<'_> {
         self.cell.reach(host)?.store().checksum_of(name).await
     }
 
-    async fn get(&self, host: NodeId, name: Name) -> Result<Option<Blob>> {
+    async fn get(&self, host: NodeId, name: Name, _: bool) -> Result<Option<Blob>> {
         Ok(self.cell.reach(host)?.store().get(name).await?.found())
     }
 

@@ -2,23 +2,19 @@
 
 use crate::archive::{HASTY, end, follow, replay, result_of};
 use crate::archive_faults::{archive_a_match, folder};
-use crate::lab::{Lab, root, until};
-use ironfield_protocol::api::Cluster;
+use crate::lab::{Lab, until};
+use crate::large_replays::recorded;
+use ironfield_protocol::api::{Cluster, Created};
+use ironfield_protocol::replay::Codec;
 use ironfield_protocol::{MatchId, NodeId};
 use std::fs;
-use std::process::Command;
 
 const HANGS: i32 = 0;
 
 /// A cell whose disks obey [`sicken`].
 fn cell(flags: &str) -> Lab {
     let mut lab = Lab::new(false);
-    let mut gcc = Command::new("gcc");
-    gcc.args(["-shared", "-fPIC", "sick_disk.c", "-o"]).arg(lab.path("disk.so"));
-    assert!(
-        gcc.current_dir(root().join("crates/server/cli/tests/control")).status().unwrap().success()
-    );
-    lab.environment.push(("LD_PRELOAD", lab.path("disk.so").display().to_string()));
+    lab.preload("sick_disk");
     lab.environment.push(("SICK_DISK", lab.path("rule").display().to_string()));
     lab.with_cell(&format!("{HASTY} {flags}"))
 }
@@ -74,6 +70,41 @@ fn a_leader_whose_segment_write_hangs_hands_its_matches_over() {
     let api = lab.api(other);
     let turns = api.status_once(id, |status| status.leader != Some(NodeId(sick))).room.turns;
     api.status_once(id, |status| status.room.turns > turns + 20);
+}
+
+#[test]
+fn a_leader_whose_temporary_file_hangs_leaves_the_archiving_to_another() {
+    let lab = cell("");
+    let (api, file) = (lab.api(1), recorded(2).write(Codec::Zstd));
+    let id = api.send("POST /v1/matches/from-replay", Some("k"), file).json::<Created>().status.id;
+    let sick = api.status_once(id, |status| status.leader.is_some()).leader.unwrap().0;
+    // A file with no name is shown by its inode's number.
+    sicken(&lab, "read", &format!("data-{sick}/#"), HANGS);
+    let api = lab.api(sick % 3 + 1);
+    end(&api, id);
+    follow(&api, &mut String::new(), result_of(id));
+}
+
+#[test]
+fn health_fails_while_a_hosts_scrub_hangs() {
+    let lab = cell("");
+    sicken(&lab, "list", "data-2/segments", HANGS);
+    lab.await_problem(1, "Host 2 has not finished verifying");
+    fs::remove_file(lab.path("rule")).unwrap();
+    lab.await_members(1, 3);
+}
+
+#[test]
+fn a_host_whose_data_disk_hangs_can_be_stopped_and_comes_back() {
+    let mut lab = cell("");
+    let (id, sick, other) = play(&lab);
+    sicken(&lab, "sync", &format!("data-{sick}/"), HANGS);
+    lab.api(other).status_once(id, |status| status.leader.is_some_and(|it| it != NodeId(sick)));
+    lab.signal(sick, libc::SIGTERM);
+    lab.await_error(sick, "the disk does not answer");
+    fs::remove_file(lab.path("rule")).unwrap();
+    lab.start(sick);
+    lab.await_members(other, 3);
 }
 
 #[test]
