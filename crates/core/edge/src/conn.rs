@@ -146,6 +146,15 @@ impl Conn {
         frame::put(&mut self.notices, message);
     }
 
+    /// Drops its notices if its `Welcome` is still among them. On a `Welcome` a client closes its other
+    /// attempts, one of which may be what has displaced this connection.
+    pub fn take_back_welcome(&mut self) {
+        let is_welcome = |body| matches!(frame::decode(body), Ok(ServerMessage::Welcome(_)));
+        if frame::each(&self.notices).flatten().any(is_welcome) {
+            self.notices.clear();
+        }
+    }
+
     pub fn client(&mut self) -> Option<&mut Client> {
         match &mut self.state {
             ConnState::Admitted(client) => Some(client),

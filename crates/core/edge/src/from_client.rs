@@ -434,6 +434,9 @@ impl Edge {
     pub(crate) fn disconnect(&mut self, now: Time, id: ConnId, why: CloseReason, detail: &str) {
         self.release(now, id);
         let Some(conn) = self.conns.get_mut(id) else { return };
+        if why == CloseReason::Displaced {
+            conn.take_back_welcome();
+        }
         conn.notify(&ServerMessage::Bye { why, detail });
         self.scheduler.push(Class::Turn, Work::Write(id), now);
         match why {

@@ -44,6 +44,21 @@ fn the_next_leader_gets_the_epoch_and_all_that_no_turn_has_shown() {
 }
 
 #[test]
+fn a_player_that_is_displaced_before_its_welcome_has_left_is_sent_only_the_bye() {
+    let (mut rig, _) = playing();
+    rig.hosts[0].silent = true;
+    let player = rig.player(1, 0);
+    rig.wait_ms(5);
+    let (feed, seat, conn) = (rig.hosts[0].feed.unwrap(), Seat(1), 1);
+    let epoch = Epoch { term: 1, count: 1 };
+    rig.host_says(0, &ToEdge::Attached { feed, seat, conn, epoch, first_seq: 0 });
+    rig.host_says(0, &ToEdge::Displaced { feed, seat, conn });
+    rig.wait_ms(5);
+    let bye = ServerMessage::Bye { why: CloseReason::Displaced, detail: "" };
+    assert_eq!(rig.clients[player].messages(), [bye]);
+}
+
+#[test]
 fn one_hello_asks_for_its_seat_only_once() {
     let (mut rig, _) = playing();
     rig.hosts[0].ignores = Some(|message| matches!(message, ToHost::Attach { .. }));
