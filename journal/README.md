@@ -159,10 +159,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | What went wrong | State | Id |
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
-| [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
+| [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open | K2 |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
+| [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | the bursts |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |

@@ -74,8 +74,8 @@ pub struct Client {
     pub catching_up_since: Option<Time>,
     /// Since when the edge has owed it something without moving its cursor, if it has.
     pub waiting_since: Option<Time>,
-    /// Whether it has been asked to move because of this edge's path to its leader.
-    pub was_asked_to_move: bool,
+    /// When it was last asked to move because of this edge's path to its leader.
+    pub asked_to_move_at: Option<Time>,
 }
 
 pub enum Role {
@@ -144,6 +144,15 @@ impl Conn {
 
     pub fn notify(&mut self, message: &ServerMessage) {
         frame::put(&mut self.notices, message);
+    }
+
+    /// Drops its notices if its `Welcome` is still among them. On a `Welcome` a client closes its other
+    /// attempts, one of which may be what has displaced this connection.
+    pub fn take_back_welcome(&mut self) {
+        let is_welcome = |body| matches!(frame::decode(body), Ok(ServerMessage::Welcome(_)));
+        if frame::each(&self.notices).flatten().any(is_welcome) {
+            self.notices.clear();
+        }
     }
 
     pub fn client(&mut self) -> Option<&mut Client> {
