@@ -12,7 +12,10 @@ fn playing() -> (Rig, usize) {
 /// Has `host` say that it has saved so many reports of the first player.
 fn give_receipt(rig: &mut Rig, host: usize, reports: u64) {
     let feed = rig.hosts[host].feed.unwrap();
-    rig.host_says(host, &ToEdge::Receipt { feed, seat: Seat(0), conn: 0, reports });
+    rig.host_says(
+        host,
+        &ToEdge::Receipt { feed, seat: Seat(0), conn: 0, reports, departure: None },
+    );
 }
 
 #[test]
@@ -73,6 +76,20 @@ fn a_report_is_kept_until_its_receipt_which_reaches_only_a_player_that_asked() {
             _ => None,
         });
         assert_eq!(receipts, if has_asked { vec![1, 3] } else { vec![] });
+    }
+}
+
+#[test]
+fn a_departure_is_told_once_and_only_to_a_player_that_asks() {
+    let (mut rig, player) = playing();
+    let (feed, departure) = (rig.hosts[0].feed.unwrap(), Some(7));
+    rig.host_says(0, &ToEdge::Receipt { feed, seat: Seat(0), conn: 0, reports: 0, departure });
+    for expected in [0, 1] {
+        rig.play(3);
+        let told = rig.clients[player]
+            .pick(|message| (message == ServerMessage::Departure { turn: 7 }).then_some(()));
+        assert_eq!(told.len(), expected);
+        rig.says(player, &ClientMessage::WantDeparture);
     }
 }
 
@@ -199,6 +216,29 @@ fn clients_are_sent_elsewhere_when_no_leader_comes() {
     rig.hosts[0].silent = true;
     rig.wait_ms(1400);
     assert_eq!(rig.clients[player].bye(), Some(CloseReason::Unreachable));
+}
+
+/// The client has probably waited at another edge already. If it comes back, none was better.
+#[test]
+fn an_edge_that_has_long_been_cut_off_from_a_leader_turns_a_newcomer_away_at_once_but_only_once() {
+    // The connection to the leader is given up after 3 s.
+    for (cut_off_ms, is_turned_away) in [(800, false), (1200, true), (10_000, true)] {
+        let mut rig = Rig::new();
+        rig.wait_ms(200);
+        rig.hosts[0].silent = true;
+        rig.wait_ms(cut_off_ms);
+        let first = rig.player(0, 0);
+        rig.wait_ms(5);
+        let bye = rig.clients[first].bye();
+        assert_eq!(bye, is_turned_away.then_some(CloseReason::Unreachable), "{cut_off_ms} ms");
+        let again = rig.player(0, 0);
+        rig.wait_ms(1000);
+        rig.elect(1);
+        let other = rig.player(1, 0);
+        rig.wait_ms(20);
+        rig.play(3);
+        assert_eq!([again, other].map(|it| rig.clients[it].turns()), [run(0..3), run(0..3)]);
+    }
 }
 
 #[test]
