@@ -190,6 +190,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
 | [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
 | [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
+| [A key that hung up on its requests closed the links between hosts](bug-cancelled-calls-closed-the-links-between-hosts.md) | fixed | V4 |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
 | [A late copy of `give-up` or `accept-loss` could undo a later order](bug-late-order-undid-a-later-one.md) | fixed | A2 |
 | [A late copy of an operator's command could drain a node that had restarted](bug-a-late-drain-hit-the-next-process.md) | fixed | A2 |
