@@ -22,7 +22,8 @@ stopped at 80%. They failed over in 1.8 s on a quiet machine, and in 4.1 s on a 
 - A seat that has not been measured is charged 16 µs for each turn of its own match, or more if the measured turns cost more.
 - That wall time is scaled by how much of its busy time the thread really ran.
 
-With that, the review's cell took 9,040 players and failed over in 924 ms, on a busy machine.
+In two runs on a busy machine, the review's cell then took 8,095 and 7,610 players, and failed over in 1,017 and 727 ms. In the run that we
+followed, it took no match above 0.8. The same seats later cost 0.96, as the machine's other work grew, and no limit can foresee that.
 
 ## Test
 
