@@ -352,3 +352,15 @@ fn a_player_who_moves_during_a_handover_keeps_its_old_connection_until_it_is_wel
         cell.heal_at = ms(6000);
     });
 }
+
+/// Both seats are dropped in an outage. The one that is back first leaves, which by the rules ends the match.
+#[test]
+fn a_match_that_its_last_seat_in_play_has_left_need_not_resume() {
+    sweep(3, 24, |cell, step| {
+        cell.edges = vec![3];
+        let plan = &mut cell.matches[0];
+        (plan.spec.drop_after_s, plan.players[1]) = (2, Behaviour::Leaving);
+        plan.misbehaves_from = ms(if step % 2 == 0 { 5000 } else { 9000 + 40 * step });
+        cell.faults = vec![fault(3000, Fault::PowerLoss, Target::Machine(3), 6000)];
+    });
+}

@@ -65,6 +65,8 @@ pub struct MatchModel {
     /// The seats in play after the newest turn, and after each turn that asked for a snapshot.
     playing: SeatSet,
     pub electorates: BTreeMap<TurnNumber, SeatSet>,
+    /// The seat that went out of play last, if it left and nobody has been in play since.
+    pub left_last: Option<Seat>,
     /// Each snapshot that a client received.
     pub served: Vec<Served>,
     /// Each turn that was flagged as divergent, and the turn that carried the flag.
@@ -94,6 +96,7 @@ impl MatchModel {
             vouches: Vec::new(),
             playing: SeatSet::EMPTY,
             electorates: BTreeMap::new(),
+            left_last: None,
             served: Vec::new(),
             flags: Vec::new(),
             watched: Vec::new(),
@@ -177,10 +180,16 @@ impl MatchModel {
         self.newest_seq.extend(turn.inputs().map(|input| (input.seat, input.seq)));
         for event in turn.events() {
             match event {
+                Event::Left { seat } if self.playing.iter().eq([seat]) => {
+                    (self.playing, self.left_last) = (SeatSet::EMPTY, Some(seat));
+                }
                 Event::Diverged(flag) => self.flags.push((flag.turn, turn.number())),
                 Event::Ended { .. } => self.complete = true,
                 Event::Started { present } => self.playing = present,
-                Event::Joined { seat } => self.playing.insert(seat),
+                Event::Joined { seat } => {
+                    self.playing.insert(seat);
+                    self.left_last = None;
+                }
                 Event::Left { seat } | Event::Dropped { seat } => self.playing.remove(seat),
                 Event::SnapshotDue => _ = self.electorates.insert(turn.number(), self.playing),
                 _ => {}
