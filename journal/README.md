@@ -160,18 +160,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
-| [A joiner who needs a lost segment is never told why it gets no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | open |  |
-| [A lagging replica gives up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | open |  |
-| [A live match whose group has no trace on any disk gets a 404](bug-match-with-no-trace-is-denied.md) | open |  |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
-| [A run on empty volumes leaves a group stopped after the true ones are back](bug-run-on-empty-volumes-leaves-a-needless-stop.md) | open | F11 |
+| [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
-| [After an order on a fast clock, the earlier of two accepted losses can prevail](bug-fast-clock-lets-an-earlier-order-prevail.md) | open | F6 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
-| [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | open | S5 |
-| [Eight reboots of two hosts stop a waiting group whose disks are whole](bug-eight-reboots-stop-a-waiting-group.md) | open |  |
-| [The archive cannot tell a wiped host from a new one](bug-a-wiped-host-passes-for-a-new-one.md) | open | S10, S18 |
-| [`accept-damage` for a segment is forgotten at a restart](bug-accepted-loss-of-a-segment-is-forgotten.md) | open |  |
+| [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
 | [A broken archive folder kept its host from starting](bug-a-broken-folder-kept-a-host-from-starting.md) | fixed | S13 |
 | [A burst of lies about the past was not flagged within 40 turns](bug-a-burst-of-lies-was-flagged-late.md) | fixed | M13 |
@@ -181,25 +174,34 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
+| [A copy of the bucket passed for the archive](bug-a-copied-bucket-passed-for-the-archive.md) | fixed |  |
 | [A crowd with no standbys multiplied its own handshakes](bug-cold-crowd-multiplies-its-handshakes.md) | fixed | B2 |
 | [A dead host was never replaced if the first spare turned out to be slow](bug-slow-spare-was-never-exchanged.md) | fixed | K3, T4 |
+| [A download that its caller had abandoned was still read to its end](bug-abandoned-downloads-were-still-checked.md) | fixed | X7 |
 | [A few colluding matches took all of a host's room for uploads](bug-colluders-took-all-room-for-uploads.md) | fixed | M8 |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
 | [A group went back to a host that an edge could not hear](bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md) | fixed | N5 |
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
 | [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
+| [A host that was moved to another address was never dialed again](bug-a-moved-host-was-never-dialed.md) | fixed | N7 |
+| [A host whose data disk hung could not be stopped](bug-a-hung-disk-kept-a-host-from-exiting.md) | fixed | S3 |
 | [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
+| [A joiner who needed a lost segment was never told why it got no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | fixed |  |
 | [A key that hung up on its requests closed the links between hosts](bug-cancelled-calls-closed-the-links-between-hosts.md) | fixed | V4 |
+| [A lagging replica gave up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | fixed |  |
 | [A lagging replica held its group up for ever, over a segment that it would never have](bug-lagging-replica-held-its-group-up.md) | fixed | T1 |
 | [A late copy of `give-up` or `accept-loss` could undo a later order](bug-late-order-undid-a-later-one.md) | fixed | A2 |
 | [A late copy of an operator's command could drain a node that had restarted](bug-a-late-drain-hit-the-next-process.md) | fixed | A2 |
+| [A late order could reopen a cell, or accept a loss that came after it](bug-a-late-order-reopened-a-cell.md) | fixed | A2 |
 | [A leader that no edge could reach kept its matches](bug-unreachable-leader-kept-its-matches.md) | fixed | K4, A4 |
 | [A leader whose segments hung, or could not be read, kept its matches](bug-a-hung-segment-write-stopped-matches.md) | fixed | S9 |
+| [A live match whose group had no trace on any disk got a 404](bug-match-with-no-trace-is-denied.md) | fixed |  |
 | [A log that took over 8 s to copy was never copied](bug-slow-log-was-never-copied.md) | fixed | R7 |
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
 | [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |
 | [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |
+| [A lost segment was awaited for ever from a host that had left its group](bug-lost-segment-was-awaited-from-a-former-holder.md) | fixed |  |
 | [A name that DNS did not answer for stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
 | [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
 | [A node that booted with its clock in 1970 never joined](bug-a-node-in-1970-never-joined.md) | fixed | G7 |
@@ -208,11 +210,15 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
 | [A read error at the end of the log was taken for a torn write](bug-unreadable-end-was-taken-for-a-torn-write.md) | fixed | S2 |
+| [A refusal closed its connection without saying so](bug-a-refusal-closed-its-connection-unannounced.md) | fixed |  |
 | [A refused request for passes held other cells' room](bug-a-refused-request-held-room.md) | fixed | L18 |
 | [A replacement went ahead without the pieces of a segment that it was sent](bug-a-learner-threw-pieces-away.md) | fixed | K8 |
 | [A replay that needed over 30 s to come from the bucket could never be downloaded](bug-a-slow-bucket-gave-no-replay.md) | fixed | S15 |
+| [A replay was called lost while the host that had it was down](bug-replay-was-called-lost-while-its-holder-was-down.md) | fixed |  |
 | [A retired API key kept its connections, and strangers could then shut the API](bug-a-retired-key-kept-its-connections.md) | fixed | G4 |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
+| [A run on empty volumes left a group stopped after the true ones were back](bug-run-on-empty-volumes-leaves-a-needless-stop.md) | fixed | F11 |
+| [A scrub that hung passed `health` for ever](bug-a-hung-scrub-passed-health.md) | fixed | S9 |
 | [A segment that vanished under a running host was never noticed](bug-a-vanished-segment-was-never-noticed.md) | fixed | S7, R9 |
 | [A slow link between servers carried turns, but could never be made again](bug-a-slow-link-was-never-made-again.md) | fixed | D7 |
 | [A thief kept a seat after every key was retired and the seat was reissued](bug-a-forged-ticket-outlasted-its-key.md) | fixed | G1 |
@@ -220,6 +226,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A withdrawn `accept-loss` was acted on again](bug-withdrawn-loss-was-acted-on.md) | fixed | R2 |
 | [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
 | [After an accepted loss, some clients that had seen the lost turns reported no fork](bug-some-clients-reported-no-fork.md) | fixed | C11 |
+| [After an order on a fast clock, the earlier of two accepted losses could prevail](bug-fast-clock-lets-an-earlier-order-prevail.md) | fixed | F6 |
 | [After hosts had been replaced, one crash stranded every client of a live match](bug-replaced-hosts-stranded-clients.md) | fixed | C3 |
 | [After one host died, the archive's repair filled the other disks and stopped live matches](bug-repair-filled-the-disks.md) | fixed | S4 |
 | [An API that had fallen behind a crowd never recovered](bug-api-stayed-behind-a-crowd.md) | fixed | L2 |
@@ -232,8 +239,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Any stall of half a second threw a snapshot's download away](bug-a-stall-threw-a-download-away.md) | fixed | C2 |
 | [Behind a NAT that does not reflect, a host's edge could not reach its own host](bug-an-edge-could-not-reach-its-own-host.md) | fixed | D6 |
 | [Damage to hash reports alone cost a replay, and ended late flags](bug-lost-reports-cost-a-replay.md) | fixed | K7 |
+| [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | fixed | S5 |
+| [Downloads took the room that a host keeps for its matches](bug-downloads-took-the-reserve.md) | fixed | S4 |
 | [Each edge that was cut off from a leader held a client for another 1.2 s](bug-each-cut-off-edge-holds-a-client-afresh.md) | fixed | N4 |
 | [Each run of the tests left 350 restart markers in memory](bug-tests-left-restart-markers.md) | fixed | T8 |
+| [Eight reboots of two hosts stopped a waiting group whose disks were whole](bug-eight-reboots-stop-a-waiting-group.md) | fixed |  |
 | [Era 256 used the segment numbers of era 0 again](bug-era-256-reused-segment-numbers.md) | fixed | the known limits |
 | [Five addresses could displace every distant caller of the API](bug-five-addresses-displaced-every-caller.md) | fixed | G5 |
 | [Former hosts on backups brought a group's old log back](bug-former-hosts-revived-an-old-log.md) | fixed | R4 |
@@ -243,6 +253,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Hostile matches could delay an honest match's flag](bug-hostile-matches-delayed-an-honest-flag.md) | fixed | by reading |
 | [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
+| [On a busy machine, one key's crowd held up every other call to the API](bug-a-crowd-delayed-another-key.md) | fixed | N3 |
 | [On a path with a small MTU, a client never joined and never tried TLS](bug-small-mtu-never-leads-to-tls.md) | fixed | D4 |
 | [On a shared core, overdue spectators and handshakes starved](bug-overdue-work-starves-on-a-shared-core.md) | fixed | B4 |
 | [On a slow link, a browser or TLS client never joined a match that had a snapshot](bug-slow-links-never-joined.md) | fixed | C1 |
@@ -251,6 +262,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [One flipped bit on one disk ruined every archived copy of a replay](bug-a-flipped-bit-ruined-every-archived-copy.md) | fixed | S1 |
 | [One host whose API could not be reached stopped every keyed create](bug-an-unreachable-api-stopped-creates.md) | fixed | A5 |
 | [One host's hung disk stopped the results feed and all archiving in its cell](bug-a-hung-disk-stopped-the-archive.md) | fixed | S3, L1 |
+| [One hung temporary file kept all of a host's matches out of the archive](bug-a-hung-temporary-file-stopped-archiving.md) | fixed | S9 |
 | [One key, used at many nodes, filled a host's queue of calls](bug-one-key-filled-a-host-through-many-nodes.md) | fixed | U9 |
 | [One large snapshot kept all other matches' joiners out of an edge thread](bug-one-snapshot-kept-other-joiners-out.md) | fixed | M5, X6 |
 | [One machine's fault left a damaged batch of the feed that nothing could repair](bug-a-lone-torn-batch-held-up-the-feed.md) | fixed | N1 |
@@ -272,8 +284,10 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The TypeScript SDK shared its own objects with the game](bug-typescript-shares-its-objects.md) | fixed | C5 |
 | [The TypeScript SDK took an outcome that it could never send](bug-typescript-took-an-outcome-too-late.md) | fixed | C10 |
 | [The TypeScript SDK uploaded blocks that the reference LZ4 library refuses](bug-typescript-uploaded-invalid-lz4.md) | fixed | C9 |
+| [The archive could not tell a wiped host from a new one](bug-a-wiped-host-passes-for-a-new-one.md) | fixed | S10, S18 |
 | [The feed said that it had caught up while the holders of its newest results were down](bug-the-feed-said-caught-up-too-soon.md) | fixed | S18 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
+| [The loss of a batch that the bucket still listed could not be accepted](bug-a-listed-batch-could-not-be-given-up.md) | fixed | S8 |
 | [The read-only key could hold a node's whole API up](bug-a-kept-connection-held-the-api-up.md) | fixed | G3 |
 | [The read-only key stalled every match of a cell](bug-listings-stalled-every-match.md) | fixed | X7 |
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
@@ -290,6 +304,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [While DNS was down, no link between servers could be made again](bug-no-link-was-made-while-dns-was-down.md) | fixed | D2 |
 | [With a bucket, the feed stopped answering after some hundreds of restarts](bug-many-streams-stopped-the-feed.md) | fixed | S16 |
 | [`Finish` overtook its own seat's inputs](bug-finish-overtook-inputs.md) | fixed | K13 |
+| [`accept-damage` for a segment was forgotten at a restart](bug-accepted-loss-of-a-segment-is-forgotten.md) | fixed |  |
 | [`admin remove` took a host that groups counted on](bug-remove-took-a-host-that-groups-counted-on.md) | fixed | R6 |
 | [`admin remove` took away the hosts that had the archive's last copies](bug-remove-took-the-last-copies.md) | fixed | S11, L7 |
 | [`drain` was allowed when it stopped or ended matches](bug-a-drain-stopped-matches.md) | fixed | L8 |

@@ -4,16 +4,23 @@
 //! archive holds a *mark*, and each host records its cell's place and mark in its data directory.
 //! Hosts ask each other what they find and have recorded. One whose store is not the recorded archive
 //! stores, expires and denies nothing, until that is mended or an operator accepts the move.
+//!
+//! A copy of a bucket has its mark too. So a host that reaches the bucket by an endpoint which it has not
+//! used before leaves a *token* there, and is let in only if a host that has the right bucket sees it.
 
+mod acceptance;
+mod roster;
 mod verdict;
 
 pub use verdict::Whereabouts;
 
+use crate::folder::Folder;
 use crate::store::{FOLDERS, Standing};
-use crate::{Archive, Blob, Cell, Lookup, Result, Store, blocking, checksum};
-use anyhow::{bail, ensure};
+use crate::{Archive, Blob, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
+use anyhow::bail;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
+use roster::{History, Roster};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -21,6 +28,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 use verdict::{Record, Setting, Verdict, judge};
 
@@ -43,9 +51,21 @@ pub struct Home {
     pub reserve_bytes: u64,
 }
 
+/// What one host asks another.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// A bucket charges for each request, so its mark is read again only if that is asked for.
+    afresh: bool,
+    /// The asker has just left this in its bucket.
+    token: Option<u64>,
+    roster: Roster,
+}
+
 pub struct Identity {
     home: Home,
     state: Mutex<State>,
+    /// Begins the next round at once.
+    pub wake: Notify,
 }
 
 /// The contents of the record's file.
@@ -54,12 +74,18 @@ struct Saved {
     #[serde(flatten)]
     record: Record,
     right_at: Option<u64>,
+    /// By which endpoint it then reached the bucket, if that was recorded.
+    endpoint: Option<String>,
+    #[serde(default)]
+    roster: Roster,
 }
 
 struct State {
     own: Whereabouts,
     /// What the data directory has.
     saved: Option<Saved>,
+    /// The roster, with what has yet to be saved.
+    roster: Roster,
     /// How long each host would keep replays, when it last answered.
     retentions: BTreeMap<NodeId, Option<Duration>>,
     problem: Option<String>,
@@ -72,12 +98,26 @@ impl Identity {
         // A record that is damaged is learnt again from the other hosts.
         let saved = fs::read(home.data.join(RECORD_FILE)).ok();
         let saved: Option<Saved> = saved.and_then(|file| checksum::decode_checked(&file));
-        let (record, right_at) = saved.clone().map(|it| (it.record, it.right_at)).unzip();
-        let (place, right_at) = (store.place_name.clone(), right_at.flatten());
-        let own = Whereabouts { place, mark: Lookup::Unreadable, record, right_at, retention };
+        let (place, record) = (store.place_name.clone(), saved.clone().map(|it| it.record));
+        let right_at = saved
+            .as_ref()
+            .filter(|it| it.endpoint.as_ref().is_none_or(|it| it == store.endpoint()));
+        let right_at = right_at.and_then(|it| it.right_at);
+        let roster = saved.as_ref().map(|it| it.roster.clone()).unwrap_or_default();
+        let own = Whereabouts {
+            place,
+            mark: Lookup::Unreadable,
+            record,
+            right_at,
+            retention,
+            sees_token: false,
+            episode: crate::random(),
+            history: History::Unwitnessed,
+            roster: roster.clone(),
+        };
         let problem = Some("is checking that its archive is the cell's".into());
-        let state = State { own, saved, retentions: BTreeMap::new(), problem };
-        Identity { home, state: Mutex::new(state) }
+        let state = State { own, saved, roster, retentions: BTreeMap::new(), problem };
+        Identity { home, state: Mutex::new(state), wake: Notify::new() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -111,17 +151,35 @@ impl Identity {
 }
 
 impl Archive {
-    /// Where this host keeps the archive. A bucket charges for each request, so its mark is read again
-    /// only if that is asked for.
-    pub async fn whereabouts(&self, afresh: bool) -> Whereabouts {
-        if afresh || self.store.is_folder() {
-            let mark = match timeout(MARK_TIMEOUT, self.store.read_mark()).await {
-                Ok(Ok(mark)) => mark.map_or(Lookup::Absent, Lookup::Found),
-                _ => Lookup::Unreadable,
-            };
-            self.identity.state().own.mark = mark;
+    /// Where this host keeps the archive.
+    pub async fn whereabouts(&self, Inquiry { afresh, token, roster }: Inquiry) -> Whereabouts {
+        if self.identity.state().roster.merge(&roster) {
+            self.identity.wake.notify_one();
         }
-        self.identity.state().own.clone()
+        if afresh || self.store.is_folder() {
+            self.look_at_store().await;
+        }
+        let sees_token = self.store.has_token(token).await;
+        Whereabouts { sees_token, ..self.identity.state().own.clone() }
+    }
+
+    async fn look_at_store(&self) {
+        let look = async {
+            let mark = self.store.read_mark().await?;
+            let needs_id = mark.is_none() && self.store.is_folder();
+            let id = if needs_id { self.store.in_folder(Folder::id).await.ok() } else { None };
+            anyhow::Ok((mark, id))
+        };
+        let found = timeout(MARK_TIMEOUT, look).await;
+        let State { own, roster, .. } = &mut *self.identity.state();
+        let Ok(Ok((mark, id))) = found else { return own.mark = Lookup::Unreadable };
+        own.mark = mark.map_or(Lookup::Absent, Lookup::Found);
+        if self.store.is_folder() && roster.note(self.store.host, id) {
+            self.identity.wake.notify_one();
+        }
+        if matches!(own.history, History::New(_)) && roster.only_folder(self.store.host).is_none() {
+            own.history = History::Used;
+        }
     }
 
     pub(crate) async fn keep_identifying(&self, cell: &impl Cell) {
@@ -133,30 +191,56 @@ impl Archive {
                 gap = DOUBT_GAP_MAX.min(gap * 5 / 4);
             } else {
                 gap = DOUBT_GAP_MIN;
-                timeout(ROUND_GAP, self.monitor.folder_replaced.notified()).await.ok();
+                timeout(ROUND_GAP, self.identity.wake.notified()).await.ok();
             }
         }
     }
 
-    async fn identify(&self, cell: &impl Cell) {
+    /// What each of the other hosts says, if it answers.
+    async fn inquire(&self, cell: &impl Cell) -> BTreeMap<NodeId, Whereabouts> {
+        let needs_proof = self.identity.state().own.needs_proof(&self.identity.home.cluster);
+        let token = match needs_proof {
+            true => {
+                timeout(MARK_TIMEOUT, self.store.post_token()).await.ok().and_then(|it| it.ok()?)
+            }
+            false => None,
+        };
+        let roster = self.identity.state().roster.clone();
+        let inquiry = Inquiry { afresh: false, token, roster };
+        let patience = if token.is_some() { MARK_TIMEOUT } else { ANSWER_TIMEOUT };
         let ask = async |host| {
-            Some((host, timeout(ANSWER_TIMEOUT, cell.whereabouts(host, false)).await.ok()?.ok()?))
+            Some((
+                host,
+                timeout(patience, cell.whereabouts(host, inquiry.clone())).await.ok()?.ok()?,
+            ))
         };
         let others = cell.keepers().into_iter().map(|it| it.id).filter(|&id| id != cell.me());
-        let (_, others) = tokio::join!(self.whereabouts(true), join_all(others.map(ask)));
-        let mut hosts: BTreeMap<_, _> = others.into_iter().flatten().collect();
+        let answers = join_all(others.map(ask)).await;
+        timeout(MARK_TIMEOUT, self.store.withdraw_token(token)).await.ok();
+        answers.into_iter().flatten().collect()
+    }
+
+    async fn identify(&self, cell: &impl Cell) {
+        let (_, mut hosts) = tokio::join!(self.look_at_store(), self.inquire(cell));
+        let is_empty = self.identity.state().own.mark == Lookup::Absent;
+        let lost = if is_empty { cell.lost().await } else { Vec::new() };
         let verdict = {
             let mut state = self.identity.state();
+            for (&host, answer) in &hosts {
+                state.roster.hear(cell.me(), host, &answer.roster);
+            }
+            state.own.history = state.roster.history(cell.me(), cell.keepers());
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
-            let (record, verdict) = judge(&state.own, &all, &self.setting(cell));
+            let (record, verdict) = judge(&state.own, &all, &self.setting(cell, &state, &lost));
+            state.roster.begin_move(record.as_ref().map_or(0, |record| record.moves));
             state.own.record = record;
             self.heed(&mut state, &verdict, &all);
             verdict
         };
         if verdict == Verdict::Unmarked
-            || verdict == Verdict::Unfilled && self.monitor.is_filled(cell)
+            || verdict == Verdict::Unfilled && self.may_mark(cell, &hosts, &lost)
         {
             // Another host may be quicker. The next round shows how it went.
             timeout(MARK_TIMEOUT, self.store.write_mark(self.new_mark())).await.ok();
@@ -166,29 +250,65 @@ impl Archive {
         }
     }
 
-    fn setting(&self, cell: &impl Cell) -> Setting<'_> {
-        let hosts = cell.keepers().iter().filter(|keeper| !keeper.is_leaving).count();
-        Setting { cluster: &self.identity.home.cluster, is_founded: cell.is_founded(), hosts }
+    /// Whether the folder has been filled. What a lost folder had may now be only on a silent host, even
+    /// one that has been given up.
+    fn may_mark(
+        &self,
+        cell: &impl Cell,
+        heard: &BTreeMap<NodeId, Whereabouts>,
+        lost: &[NodeId],
+    ) -> bool {
+        let (keepers, is_filled) = (cell.keepers(), self.monitor.is_filled(cell));
+        let history = self.identity.state().own.history;
+        let is_accounted_for = |host| heard.contains_key(&host) || lost.contains(&host);
+        is_filled && (history != History::Used || keepers.iter().all(|it| is_accounted_for(it.id)))
+    }
+
+    fn setting(&self, cell: &impl Cell, state: &State, lost: &[NodeId]) -> Setting<'_> {
+        let hosts = cell.keepers().into_iter().filter(|keeper| !keeper.is_leaving);
+        let hosts = Vec::from_iter(hosts.map(|keeper| keeper.id));
+        let is_unheard =
+            |host: &NodeId| cell.has_joined(*host) && !state.retentions.contains_key(host);
+        let is_lost = |it: &Keeper| lost.contains(&it.id) || state.roster.has_unmended_loss(it.id);
+        Setting {
+            has_lost_a_folder: cell.keepers().iter().any(is_lost),
+            cluster: &self.identity.home.cluster,
+            is_founded: cell.has_joined(cell.me()),
+            hosts: hosts.len(),
+            unheard: hosts.into_iter().find(is_unheard),
+        }
     }
 
     fn heed(&self, state: &mut State, verdict: &Verdict, all: &[&Whereabouts]) {
         let is_any_in_reach = all.iter().any(|host| host.mark != Lookup::Unreadable);
         let mut standing = self.store.standing();
         let recorded = state.own.record.as_ref().map(|it| Standing::Confirmed(it.mark.clone()));
-        let is_let_in = matches!(verdict, Verdict::Right | Verdict::Unfilled);
+        let is_let_in = matches!(verdict, Verdict::Right | Verdict::Unfilled | Verdict::Wiped);
         if is_let_in && *standing == Standing::Doubted && self.store.is_folder() {
             // The folder has been compared with no other meanwhile.
             self.monitor.renew_epoch();
         }
         let problem = match verdict {
             Verdict::Right => {
+                if Some(&*standing) != recorded.as_ref() {
+                    state.own.episode = crate::random();
+                }
                 state.own.right_at = state.own.record.as_ref().map(|record| record.moves);
                 (*standing, state.problem) = (recorded.expect("it was judged by one"), None);
                 return;
             }
             Verdict::Unfilled => {
+                let only_id =
+                    if let History::New(id) = state.own.history { Some(id) } else { None };
+                (*standing, state.problem) = (Standing::Filling { only_id }, None);
+                return;
+            }
+            Verdict::Wiped => {
+                let problem = "has lost its archive folder, and so has another host. They may have had \
+                               the only copies of some matches. Bring a disk back, or run \
+                               `ironfield admin accept-archive`";
                 (*standing, state.problem) =
-                    (Standing::Filling { was_right: state.own.right_at.is_some() }, None);
+                    (Standing::Filling { only_id: None }, Some(problem.into()));
                 return;
             }
             // An outage changes nothing of what was known.
@@ -196,6 +316,13 @@ impl Archive {
             // A bucket that is down for all makes no host harder to spare.
             Verdict::Unknown if !is_any_in_reach && !self.store.is_folder() => None,
             Verdict::Unknown => Some("cannot read its archive".into()),
+            Verdict::Unwitnessed => Some("waits for other hosts to record its empty folder".into()),
+            Verdict::Unproven => Some(
+                "cannot show that its bucket is the cell's, and not a copy, since no host that is known \
+                 to use the cell's sees what it writes. Until `AWS_ENDPOINT` is right and such a host \
+                 runs, or `ironfield admin accept-archive` is run, it archives nothing"
+                    .into(),
+            ),
             Verdict::Unmarked => Some("has yet to mark its archive as the cell's".into()),
             Verdict::Wrong(why) => Some(format!(
                 "{why}. Until `--archive` is right, or `ironfield admin accept-archive` is run, it \
@@ -217,54 +344,26 @@ impl Archive {
     async fn save_record(&self) -> Result<()> {
         let record = {
             let state = self.identity.state();
-            let saved = |record| Saved { record, right_at: state.own.right_at };
+            // An endpoint that was a slip must not replace the one that was right.
+            let (right_at, endpoint) = match (state.own.right_at, &state.saved) {
+                (None, Some(old)) => (old.right_at, old.endpoint.as_deref()),
+                (right_at, _) => (right_at, Some(self.store.endpoint())),
+            };
+            let saved = |record| Saved {
+                record,
+                right_at,
+                endpoint: endpoint.map(String::from),
+                roster: state.roster.clone(),
+            };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
         };
         let Some(record) = record else { return Ok(()) };
         let file = checksum::with_checksum(&serde_json::to_vec(&record)?);
         let data = self.identity.home.data.clone();
         blocking(move || save(&data, &file)).await?;
-        self.identity.state().saved = Some(record);
+        let mut state = self.identity.state();
+        (state.own.roster, state.saved) = (record.roster.clone(), Some(record));
         Ok(())
-    }
-
-    /// Takes the archive that every one of `hosts` is set to use for the cell's, whatever it lacks.
-    /// Returns false if it is that already.
-    pub async fn accept_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<bool> {
-        let survey = async || {
-            let answers = join_all(hosts.iter().map(|&host| cell.whereabouts(host, true))).await;
-            let mut all = Vec::new();
-            for (&host, answer) in hosts.iter().zip(answers) {
-                let Ok(answer) = answer else { bail!("host {host} does not answer") };
-                let (place, own) = (&answer.place, &self.store.place_name);
-                ensure!(
-                    place == own,
-                    "host {host} is set to use {place}, and host {} {own}",
-                    cell.me()
-                );
-                ensure!(answer.mark != Lookup::Unreadable, "host {host} cannot read its archive");
-                all.push(answer);
-            }
-            Ok(all)
-        };
-        let (all, setting) = (survey().await?, self.setting(cell));
-        let all: Vec<_> = all.iter().collect();
-        if !all.iter().any(|host| matches!(judge(host, &all, &setting).1, Verdict::Wrong(_))) {
-            return Ok(false);
-        }
-        if all.iter().all(|host| host.mark == Lookup::Absent) {
-            self.store.write_mark(self.new_mark()).await?;
-        }
-        let (all, place) = (survey().await?, self.store.place_name.clone());
-        let Some(mark) = all.iter().find_map(|host| host.mark.clone().found()) else {
-            bail!("the archive has not kept its mark")
-        };
-        let is_shared = all.iter().all(|host| host.mark == Lookup::Found(mark.clone()));
-        ensure!(place == FOLDERS || is_shared, "the hosts find different archives at {place}");
-        let moves = all.iter().filter_map(|host| Some(host.record.as_ref()?.moves + 1)).max();
-        self.identity.state().own.record = Some(Record { moves: moves.unwrap_or(1), place, mark });
-        self.save_record().await?;
-        Ok(true)
     }
 }
 

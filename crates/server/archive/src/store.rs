@@ -1,5 +1,7 @@
 //! The objects that one host can reach by itself: its folder, or the cell's bucket.
 
+mod tokens;
+
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
@@ -39,9 +41,10 @@ pub enum Standing {
     /// It is, for as long as it has this mark.
     Confirmed(String),
     /// It is a folder that the others are filling. It takes objects, and cannot yet say what exists.
-    /// Unless it has been right before, it has lost nothing, so its list of the feed hides nothing.
     Filling {
-        was_right: bool,
+        /// Its id, if the host is known never to have had another folder. It has then lost nothing, so
+        /// its list of the feed hides nothing.
+        only_id: Option<u64>,
     },
     Doubted,
 }
@@ -64,6 +67,7 @@ pub struct Store {
     pub(crate) place_name: String,
     standing: Mutex<Standing>,
     pub(crate) cell: CellId,
+    pub(crate) host: NodeId,
     scratch: PathBuf,
     /// The free space that objects on their way must leave there.
     pub reserve_bytes: u64,
@@ -99,6 +103,7 @@ impl Store {
             place_name,
             standing,
             cell,
+            host,
             scratch,
             reserve_bytes: 0,
             faults,
@@ -110,6 +115,10 @@ impl Store {
     /// Whether the objects are in a folder. Unlike a bucket, a folder may die with this machine.
     pub fn is_folder(&self) -> bool {
         matches!(self.place, Place::Folder(..))
+    }
+
+    pub(crate) fn endpoint(&self) -> &str {
+        if let Place::Bucket(bucket) = &self.place { &bucket.endpoint } else { "" }
     }
 
     pub(crate) fn storage(&self) -> Storage {
@@ -195,8 +204,15 @@ impl Store {
     /// replace a good copy. A bucket dates objects by its own clock.
     pub async fn put(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
         self.reach_own()?;
-        let new =
-            checksum::verify(name, &blob).await.context("an object was damaged on its way")?;
+        let new = match blob.clone() {
+            Blob::Memory(_) => checksum::verify(name, &blob).await,
+            // The sender waits for every copy, so it must not wait long for a temporary file that hangs.
+            file => {
+                let check = move || Ok(checksum::check(name, &file, file.reader()));
+                streaming::SCRATCH.run(blob.size(), check).await?
+            }
+        };
+        let new = new.context("an object was damaged on its way")?;
         let created = match &self.place {
             Place::Bucket(bucket) => {
                 bucket.create(&layout::path(self.cell, name).into(), blob.clone()).await
@@ -229,6 +245,16 @@ impl Store {
             }
         }
         self.damaged().remove(&name);
+        Ok(())
+    }
+
+    /// Stores a small object in the place of one that a bucket has lost, and whose name it still holds.
+    pub(crate) async fn overwrite_lost(&self, name: Name, blob: Blob) -> Result<()> {
+        let (Place::Bucket(bucket), Blob::Memory(bytes)) = (&self.place, blob) else {
+            bail!("only a bucket is overwritten")
+        };
+        ensure!(self.checksum_of(name).await? == Lookup::Absent, "it is not lost");
+        bucket.objects.put(&layout::path(self.cell, name).into(), bytes.into()).await?;
         Ok(())
     }
 
@@ -277,7 +303,9 @@ impl Store {
         if !self.is_folder() {
             return Ok(checksum::verify(name, &blob).await);
         }
-        self.with_bytes(blob.size(), move |_| Ok(checksum::check(name, &blob))).await
+        let waiter = streaming::Waiter::default();
+        let reader = waiter.guard(blob.reader());
+        self.with_bytes(blob.size(), move |_| Ok(checksum::check(name, &blob, reader))).await
     }
 
     async fn read(&self, name: Name, keep_free: u64) -> Result<Lookup<Blob>> {
@@ -312,16 +340,14 @@ impl Store {
 
     /// The streams of a cell's feed, in order.
     pub async fn streams(&self, cell: CellId) -> Result<Vec<u64>> {
-        ensure!(
-            *self.standing() != Standing::Filling { was_right: true },
-            "this folder is still being filled"
-        );
-        let is_new = *self.standing() == Standing::Filling { was_right: false };
         let streams = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
-        ensure!(
-            !streams.is_empty() || is_new || self.is_in_place().await?,
-            "the archive is not in its place"
-        );
+        let standing = self.standing().clone();
+        if let Standing::Filling { only_id } = standing {
+            let is_whole = only_id == Some(self.in_folder(Folder::id).await?);
+            ensure!(is_whole, "this folder is still being filled");
+        } else if streams.is_empty() || self.is_folder() {
+            ensure!(self.is_in_place().await?, "the archive is not in its place");
+        }
         Ok(streams)
     }
 
@@ -341,23 +367,6 @@ impl Store {
             }
         }
         Ok(numbers)
-    }
-
-    /// Leaves a token, by which a host of another cell can tell that it sees this very store.
-    pub async fn leave_token(&self, token: u64) -> Result<()> {
-        ensure!(self.is_in_place().await?, "it is not known to be the cell's archive");
-        let path = format!("{}/{token}", layout::tokens_path(self.cell));
-        match &self.place {
-            Place::Folder(..) => self.in_folder(move |folder| folder.create_empty(&path)).await,
-            Place::Bucket(bucket) => {
-                bucket.create(&path.into(), Blob::Memory(Default::default())).await
-            }
-        }
-    }
-
-    /// The tokens that hosts of `cell` have left here.
-    pub async fn tokens(&self, cell: CellId) -> Result<Vec<u64>> {
-        self.numbers_in(layout::tokens_path(cell), "").await
     }
 
     /// Every stream of `cells`, with the next few of its batches from its place in `cursor` on. Those are `None`

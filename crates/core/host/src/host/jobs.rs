@@ -23,7 +23,8 @@ impl Host {
                 }
             }
             Done::SegmentExported { id, to, file } => {
-                cx.segments.on_exported(id, to, file.as_ref(), &mut cx.out);
+                let peer = Some(to).filter(|&to| to != cx.me());
+                cx.segments.on_exported(id, peer, file.as_ref(), &mut cx.out);
                 if file.is_none_or(|file| file.is_damaged) {
                     self.on_segment_damaged(id);
                 }
@@ -59,7 +60,7 @@ impl Host {
     pub(super) fn on_segment_damaged(&mut self, id: SegmentId) {
         self.cx.segments.on_damaged(id);
         if let Some(log) = self.replicas.get(id.group).and_then(Replica::log)
-            && log.checkpoint.segments.contains(&id.number)
+            && log.checkpoint.segments.contains_key(&id.number)
         {
             let holders: Vec<_> = log.possible_members().all().collect();
             self.cx.segments.require(id.group, &[id.number], &holders);

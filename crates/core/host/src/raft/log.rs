@@ -1,6 +1,7 @@
 //! One replica's copy of its group's log, in memory: a checkpoint, and the entries after it.
 
 use crate::ids::SegmentNumber;
+use crate::raft::lineage::Lineage;
 use crate::raft::members::{Change, Members};
 use crate::raft::position::{NUMBER_MAX, Position};
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use ironfield_protocol::format::Format;
 use raft::eraftpb::{self, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 /// The part of a replica's Raft state that must be on disk before it answers: its term, its vote in
 /// that term, and its commit index.
@@ -40,10 +41,11 @@ pub enum Body {
 pub struct Checkpoint {
     pub at: Position,
     pub members: Members,
+    pub lineage: Lineage,
     /// Whether this is the group that holds the cell's idempotency keys.
     pub key_group: bool,
-    /// The segments that its rooms have turns in, in order.
-    pub segments: Vec<SegmentNumber>,
+    /// The segments that its rooms have turns in, each with the last entry that went into it.
+    pub segments: BTreeMap<SegmentNumber, Position>,
     /// The encoded `State`, tagged with the format of that `Compact`.
     pub state: Bytes,
 }
@@ -156,6 +158,19 @@ impl Log {
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.at.index <= index) {
             self.base = entry.at;
         }
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.lineage_up_to(self.last().index)
+    }
+
+    pub fn lineage_up_to(&self, index: u64) -> Lineage {
+        let mut lineage = self.checkpoint.lineage.clone();
+        let positions = self.after(self.checkpoint.at.index).map(|entry| entry.at);
+        for at in positions.take_while(|at| at.index <= index) {
+            lineage.extend(at, at.index <= self.hard_state.commit);
+        }
+        lineage
     }
 
     /// Every host that may be a member. Additions count as soon as they are in the log, and

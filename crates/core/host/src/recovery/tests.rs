@@ -19,7 +19,8 @@ fn restarted() -> Answer {
 
 fn answer(recovery: &mut Recovery, from: u32, nonce: u64, log: &Log, cx: &mut Context) {
     let (term, last, members) = (log.hard_state.term, log.last(), log.possible_members());
-    let holding = Some(Holding { term, last, members, has_taken_part: true });
+    let holding =
+        Some(Holding { term, last, members, lineage: Default::default(), has_taken_part: true });
     recovery.on_answer(NodeId(from), nonce, Answer { holding, ..restarted() });
     recovery.tick(cx);
 }
@@ -116,7 +117,13 @@ fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {
     if host_3_has_the_log {
         // After a power cut it is not current, so it cannot vouch for the log by itself.
         let (term, last, members) = (held.hard_state.term, held.last(), held.possible_members());
-        let holding = Some(Holding { term, last, members, has_taken_part: false });
+        let holding = Some(Holding {
+            term,
+            last,
+            members,
+            lineage: Default::default(),
+            has_taken_part: false,
+        });
         recovery.on_answer(NodeId(3), nonce, Answer { holding, ..restarted() });
     } else {
         recovery.on_answer(NodeId(3), nonce, restarted());
@@ -144,7 +151,7 @@ fn a_learner_fetches_again_the_segments_that_are_left_from_an_earlier_stay() {
     for (me, is_learner) in [(1, false), (4, true)] {
         let (cx, mut held) = (&mut context(me), log(Position::FOUNDING, &[2]));
         held.checkpoint.members.learners.push(NodeId(4));
-        held.checkpoint.segments.push(0);
+        held.checkpoint.segments.insert(0, Position::FOUNDING);
         cx.segments.on_stored(crate::SegmentId { group: GROUP, number: 0 });
         Recovery::new(GROUP, None, None, cx).adopt(held, cx);
         assert_eq!(cx.segments.is_fetching(GROUP, &cx.cell), is_learner);

@@ -4,15 +4,15 @@
 //! entries are dropped. Each step waits until the one before is on disk.
 
 use crate::context::Context;
-use crate::group::state::State;
+use crate::group::state::{Compacted, State};
 use crate::ids::{BatchNumber, SegmentId, SegmentNumber};
-use crate::interface::{Block, Job};
 use crate::raft::consensus::Consensus;
 use crate::raft::log::Checkpoint;
 use crate::raft::position::Position;
-use ironfield_protocol::Time;
 use ironfield_protocol::format::Format;
+use ironfield_protocol::{MatchId, NodeId, Time};
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 /// How long compacted turns and entries stay in memory, for resuming players and slow followers.
@@ -32,6 +32,7 @@ struct Writing {
     bytes: usize,
     written: bool,
     checkpoint: Checkpoint,
+    rooms: Arc<[MatchId]>,
 }
 
 /// A compaction that is on disk or nearly so, and whose turns and entries are still in memory.
@@ -44,6 +45,8 @@ struct Cooling {
     /// The segments that its checkpoint names. Any other segment up to `number` can be deleted,
     /// since no later checkpoint names it either.
     needed: Vec<SegmentNumber>,
+    /// The rooms in its checkpoint. No other room's turns in those segments are needed.
+    rooms: Arc<[MatchId]>,
 }
 
 /// One replica's unfinished compactions, oldest first.
@@ -67,25 +70,34 @@ impl Compaction {
     pub fn begin(
         &mut self,
         at: Position,
-        (number, blocks): (SegmentNumber, Vec<Block>),
+        Compacted { number, blocks, unix_s }: Compacted,
         consensus: &Consensus,
         state: &State,
         format: Format,
         cx: &mut Context,
     ) {
+        let log = consensus.log();
+        let earlier = self.writing.back().map_or(&log.checkpoint, |writing| &writing.checkpoint);
+        let end = |number| earlier.segments.get(&number).copied().unwrap_or(log.before(at.index));
         let checkpoint = Checkpoint {
             at,
             members: consensus.members.clone(),
-            key_group: consensus.log().checkpoint.key_group,
-            segments: state.segments(),
+            lineage: log.lineage_up_to(at.index).checkpointed(unix_s),
+            key_group: log.checkpoint.key_group,
+            segments: state.segments().into_iter().map(|number| (number, end(number))).collect(),
             state: format.tagged(state).into(),
         };
         let bytes = blocks.iter().map(|block| block.turns.len()).sum();
-        self.writing.push_back(Writing { number, bytes, written: blocks.is_empty(), checkpoint });
+        let rooms = state.rooms().map(|(_, hosted)| hosted.id).collect();
+        self.writing.push_back(Writing {
+            number,
+            bytes,
+            written: blocks.is_empty(),
+            checkpoint,
+            rooms,
+        });
         if !blocks.is_empty() {
-            let id = SegmentId { group: consensus.group, number };
-            cx.segments.begin_store(id);
-            cx.out.job(Job::WriteSegment { id, blocks });
+            cx.segments.write(SegmentId { group: consensus.group, number }, blocks, &mut cx.out);
         }
     }
 
@@ -95,10 +107,11 @@ impl Compaction {
 
     /// Logs the checkpoints whose segments are written, and drops what they have made obsolete.
     pub fn tick(&mut self, consensus: &mut Consensus, state: &mut State, cx: &mut Context) {
-        while let Some(Writing { number, bytes, checkpoint, .. }) =
+        while let Some(Writing { number, bytes, checkpoint, rooms, .. }) =
             self.writing.pop_front_if(|w| w.written)
         {
-            let (index, needed) = (checkpoint.at.index, checkpoint.segments.clone());
+            let (index, needed) =
+                (checkpoint.at.index, checkpoint.segments.keys().copied().collect());
             consensus.log_mut().checkpoint = checkpoint;
             let batch = cx.wal.base(cx.now, consensus.group, consensus.log());
             self.cooling.push_back(Cooling {
@@ -108,6 +121,7 @@ impl Compaction {
                 batch,
                 at: cx.now + WARM_FOR,
                 needed,
+                rooms,
             });
         }
         while let Some(cool) = self.take_cooled(cx) {
@@ -119,6 +133,14 @@ impl Compaction {
             let unneeded =
                 |number| number <= cool.number && cool.needed.binary_search(&number).is_err();
             cx.segments.delete(consensus.group, &mut cx.out, unneeded);
+            // A segment goes with its last room. But no room ends while its group is out of room.
+            // All replicas trim together, which keeps their copies alike.
+            let is_out = |host: &NodeId| cx.cell.get(*host).is_some_and(|it| it.status.out_of_room);
+            let must_trim = consensus.members.voters.iter().any(is_out);
+            for &number in cool.needed.iter().filter(|_| must_trim) {
+                let id = SegmentId { group: consensus.group, number };
+                cx.out.job(Job::TrimSegment { id, rooms: cool.rooms.clone() });
+            }
         }
     }
 
@@ -134,9 +156,9 @@ impl Compaction {
 mod tests {
     use super::*;
     use crate::group::command::Command;
+    use crate::interface::{Block, Job};
     use crate::raft::consensus::rig::{GROUP, Rig, at, message};
     use crate::wire::Kind;
-    use ironfield_protocol::MatchId;
 
     /// A leader whose state has no rooms, so that its checkpoints need no segments.
     struct Compactor {
@@ -166,7 +188,7 @@ mod tests {
             let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
             compaction.begin(
                 at(2, index),
-                (number, blocks),
+                Compacted { number, blocks, unix_s: 0 },
                 &rig.consensus,
                 state,
                 Format::FIRST,

@@ -6,7 +6,7 @@
 use crate::cell::Cell;
 use crate::group::history::History;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Job, SegmentFile};
+use crate::interface::{Block, Job, SegmentFile};
 use crate::outbox::Outbox;
 use crate::wire::{Lack, PeerMessage};
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
@@ -53,7 +53,6 @@ struct Missing {
     /// The rooms whose blocks this host has tried to read since the last round.
     probed: BTreeSet<MatchId>,
     unreadable: BTreeSet<MatchId>,
-    loss_accepted: bool,
     /// Whether some holder has sent a damaged copy.
     has_pieces: bool,
 }
@@ -65,6 +64,11 @@ impl Missing {
 
     fn is_being_mended(&self) -> bool {
         self.has_pieces && self.rounds_in_vain < ROUNDS_OF_MENDING
+    }
+
+    /// Whether a host that may have the segment has yet to say, though it may be down.
+    fn is_awaited(&self, cell: &Cell) -> bool {
+        self.may_have.iter().any(|&host| host != cell.me && !cell.is_lost(host))
     }
 
     /// Whether a host that may have the segment can still be asked. If this host hears nobody, it
@@ -113,6 +117,10 @@ pub struct Segments {
     /// any other.
     damaged: BTreeSet<SegmentId>,
     missing: BTreeMap<SegmentId, Missing>,
+    /// The segments whose loss an operator has accepted. Each group's leader saves these in its log.
+    given_up: BTreeSet<SegmentId>,
+    /// Those of them that have a file here, which is to be read in case it is whole again.
+    to_verify: Vec<SegmentId>,
     fetches: BTreeMap<SegmentId, Fetch>,
     stores: BTreeMap<SegmentId, Stores>,
     exports: usize,
@@ -124,8 +132,8 @@ fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
 
 impl Segments {
     pub fn new(present: BTreeSet<SegmentId>) -> Segments {
-        let (damaged, missing, fetches, stores) = Default::default();
-        Segments { present, damaged, missing, fetches, stores, exports: 0 }
+        let (damaged, missing, given_up, to_verify, fetches, stores) = Default::default();
+        Segments { present, damaged, missing, given_up, to_verify, fetches, stores, exports: 0 }
     }
 
     pub fn missing(&self) -> usize {
@@ -142,8 +150,31 @@ impl Segments {
         self.missing.get(&id).is_some_and(Missing::is_lost)
     }
 
+    /// Whether the segment is lost, and nobody is still waiting for a host that may bring it back.
+    pub fn is_gone(&self, id: SegmentId, cell: &Cell) -> bool {
+        self.missing.get(&id).filter(|it| it.is_lost()).is_some_and(|missing| {
+            self.given_up.contains(&id) || !missing.is_awaited(cell) && !missing.is_being_mended()
+        })
+    }
+
+    /// Whether this room has turns that cannot be read in a segment which [is gone](Self::is_gone).
+    pub fn has_lost_turns(&self, room: MatchId, cell: &Cell) -> bool {
+        let mut missing = self.missing.range(all_of(room.group()));
+        missing.any(|(&id, it)| it.unreadable.contains(&room) && self.is_gone(id, cell))
+    }
+
     pub fn groups(&self) -> BTreeSet<GroupId> {
         self.present.union(&self.damaged).map(|id| id.group).collect()
+    }
+
+    pub fn write(&mut self, id: SegmentId, blocks: Vec<Block>, out: &mut Outbox) {
+        self.begin_store(id);
+        out.job(Job::WriteSegment { id, blocks });
+    }
+
+    /// Whether a job that stores this segment is unfinished.
+    pub fn is_storing(&self, id: SegmentId) -> bool {
+        self.stores.contains_key(&id)
     }
 
     /// Notes that a job has been queued to write or install this segment.
@@ -166,6 +197,7 @@ impl Segments {
         self.present.insert(id);
         self.damaged.remove(&id);
         self.missing.remove(&id);
+        self.given_up.remove(&id);
         self.fetches.remove(&id);
     }
 
@@ -188,25 +220,26 @@ impl Segments {
                 let (untried, may_have) = (holders.to_vec(), holders.to_vec());
                 let new =
                     Missing { untried, may_have, timeout: FETCH_TIMEOUT_MIN, ..Missing::default() };
-                self.missing.entry(id).or_insert(new).holders = holders.to_vec();
+                let missing = self.missing.entry(id).or_insert(new);
+                // A former holder that may have the segment must still be asked, or hope would never end.
+                let former = missing.may_have.iter().filter(|host| !holders.contains(host));
+                missing.holders = former.chain(holders).copied().collect();
             }
         }
     }
 
     /// Whether the group still lacks a segment that some peer may have.
     pub fn is_fetching(&self, group: GroupId, cell: &Cell) -> bool {
-        let mut hosts =
-            self.missing.range(all_of(group)).flat_map(|(_, missing)| &missing.may_have);
-        hosts.any(|&host| host != cell.me && !cell.is_lost(host))
+        self.missing.range(all_of(group)).any(|(_, missing)| missing.is_awaited(cell))
     }
 
     /// Whether the group lacks a segment that its holders may yet mend from their damaged copies.
     pub fn may_be_mended(&self, now: Time, group: GroupId, cell: &Cell) -> bool {
         let is_absent = |&host: &NodeId| cell.is_silent(now, host) && !cell.is_lost(host);
-        let missing = self.missing.range(all_of(group)).map(|(_, missing)| missing);
-        missing
-            .filter(|it| it.has_pieces && !it.loss_accepted)
-            .any(|missing| missing.is_being_mended() || missing.holders.iter().any(is_absent))
+        self.missing
+            .range(all_of(group))
+            .filter(|(id, it)| it.has_pieces && !self.given_up.contains(id))
+            .any(|(_, missing)| missing.is_being_mended() || missing.holders.iter().any(is_absent))
     }
 
     /// Notes whether a room's block could be read from a segment that is not whole.
@@ -234,19 +267,34 @@ impl Segments {
     /// Whether this room has turns that no running host can read, and whether an operator has
     /// accepted that.
     pub fn loss(&self, room: MatchId) -> Option<Loss> {
-        let missing = self.missing.range(all_of(room.group())).map(|(_, missing)| missing);
-        let lost = missing.filter(|it| it.is_lost() && it.unreadable.contains(&room));
-        lost.map(|it| if it.loss_accepted { Loss::Accepted } else { Loss::Unresolved }).max()
+        let missing = self.missing.range(all_of(room.group()));
+        let lost = missing.filter(|(_, it)| it.is_lost() && it.unreadable.contains(&room));
+        lost.map(
+            |(id, _)| if self.given_up.contains(id) { Loss::Accepted } else { Loss::Unresolved },
+        )
+        .max()
     }
 
     /// Accepts the loss of the group's lost segments. Returns false if there was none left to
     /// accept.
     pub fn accept_loss(&mut self, group: GroupId) -> bool {
         let mut changed = false;
-        for (_, missing) in self.missing.range_mut(all_of(group)).filter(|(_, it)| it.is_lost()) {
-            changed |= !std::mem::replace(&mut missing.loss_accepted, true);
+        for (&id, _) in self.missing.range(all_of(group)).filter(|(_, it)| it.is_lost()) {
+            changed |= self.given_up.insert(id);
         }
         changed
+    }
+
+    pub fn given_up(&self, group: GroupId) -> BTreeSet<SegmentNumber> {
+        self.given_up.range(all_of(group)).map(|id| id.number).collect()
+    }
+
+    /// Takes the group's own list of the segments whose loss is accepted.
+    pub fn set_given_up(&mut self, group: GroupId, numbers: &BTreeSet<SegmentNumber>) {
+        self.given_up.extract_if(all_of(group), |_| true).for_each(drop);
+        let ids = numbers.iter().map(|&number| SegmentId { group, number });
+        self.to_verify.extend(ids.clone().filter(|id| self.present.contains(id)));
+        self.given_up.extend(ids);
     }
 
     /// Deletes those segments of a group that `unneeded` picks.
@@ -256,6 +304,7 @@ impl Segments {
         out: &mut Outbox,
         unneeded: impl Fn(SegmentNumber) -> bool,
     ) {
+        self.given_up.extract_if(all_of(group), |id| unneeded(id.number)).for_each(drop);
         let mut doomed = BTreeSet::new();
         for files in [&mut self.present, &mut self.damaged] {
             doomed.extend(files.extract_if(all_of(group), |id| unneeded(id.number)));
@@ -283,6 +332,12 @@ impl Segments {
             Fetch::Asked { from, .. } => !cell.is_silent(now, from),
             Fetch::Installing => true,
         });
+        while self.exports < EXPORTS_MAX
+            && let Some(id) = self.to_verify.pop()
+        {
+            self.exports += 1;
+            out.job(Job::ExportSegment { id, to: cell.me });
+        }
         // A segment must stop counting as lost the moment that a host which may have it is back.
         for missing in self.missing.values_mut().filter(|it| it.is_lost() && it.has_hope(now, cell))
         {
@@ -323,7 +378,11 @@ impl Segments {
     ) {
         let is_sought = self.missing.contains_key(&id);
         let has_pieces = self.present.contains(&id) || is_sought && self.damaged.contains(&id);
-        if !has_pieces {
+        let is_installing = matches!(self.fetches.get(&id), Some(Fetch::Installing));
+        if is_sought && self.is_storing(id) && !is_installing {
+            // It is being written from this host's own entries.
+            out.peer(to, &PeerMessage::NoSegment(id, Lack::NotYet));
+        } else if !has_pieces {
             let lack = if is_sought { Lack::Missing } else { lack() };
             out.peer(to, &PeerMessage::NoSegment(id, lack));
         } else if self.exports < EXPORTS_MAX {
@@ -332,15 +391,19 @@ impl Segments {
         }
     }
 
-    /// Sends a peer the file that was read for it.
+    /// Takes a file that has been read, and sends it to the peer that it was read for, if any.
     pub fn on_exported(
         &mut self,
         id: SegmentId,
-        to: NodeId,
+        to: Option<NodeId>,
         file: Option<&SegmentFile>,
         out: &mut Outbox,
     ) {
         self.exports = self.exports.saturating_sub(1);
+        if file.is_some_and(|file| !file.is_damaged) {
+            self.given_up.remove(&id);
+        }
+        let Some(to) = to else { return };
         let answer = match file {
             Some(file) if file.is_damaged => PeerMessage::DamagedSegment(id, &file.bytes),
             Some(file) => PeerMessage::Segment(id, &file.bytes),

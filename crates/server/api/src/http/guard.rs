@@ -7,13 +7,18 @@ use super::readiness::Readiness;
 use crate::envelope::SERVED_KEY;
 use crate::{Error, Result};
 use axum::Extension;
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Version, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use ironfield_protocol::api::ProblemCode;
+use ironfield_server_net::keys::KeyName;
 use std::sync::Arc;
 use std::time::Instant;
+
+/// A body of this length is read along with its headers.
+const SHORT_BODY_BYTES: u64 = 256;
 
 /// What keeps callers from using up the API.
 #[derive(Default)]
@@ -23,6 +28,11 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Runs a request of `key`, or a call that another node makes for one.
+    pub(crate) async fn serve<T>(&self, key: KeyName, work: impl Future<Output = T>) -> T {
+        SERVED_KEY.scope(key, self.shares.pace(key, work)).await
+    }
+
     /// Waits for a slot in the share of the API key that this task is serving, if there is one.
     pub(crate) async fn take(&self, resource: Resource) -> Result<Option<Slot>> {
         let Ok(key) = SERVED_KEY.try_get() else { return Ok(None) };
@@ -52,9 +62,11 @@ pub async fn require_api_key(
     request.extensions_mut().insert(key);
     let _in_progress = caller.begin_request();
     let is_kept = caller.keep(key, || node.limits.shares.try_take(key, Resource::Connection));
-    let must_close = !is_kept && request.version() < Version::HTTP_2;
+    let is_http_1 = request.version() < Version::HTTP_2;
+    let is_long = request.body().size_hint().upper().is_none_or(|len| len > SHORT_BODY_BYTES);
     let mut response = next.run(request).await;
-    if must_close {
+    // A refusal may leave some of a long body unread. That ends the connection, so the caller is told.
+    if is_http_1 && (!is_kept || is_long && !response.status().is_success()) {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)

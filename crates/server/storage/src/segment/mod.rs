@@ -160,6 +160,16 @@ impl Segments {
         verify(id, &mended)
     }
 
+    /// Rewrites a segment with only the blocks of `rooms`, if it has others. It fails, and changes
+    /// nothing, if any of those is damaged.
+    pub fn trim(&self, id: SegmentId, rooms: &[MatchId]) -> Result<(), SegmentError> {
+        let file = self.open(id)?;
+        if file.index(id)?.0.entries.iter().all(|entry| rooms.contains(&entry.room)) {
+            return Ok(());
+        }
+        Ok(self.save(id, &format::trim(id, &file.read(0..file.len)?, rooms)?)?)
+    }
+
     /// Reads the file, checks it, and returns its size.
     pub fn verify(&self, id: SegmentId) -> Result<usize, SegmentError> {
         self.read_raw(id).map(|bytes| bytes.len())
@@ -201,12 +211,17 @@ struct Opened {
 }
 
 impl Opened {
-    /// The room's entry in the index, and the offset from which its parts are counted.
-    fn find(&self, id: SegmentId, room: MatchId) -> Result<Option<(Entry, u64)>, SegmentError> {
+    /// The index, and the offset from which its parts are counted.
+    fn index(&self, id: SegmentId) -> Result<(Index, u64), SegmentError> {
         let header = self.read(0..format::HEADER as u64)?;
         let range = format::index_range(&header)?;
         let base = range.end;
-        let index = Index::decode(id, &header, &self.read(range)?)?;
+        Ok((Index::decode(id, &header, &self.read(range)?)?, base))
+    }
+
+    /// The room's entry in the index, and that offset.
+    fn find(&self, id: SegmentId, room: MatchId) -> Result<Option<(Entry, u64)>, SegmentError> {
+        let (index, base) = self.index(id)?;
         let entry = index.entries.into_iter().find(|entry| entry.room == room);
         Ok(entry.map(|entry| (entry, base)))
     }

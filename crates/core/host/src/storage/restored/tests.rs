@@ -24,7 +24,14 @@ fn entry(at: Position) -> Entry {
 fn log_from(start: Position) -> Log {
     let members = Members { voters: vec![NodeId(1)], ..Members::default() };
     let (segments, state) = Default::default();
-    let checkpoint = Checkpoint { at: start, members, key_group: false, segments, state };
+    let checkpoint = Checkpoint {
+        at: start,
+        members,
+        lineage: Default::default(),
+        key_group: false,
+        segments,
+        state,
+    };
     let hard_state = HardState { term: start.term, vote: 0, commit: start.index };
     Log::from_image(Image { hard_state, checkpoint, entries: Vec::new() }).unwrap()
 }
@@ -269,7 +276,8 @@ fn a_log_is_proven_current_only_if_it_is_whole_and_reaches_the_marker() {
     let disk = Disk::with_entries_to(3);
     let is_current = |lost: &[usize], batch| {
         let mut restored = disk.without(lost);
-        restored.marker(Some(Marker { run: 0, batch }));
+        let newest = crate::Stamp { run: 0, batch };
+        restored.marker(Some(Marker { newest, required: newest }));
         restored.notes.is_proven()
     };
     assert!(is_current(&[], 4));
