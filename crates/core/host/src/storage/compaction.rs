@@ -6,6 +6,7 @@
 use crate::context::Context;
 use crate::group::state::{Compacted, State};
 use crate::ids::{BatchNumber, SegmentId, SegmentNumber};
+use crate::interface::Job;
 use crate::raft::consensus::Consensus;
 use crate::raft::log::Checkpoint;
 use crate::raft::position::Position;
