@@ -1,29 +1,44 @@
-# The archive cannot tell a wiped host from a new one
+# The archive could not tell a wiped host from a new one
 
-**State:** open. **Found by:** an independent review (S10, S18).
+**State:** fixed. **Found by:** an independent review (S10, S18).
 
 ## How it showed
 
-A host was added while another came back with an empty archive volume. Each waited for the other, neither was filled, and the feed gave 503s,
-though the other two hosts had everything. `health` asked for `accept-archive`, which loses nothing then.
+Beside a host that was down, a wiped one counted as having lost nothing, so the feed gave an empty page while the dead host had a result. So did a
+spare whose folder was emptied while it was being filled. Two hosts that started on empty volumes were filled from the others, and then gave
+404s for what only they had.
 
-By reading, the opposite can happen too. Beside a host that is down, a wiped one counts as having lost nothing, so the feed may give an empty
-page too soon. So does a spare whose folder is emptied while it is being filled. The cursor passes nothing.
+The other way round, a host was added while another came back with an empty archive volume. Each waited for the other, neither was filled, and
+the feed gave 503s until `accept-archive`, though the other two hosts had everything.
 
 ## Cause
 
-Only a host's own data directory records that its folder was ever part of the archive.
+Only a host's own data directory recorded that its folder was ever part of the archive.
 
 ## Fix
 
-None yet. Counting only folders that were once marked ended the wait. But an object that only a wiped host and an unmounted folder had then got
-a 404, which is worse, so that was undone. The other hosts could record whose folders have been marked.
+A folder with no mark has a random id. Every host saves a roster of the ids that it has heard of, and passes it on. A host is new for as long as
+it has had one id and no mark. It takes no object until two other machines have saved its id, and passes for new only once all but one have.
+So one of the machines that knew its earlier folder is always heard. In a cell of three, the numbers are one and both.
+
+Only a new host's empty folder is believed by the feed, and only it is not counted among the folders that may have lost something.
+A wiped host takes objects, but denies nothing while another folder is lost or any host is silent, until an operator accepts that loss. `accept-loss`
+does so for its host, and `accept-damage` and `init` for wiped hosts that they cover, so the usual steps are as they were. A host that remembers
+its mark may only be unmounted, and just then has the last copies, so it still waits for its volume or for `accept-archive`. `remove` forgets a host's folders.
+
+Two wiped hosts could also take themselves for most of a new cell, and mark their own folders, if the third's API was slow to answer. Hosts now choose
+an archive only once they have heard every host that has been a part of the founded cell.
+
+An earlier attempt counted only folders whose own host remembered a mark. An object that only a wiped host and an unmounted folder had then got a 404.
 
 ## Test
 
-`a_new_host_does_not_keep_one_emptied_folder_from_being_filled` is expected to fail. `an_unmounted_folder_waits_beside_that_of_a_wiped_host` keeps
-the 404 away.
+The tests in `crates/server/cli/tests/control/wiped_hosts.rs`, those of `identity/roster.rs`, and
+`a_new_host_does_not_keep_one_emptied_folder_from_being_filled`.
 
 ## Cost
 
-None yet.
+The feed answers 503 in place of an empty page while one host is down and another is being refilled. A new host archives nothing until its witnesses
+have saved its id. Two hosts that are wiped together and share no group need `accept-archive`, even if nothing was lost. So does an emptied
+archive volume beside a host that is accepted as lost and not yet removed. There is a small file in an unmarked folder, and a new field in
+`archive-id` and in the call by which hosts compare it.

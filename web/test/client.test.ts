@@ -189,6 +189,12 @@ test("a match that has ended short of the client's turn is a fork", (t) => {
   assert.deepEqual(told, [{ kind: "failed", failure: new Failure("broken_chain") }]);
 });
 
+test("a client stops when it is told that its next turn is lost", (t) => {
+  const { newest, play } = scripted(t);
+  newest().open().welcome().bye(1, "turns lost: turn 0");
+  assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("turns_lost") }]);
+});
+
 test("an outcome is refused once it can no longer be sent", (t) => {
   const { client, log, newest } = scripted(t);
   newest().open().welcome().turns(log.add(items.ended));
@@ -474,3 +480,15 @@ test("leaving ends with no `left`, once the turns before its departure have come
   edge.say(new Writer().u32(12).u32(1)).turns(log.add(items.paused, items.input(0, seq, [1])));
   assert.deepEqual(play("input_saved", "ended"), [{ kind: "input_saved", seq }, { kind: "ended" }]);
 });
+
+for (const hasOne of [false, true]) {
+  test(`after \`leave\`, an outcome ${hasOne ? "may be repeated" : "is refused"}`, (t) => {
+    const { client, newest } = scripted(t);
+    newest().open().welcome();
+    const finish = () => client.finishWith(Uint8Array.of(1));
+    if (hasOne) finish();
+    client.leave();
+    if (hasOne) finish();
+    else assert.throws(finish, new SendError("over"));
+  });
+}

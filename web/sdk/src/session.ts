@@ -3,7 +3,7 @@
 
 import type { Dial } from "./connection.js";
 import { Hedge } from "./hedge.js";
-import { whileHidden } from "./hidden.js";
+import { whileHidden, whileHiddenAndKept } from "./hidden.js";
 import { Jitter } from "./jitter.js";
 import type { ClientMessage, EdgeAddress, ServerMessage, Start, Welcome } from "./messages.js";
 import { Failure, type Notice } from "./notice.js";
@@ -15,6 +15,9 @@ import { Standby } from "./standby.js";
 import { Stream } from "./stream.js";
 import { parseTurn, type Turn } from "./turn.js";
 import { CHUNK_TOKEN, Uploads } from "./uploads.js";
+
+/** How the detail of a `bye` begins if the next turn is on no disk, so that no edge can help. */
+const TURNS_LOST = "turns lost:";
 
 const TICK_MS = 20;
 /**
@@ -69,7 +72,7 @@ export class Session {
   readonly route: Route;
   readonly standby: Standby;
   /** What plays the game in a hidden page, which has no frames. */
-  advance = () => {};
+  advance: (() => void) | null = null;
   private readonly hedge = new Hedge();
   /** Once the seat is known to be given up, a turn after all of its inputs. */
   private departure: number | null = null;
@@ -86,6 +89,7 @@ export class Session {
   ) {
     this.stream = new Stream(settings.fromSeed ? FROM_SEED : FROM_NEWEST);
     this.route = new Route({
+      hasStandby: () => this.seat !== null && this.standby.ready !== null,
       dial: settings.dial,
       notify: (notice) => this.notify(notice),
       hello: () => ({ ticket: this.ticket, start: this.stream.start }),
@@ -105,6 +109,14 @@ export class Session {
     this.route.prefer(edges);
     this.standby.learn(edges);
     if (this.stage === "failed") this.start();
+  }
+
+  advanceWhileHidden(advance: () => void): void {
+    this.advance = advance;
+    this.stopAdvancing();
+    if (this.stage === "receiving" || this.stage === "complete") {
+      this.stopAdvancing = whileHiddenAndKept(new WeakRef(advance));
+    }
   }
 
   notify(notice: Notice): void {
@@ -186,7 +198,7 @@ export class Session {
     };
     const timer = setInterval(tickUnlessLate, TICK_MS);
     const stopHiddenTicks = whileHidden(tickUnlessLate);
-    this.stopAdvancing = whileHidden(() => this.advance());
+    if (this.advance) this.advanceWhileHidden(this.advance);
     this.stopTicking = () => {
       clearInterval(timer);
       stopHiddenTicks();
@@ -238,6 +250,7 @@ export class Session {
     } else if (message.kind === "bye") {
       // The last turn ends the session, so this one has had turns that the match has lost.
       if (message.why === "ended" && welcomed) this.fail("broken_chain");
+      else if (welcomed && message.detail.startsWith(TURNS_LOST)) this.fail("turns_lost");
       else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);
     } else if (welcomed && this.spec) {
       this.readWelcomed(conn, message, this.spec);

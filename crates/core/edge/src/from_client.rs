@@ -284,7 +284,7 @@ impl Edge {
             loaded: None,
             catching_up_since: Some(arrived),
             waiting_since: None,
-            was_asked_to_move: false,
+            asked_to_move_at: None,
         });
         // If its `Welcome` takes a while, an early `Alive` keeps it from trying other edges too.
         conn.wrote_at = now - (alive_after(feed.period()) - FIRST_ALIVE_AFTER);
@@ -434,6 +434,9 @@ impl Edge {
     pub(crate) fn disconnect(&mut self, now: Time, id: ConnId, why: CloseReason, detail: &str) {
         self.release(now, id);
         let Some(conn) = self.conns.get_mut(id) else { return };
+        if why == CloseReason::Displaced {
+            conn.take_back_welcome();
+        }
         conn.notify(&ServerMessage::Bye { why, detail });
         self.scheduler.push(Class::Turn, Work::Write(id), now);
         match why {

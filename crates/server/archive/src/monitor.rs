@@ -144,7 +144,6 @@ pub struct Monitor {
     state: Mutex<State>,
     /// Begins the next round at once.
     wake: Notify,
-    pub folder_replaced: Notify,
 }
 
 impl Default for Monitor {
@@ -163,7 +162,7 @@ impl Default for Monitor {
             scrub_failure: None,
             check_failure: None,
         };
-        Monitor { state: Mutex::new(state), wake: Notify::new(), folder_replaced: Notify::new() }
+        Monitor { state: Mutex::new(state), wake: Notify::new() }
     }
 }
 
@@ -230,7 +229,7 @@ impl Archive {
         }
         let hosts = cell.keepers();
         let unmarked = matches!(*self.store.standing(), Standing::Filling { .. });
-        let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's".into());
+        let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's, and waits for any silent host whose loss is not accepted".into());
         let damaged = self.store.damaged().clone();
         let Some(&first) = damaged.first() else {
             return self.monitor.state().problem(&hosts).or(unmarked);
@@ -384,7 +383,7 @@ impl Archive {
                         );
                         state.epoch = crate::random();
                         self.monitor.wake.notify_one();
-                        self.monitor.folder_replaced.notify_one();
+                        self.identity.wake.notify_one();
                     }
                 }
                 Err(error) => self.monitor.state().folder_failure = Some(format!("{error:#}")),

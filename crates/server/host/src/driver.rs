@@ -149,7 +149,9 @@ impl Driver {
                     && is_hung != self.disk_errors.contains(&DiskError::Hung)
                 {
                     match is_hung {
-                        true => tracing::error!("a read or write of a segment has not returned"),
+                        true => tracing::error!(
+                            "a read or write of a segment or a replay has not returned"
+                        ),
                         false => tracing::info!("the segments' disk answers again"),
                     }
                     self.on_disk_error(now, DiskError::Hung, is_hung);
@@ -312,10 +314,10 @@ impl Driver {
                 self.peer_connections.send(ConnectionId(to.0), &frames)
             }
             Effect::CloseEdge(edge) => self.peer_connections.close(ConnectionId(edge.0)),
-            Effect::Log { batch, bytes, summary } => {
+            Effect::Log { batch, bytes, summary, marker } => {
                 self.last_batch += 1;
                 assert_eq!(batch, self.last_batch, "the core numbers its batches from 1");
-                self.order(Order::Append { bytes, summary });
+                self.order(Order::Append { bytes, summary, marker });
             }
             Effect::Adopt(format) => self.order(Order::Adopt(format)),
             Effect::Trim { before } => self.order(Order::Trim { before }),

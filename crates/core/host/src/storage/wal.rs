@@ -17,8 +17,8 @@ use crate::raft::log::{Entry, HardState, Image, Log};
 use crate::raft::position::Position;
 use crate::recovery::answer::Tombstone;
 use crate::recovery::damage::{Damage, Extent};
-use crate::storage::doubt::Doubt;
-use crate::storage::notes::{Marker, Note, Notes};
+use crate::storage::doubt::{Doubt, Loss};
+use crate::storage::notes::{Marker, Note, Notes, Stamp};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId, Time, frame};
 use serde::{Deserialize, Serialize};
@@ -197,10 +197,28 @@ impl Wal {
 
     /// Writes that the disk lacks something from before the present incarnation.
     pub fn begin_doubt(&mut self) {
-        self.doubt.get_or_insert_default().since = vec![self.notes.incarnation()];
+        let undated = || Doubt { loss: Loss::Undated, ..Doubt::default() };
+        let doubt = self.doubt.get_or_insert_with(undated);
+        doubt.since = vec![self.notes.incarnation()];
+        doubt.confirm_loss();
+        if std::mem::take(&mut doubt.may_be_restored) {
+            // This loss may be a newer one than the doubt was about.
+            (doubt.loss, doubt.cleared) = (Loss::Undated, Default::default());
+        }
         self.repeat_doubt();
         self.notes.host.owned_up = self.notes.incarnation();
         self.note_host();
+    }
+
+    /// Changes the doubt, if there is one, and writes it if it then differs.
+    pub fn amend_doubt(&mut self, amend: impl FnOnce(&mut Doubt)) {
+        let before = self.doubt.clone();
+        if let Some(doubt) = &mut self.doubt {
+            amend(doubt);
+        }
+        if self.doubt != before {
+            self.repeat_doubt();
+        }
     }
 
     /// Notes that this host knows of every group that counts on it. The next inventory says so.
@@ -253,6 +271,7 @@ impl Wal {
     /// Has the next batch, whenever there is one, hold what is new in `ages`.
     pub fn add_ages(&mut self, ages: &Ages) {
         ages.iter().for_each(|(host, incarnation, age)| self.add_age(host, incarnation, age));
+        self.notes.host.register.ages.trim_like(ages);
     }
 
     fn add_age(&mut self, host: NodeId, incarnation: Incarnation, age: Age) {
@@ -373,13 +392,18 @@ impl Wal {
         }
         if !self.open.is_empty() {
             let (incarnation, age) = (self.notes.incarnation(), self.notes.age());
-            if std::mem::take(&mut self.is_aging) {
+            let is_aging = std::mem::take(&mut self.is_aging);
+            if is_aging {
                 self.add_age(self.notes.me, incarnation, age.saturating_add(1));
             }
             self.write_ages();
             self.issued += 1;
-            let stamp = Note::Stamp(Marker { run: self.notes.run, batch: self.issued });
-            self.put_with_summary(&Record::Note(stamp));
+            let newest = Stamp { run: self.notes.run, batch: self.issued };
+            self.put_with_summary(&Record::Note(Note::Stamp(newest)));
+            if is_aging || self.doubt.is_none() {
+                self.notes.required = Some(newest);
+            }
+            let marker = Marker { newest, required: *self.notes.required.get_or_insert(newest) };
             let (batch, bytes) = (self.issued, std::mem::take(&mut self.open));
             let groups = std::mem::take(&mut self.open_groups);
             self.unlogged_bytes += bytes.len();
@@ -392,7 +416,7 @@ impl Wal {
                 age,
             });
             let summary = std::mem::take(&mut self.open_summary);
-            out.push(Effect::Log { batch, bytes, summary });
+            out.push(Effect::Log { batch, bytes, summary, marker });
         }
         if let Some((before, _)) = self.trim.take_if(|(_, after)| *after <= self.logged) {
             out.push(Effect::Trim { before });

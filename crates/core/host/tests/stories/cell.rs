@@ -89,6 +89,8 @@ pub struct Cell {
     pub confirmations: usize,
     /// The turns of each page.
     pub pages: Vec<Vec<Vec<u8>>>,
+    /// The first turn of each page that was said to be lost.
+    pub lost_pages: Vec<u32>,
     /// For each feed that was opened, how many old turns came with it.
     pub backlogs: Vec<u32>,
     /// The feeds that hosts have closed or refused.
@@ -104,7 +106,6 @@ pub struct Cell {
     /// The seats that were asked to upload a snapshot, in order.
     pub asked_to_upload: Vec<Seat>,
     hosts: BTreeMap<NodeId, Host>,
-    runs: BTreeMap<NodeId, u64>,
     /// The segments that hosts have exported. An index into this stands for a file's bytes, which
     /// only the storage crate understands.
     exported: Vec<Exported>,
@@ -140,6 +141,8 @@ impl Cell {
 
     /// Starts a host on a machine that has stayed up, and so still has its restart marker.
     pub fn restart(&mut self, id: NodeId) {
+        // The new run numbers its batches from 1, and must not hear of the old run's syncs.
+        self.syncing.retain(|&(_, host, _)| host != id);
         let (disk, mut restored) = (self.disks.get_mut(&id).unwrap(), Restored::default());
         restored.marker(disk.marker);
         if std::mem::take(&mut disk.has_gap) {
@@ -162,7 +165,6 @@ impl Cell {
             ..Config::new(id, CellId(0), self.now.as_nanos() + u64::from(id.0))
         };
         self.configure.inspect(|configure| configure(&mut config));
-        self.runs.insert(id, config.seed);
         let mut host = Host::new(config, restored, self.now);
         let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: String::new() };
         host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
@@ -374,9 +376,9 @@ impl Cell {
                 frame::each(&frames).flatten().for_each(|body| self.at_edge(from, body));
             }
             Effect::Log { .. } if self.full_disks.contains(&from) => {}
-            Effect::Log { batch, bytes, summary } => {
+            Effect::Log { batch, bytes, summary, marker } => {
                 disk.summaries.insert(batch, summary);
-                disk.marker = Some(Marker { run: self.runs[&from], batch });
+                disk.marker = Some(marker);
                 disk.batches.push((batch, bytes));
                 let sync_time = *self.slow_disks.get(&from).unwrap_or(&self.sync_time);
                 if sync_time.is_zero() {
@@ -413,6 +415,7 @@ impl Cell {
             ToEdge::Page { turns, .. } => {
                 self.pages.push(frame::each(turns).flatten().map(Vec::from).collect());
             }
+            ToEdge::TurnsLost { from, .. } => self.lost_pages.push(from),
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
             ToEdge::Attached { feed, first_seq, .. } => {
                 self.attached.push(feed);
@@ -464,6 +467,10 @@ impl Cell {
                     segments.insert(id, theirs.blocks.clone());
                 }
                 Done::SegmentInstalled { id, ok }
+            }
+            Job::TrimSegment { id, rooms } => {
+                segments.entry(id).and_modify(|it| it.retain(|block| rooms.contains(&block.room)));
+                return;
             }
             Job::DeleteSegment(id) => return drop(segments.remove(&id)),
             Job::Archive(recording) => {

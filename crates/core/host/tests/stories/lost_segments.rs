@@ -1,44 +1,148 @@
-//! A segment is on no disk. These are known issues, and are expected to fail.
+//! A segment is on no disk.
 
-use crate::cell::Cell;
-use ironfield_core_host::{Call, Input, Refusal, Reply};
+use crate::cell::{Cell, Disk};
+use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{MatchId, NodeId};
+
+fn first_segment(id: MatchId) -> SegmentId {
+    SegmentId { group: id.group(), number: 0 }
+}
+
+/// Takes a segment from every host, and gives them the time to look for it.
+fn lose(cell: &mut Cell, segment: SegmentId) {
+    for host in cell.disks.keys().copied().collect::<Vec<_>>() {
+        if cell.disks.get_mut(&host).unwrap().segments.remove(&segment).is_some() {
+            cell.give(host, Input::SegmentDamaged(segment));
+        }
+    }
+    cell.run_ms(20_000);
+}
 
 /// A running match whose first segment every host has found to be gone.
 fn match_with_a_lost_segment() -> (Cell, MatchId, [NodeId; 3]) {
     let mut cell = Cell::new(3);
     let (id, hosts) = cell.play();
     cell.run_ms(20_000);
-    let segments = cell.disks[&hosts[0]].segments.keys();
-    let first = segments.copied().find(|it| it.group == id.group()).unwrap();
-    for host in hosts {
-        cell.disks.get_mut(&host).unwrap().segments.remove(&first).unwrap();
-        cell.give(host, Input::SegmentDamaged(first));
-    }
-    cell.run_ms(30_000);
+    lose(&mut cell, first_segment(id));
     (cell, id, hosts)
 }
 
-#[test]
-#[should_panic(expected = "the order has been forgotten")]
-fn the_accepted_loss_of_a_segment_outlasts_a_restart() {
-    let (mut cell, id, hosts) = match_with_a_lost_segment();
-    let accept = || Call::AcceptDamage(id.group());
-    hosts.into_iter().for_each(|host| assert_eq!(cell.call(host, accept()), Ok(Reply::Done)));
-    cell.restart(hosts[1]);
-    cell.run_ms(30_000);
-    let again = cell.call(hosts[1], accept());
-    assert!(matches!(again, Err(Refusal::NoEffect(_))), "the order has been forgotten");
+fn asks_for_the_order(cell: &mut Cell, host: NodeId, id: MatchId) -> bool {
+    cell.overview(host).groups.iter().any(|view| view.turns_lost.contains(&id))
 }
 
 #[test]
-#[should_panic(expected = "the edge is told only to ask again")]
-fn a_joiner_who_needs_a_lost_segment_is_told_so() {
-    let (mut cell, match_id, [leader, ..]) = match_with_a_lost_segment();
+fn the_accepted_loss_of_a_segment_outlasts_a_restart() {
+    for after_ms in [0, 10_000] {
+        let (mut cell, id, hosts) = match_with_a_lost_segment();
+        let (accept, lost) = (|| Call::AcceptDamage(id.group()), first_segment(id));
+        assert!(asks_for_the_order(&mut cell, hosts[0], id));
+        assert_eq!(cell.call(hosts[0], accept()), Ok(Reply::Done));
+        cell.run_ms(after_ms);
+        cell.disks.insert(hosts[1], Disk::default());
+        hosts.into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(30_000);
+        for host in hosts {
+            assert!(!cell.disks[&host].segments.contains_key(&lost));
+            assert!(!asks_for_the_order(&mut cell, host, id), "the order has been forgotten");
+            assert!(matches!(cell.call(host, accept()), Err(Refusal::NoEffect(_))));
+        }
+    }
+}
+
+#[test]
+fn the_order_does_not_cover_a_segment_that_was_found_and_is_lost_again() {
+    // The file is put back on these hosts, which then restart.
+    for found_on in [&[1][..], &[0], &[0, 1, 2]] {
+        let (mut cell, id, hosts @ [leader, ..]) = match_with_a_lost_segment();
+        let (lost, mut blocks) = (first_segment(id), cell.disks[&leader].segments.values());
+        let stand_in = blocks.next().unwrap().clone();
+        assert_eq!(cell.call(leader, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+        cell.run_ms(5000);
+        for &at in found_on {
+            cell.disks.get_mut(&hosts[at]).unwrap().segments.insert(lost, stand_in.clone());
+            cell.restart(hosts[at]);
+        }
+        cell.run_ms(15_000);
+        lose(&mut cell, lost);
+        assert!(asks_for_the_order(&mut cell, leader, id), "{found_on:?}");
+    }
+}
+
+fn fetch_the_first_turn(cell: &mut Cell, leader: NodeId, match_id: MatchId) {
     let (feed, urgency) = (FeedId(1000), Urgency::Spectator);
     cell.tell(leader, &ToHost::Open { feed, match_id, from: None, urgency });
     cell.tell(leader, &ToHost::Fetch { feed, from: 0, urgency });
     cell.run_ms(1000);
+}
+
+#[test]
+fn a_joiner_who_needs_a_lost_segment_is_told_so() {
+    let (mut cell, id, [leader, ..]) = match_with_a_lost_segment();
+    fetch_the_first_turn(&mut cell, leader, id);
     assert!(!cell.pages.iter().any(Vec::is_empty), "the edge is told only to ask again");
+    assert_eq!(cell.lost_pages, [0]);
+}
+
+#[test]
+fn a_joiner_is_not_sent_away_while_a_host_that_is_down_may_have_the_segment() {
+    let mut cell = Cell::new(3);
+    let (id, [leader, _, down]) = cell.play();
+    cell.run_ms(20_000);
+    cell.stop(down);
+    lose(&mut cell, first_segment(id));
+    assert!(asks_for_the_order(&mut cell, leader, id));
+    fetch_the_first_turn(&mut cell, leader, id);
+    assert!(cell.lost_pages.is_empty() && cell.pages.iter().any(Vec::is_empty));
+}
+
+#[test]
+fn a_replay_is_not_called_lost_while_a_host_that_is_down_may_have_the_segment() {
+    let mut cell = Cell::new(3);
+    let (id, [leader, _, down]) = cell.play();
+    cell.run_ms(20_000);
+    cell.stop(down);
+    lose(&mut cell, first_segment(id));
+    let Ok(Reply::Status(status)) = cell.call(leader, Call::End(id)) else { panic!() };
+    assert!(!status.turns_lost);
+    assert_eq!(cell.call(leader, Call::Recording(id)), Err(Refusal::Unavailable));
+
+    cell.call(leader, Call::AcceptLoss(down)).unwrap();
+    assert_eq!(cell.call(leader, Call::Recording(id)), Err(Refusal::TurnsLost));
+}
+
+#[test]
+fn a_lost_segment_is_reported_though_a_former_holder_comes_back_without_it() {
+    let mut cell = Cell::new(4);
+    let (id, [leader, _, replaced]) = cell.play();
+    cell.run_ms(20_000);
+    cell.stop(replaced);
+    lose(&mut cell, first_segment(id));
+    cell.call(leader, Call::AcceptLoss(replaced)).unwrap();
+    cell.run_ms(20_000);
+    assert!(!cell.possible_members(leader, id).contains(&replaced));
+    cell.disks.insert(replaced, Disk::default());
+    cell.start(replaced);
+    cell.run_ms(30_000);
+    assert!(asks_for_the_order(&mut cell, leader, id));
+}
+
+#[test]
+fn the_order_outlasts_a_restart_though_a_damaged_file_of_the_segment_is_left() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [leader, ..]) = cell.play();
+    cell.run_ms(20_000);
+    let report_damage = |cell: &mut Cell| {
+        for host in hosts {
+            cell.disks.get_mut(&host).unwrap().unreadable.insert(first_segment(id), 1);
+            cell.give(host, Input::SegmentDamaged(first_segment(id)));
+        }
+        cell.run_ms(20_000);
+        cell.call(leader, Call::AcceptDamage(id.group()))
+    };
+    assert_eq!(report_damage(&mut cell), Ok(Reply::Done));
+    hosts.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(5000);
+    assert!(matches!(report_damage(&mut cell), Err(Refusal::NoEffect(_))));
 }

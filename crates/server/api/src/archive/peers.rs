@@ -6,7 +6,8 @@ use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Checksum, Difference, Keeper, Lookup, Name, ProbeAnswer, Summary, Whereabouts,
+    Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, ProbeAnswer, Summary,
+    Whereabouts,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,8 +16,8 @@ impl Cell for Node {
         self.info.id
     }
 
-    fn is_founded(&self) -> bool {
-        self.membership.view().me().founding.is_some()
+    fn has_joined(&self, host: NodeId) -> bool {
+        self.membership.view().entry(host).is_some_and(|entry| entry.founding.is_some())
     }
 
     fn keepers(&self) -> Vec<Keeper> {
@@ -28,6 +29,10 @@ impl Cell for Node {
             machine: host.machine,
         };
         self.own_hosts().into_iter().map(keeper).collect()
+    }
+
+    async fn lost(&self) -> Vec<NodeId> {
+        self.lost_hosts().await.unwrap_or_default()
     }
 
     fn inherited(&self) -> Vec<CellId> {
@@ -42,8 +47,8 @@ impl Cell for Node {
         Ok(self.call(&self.keeper(host)?, &Probe(probe)).await?)
     }
 
-    async fn whereabouts(&self, host: NodeId, afresh: bool) -> anyhow::Result<Whereabouts> {
-        Ok(self.call(&self.keeper(host)?, &Locate { afresh }).await?)
+    async fn whereabouts(&self, host: NodeId, inquiry: Inquiry) -> anyhow::Result<Whereabouts> {
+        Ok(self.call(&self.keeper(host)?, &Locate(inquiry)).await?)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
@@ -54,8 +59,13 @@ impl Cell for Node {
         Ok(self.call(&self.keeper(host)?, &ChecksumOf(name)).await?)
     }
 
-    async fn get(&self, host: NodeId, name: Name) -> anyhow::Result<Option<Blob>> {
-        Ok(self.transfer(&self.keeper(host)?, Get(name), None).await?)
+    async fn get(
+        &self,
+        host: NodeId,
+        name: Name,
+        is_for_archiving: bool,
+    ) -> anyhow::Result<Option<Blob>> {
+        Ok(self.transfer(&self.keeper(host)?, Get { name, is_for_archiving }, None).await?)
     }
 
     async fn put(
@@ -106,16 +116,14 @@ impl Rpc for Probe {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Locate {
-    afresh: bool,
-}
+pub struct Locate(Inquiry);
 
 impl Rpc for Locate {
     const NAME: &str = "archive-locate";
     type Response = Whereabouts;
 
     async fn handle(self, node: &Node) -> Result<Whereabouts> {
-        Ok(node.host()?.archive.whereabouts(self.afresh).await)
+        Ok(node.host()?.archive.whereabouts(self.0).await)
     }
 }
 
@@ -144,14 +152,20 @@ impl Rpc for ChecksumOf {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Get(Name);
+pub struct Get {
+    name: Name,
+    is_for_archiving: bool,
+}
 
 impl Transfer for Get {
     const NAME: &str = "archive-get";
-    const MAY_USE_RESERVE: bool = true;
+
+    fn may_use_reserve(&self) -> bool {
+        self.is_for_archiving
+    }
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
-        Ok(node.host()?.archive.store().get_for_archiving(self.0).await.map_err(failed)?.found())
+        Ok(node.host()?.archive.store().get_for_archiving(self.name).await.map_err(failed)?.found())
     }
 }
 

@@ -7,6 +7,7 @@ mod download;
 mod extract;
 mod guard;
 mod key_shares;
+mod pace;
 mod public;
 mod readiness;
 mod scopes;
@@ -121,6 +122,8 @@ fn rpcs() -> Vec<Route> {
         route::<admin::ReadVersion>(),
         route::<admission::Reserve>(),
         route::<archive::AcceptGaps>(),
+        route::<archive::ListGaps>(),
+        route::<archive::ReadLoss>(),
         route::<crate::clocks::ReadClock>(),
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),

@@ -1,7 +1,9 @@
 //! Whether a host's store is its cell's archive, given what every host that answers has found.
 
+use super::roster::{History, Roster};
 use crate::store::FOLDERS;
 use crate::{COPIES_NEEDED, Lookup};
+use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -20,12 +22,28 @@ pub struct Whereabouts {
     pub(super) place: String,
     pub(super) mark: Lookup<String>,
     pub(super) record: Option<Record>,
-    /// The record's count of moves when this host last found its own store right.
+    /// The record's count of moves when this host last found its own store right, by its present endpoint.
     pub(super) right_at: Option<u64>,
     pub(super) retention: Option<Duration>,
+    /// Whether its bucket has the asker's token.
+    pub(super) sees_token: bool,
+    /// Tells one time of doubt from the next. It is drawn at the start, and whenever a doubt ends.
+    pub(super) episode: u64,
+    pub(super) history: History,
+    /// The roster that it has on its disk.
+    pub(super) roster: Roster,
 }
 
 impl Whereabouts {
+    /// Whether it finds the right mark, and has yet to show that this is not in a copy of the bucket.
+    pub(super) fn needs_proof(&self, cluster: &str) -> bool {
+        let Lookup::Found(mark) = &self.mark else { return false };
+        self.place != FOLDERS
+            && self.record.as_ref().map_or(mark.starts_with(cluster), |record| {
+                self.finds(&record.place, &record.mark) && self.right_at != Some(record.moves)
+            })
+    }
+
     fn finds(&self, place: &str, mark: &str) -> bool {
         self.place == place && matches!(&self.mark, Lookup::Found(found) if found == mark)
     }
@@ -38,6 +56,13 @@ pub enum Verdict {
     Unmarked,
     /// It is an empty folder, and is to be marked once the others have filled it.
     Unfilled,
+    /// The host has lost its folder with its data directory, and another host has lost its folder too.
+    /// It is filled, but not marked until an operator accepts what the two may have lost.
+    Wiped,
+    /// It is an empty folder, and takes nothing until other hosts have recorded it.
+    Unwitnessed,
+    /// It has the mark, but may be a copy of the bucket.
+    Unproven,
     /// Its mark cannot be read.
     Unknown,
     /// The reason is the end of a sentence that begins "Host 1".
@@ -51,6 +76,10 @@ pub struct Setting<'a> {
     pub is_founded: bool,
     /// How many hosts it has, less those that are given up.
     pub hosts: usize,
+    /// One of those that has been a part of the founded cell, and has never answered this host.
+    pub unheard: Option<NodeId>,
+    /// Whether some host's loss has been accepted, so that other folders may have the last copies.
+    pub has_lost_a_folder: bool,
 }
 
 /// Returns the record that this host should keep, and its verdict on its own store. `all` includes
@@ -73,20 +102,47 @@ pub fn judge(
         _ if place != right => {
             Verdict::Wrong(format!("is set to use {place}, but the cell's archive is {right}"))
         }
-        _ if own.finds(right, &record.mark) => Verdict::Right,
+        _ if own.finds(right, &record.mark) => {
+            let is_right = |host: &Whereabouts| {
+                host.right_at == Some(record.moves) && host.finds(right, &record.mark)
+            };
+            let is_shown = is_right(own) || all.iter().any(|it| it.sees_token && is_right(it));
+            if is_shown || place == FOLDERS { Verdict::Right } else { Verdict::Unproven }
+        }
         Lookup::Unreadable => Verdict::Unknown,
         // An empty folder is filled from the others, but only if one of them is the real thing.
         Lookup::Absent if place == FOLDERS && all.iter().any(|it| it.finds(FOLDERS, FOLDERS)) => {
-            // One that has been right may only be unmounted, and two may have every copy of an object.
-            let empty = all.iter().filter(|host| host.mark == Lookup::Absent).count();
-            match own.right_at == Some(record.moves) && empty >= COPIES_NEEDED {
-                true => Verdict::Wrong("finds its folder empty, and so does another host".into()),
-                false => Verdict::Unfilled,
-            }
+            judge_empty(own, all, record, setting)
         }
         _ => Verdict::Wrong(format!("does not find the cell's archive in the {}", kind(place))),
     };
     (Some(record.clone()), verdict)
+}
+
+/// Two folders that are empty may only be unmounted, and may have every copy of an object.
+fn judge_empty(
+    own: &Whereabouts,
+    all: &[&Whereabouts],
+    record: &Record,
+    setting: &Setting,
+) -> Verdict {
+    let may_have_lost = |host: &&&Whereabouts| {
+        host.mark == Lookup::Absent && !matches!(host.history, History::New(_))
+    };
+    let is_alone = all.iter().filter(may_have_lost).count() < COPIES_NEEDED;
+    let was_right = own.right_at == Some(record.moves);
+    match own.history {
+        History::Unwitnessed => Verdict::Unwitnessed,
+        History::Unsure | History::New(_) => Verdict::Unfilled,
+        History::Used if was_right && !is_alone => {
+            Verdict::Wrong("finds its folder empty, and so does another host".into())
+        }
+        History::Used if was_right && setting.has_lost_a_folder => {
+            Verdict::Wrong("finds its folder empty, and another host's has been lost".into())
+        }
+        History::Used if is_alone => Verdict::Unfilled,
+        History::Used => Verdict::Wiped,
+    }
 }
 
 /// A new cell takes the archive that most of its hosts find, so that one slip decides nothing. Hosts
@@ -97,6 +153,10 @@ fn choose(own: &Whereabouts, all: &[&Whereabouts], setting: &Setting) -> (Option
     if own.mark != Lookup::Unreadable && (!setting.is_founded || 2 * all.len() <= setting.hosts) {
         return (None, waits);
     }
+    if let Some(host) = setting.unheard.filter(|_| own.mark != Lookup::Unreadable) {
+        let why = format!("waits for host {host}, which may know the cell's archive");
+        return (None, Verdict::Wrong(why));
+    }
     let mark = match &own.mark {
         Lookup::Absent => return (None, Verdict::Unmarked),
         Lookup::Unreadable => return (None, Verdict::Unknown),
@@ -105,7 +165,10 @@ fn choose(own: &Whereabouts, all: &[&Whereabouts], setting: &Setting) -> (Option
     if place != FOLDERS && !mark.starts_with(setting.cluster) {
         return (None, Verdict::Wrong(format!("finds another cluster's archive in {place}")));
     }
-    let agreeing = all.iter().filter(|host| host.finds(&place, &mark)).count();
+    let agreeing = match place == FOLDERS {
+        true => all.iter().filter(|host| host.finds(&place, &mark)).count(),
+        false => 1 + all.iter().filter(|host| host.sees_token && host.finds(&place, &mark)).count(),
+    };
     let looking = all.iter().filter(|host| host.mark != Lookup::Unreadable).count();
     if agreeing < 2 || 2 * agreeing <= looking {
         return (None, waits);
@@ -123,7 +186,18 @@ mod tests {
 
     fn host(place: &str, mark: Option<&str>, record: Option<Record>) -> Whereabouts {
         let mark = mark.map_or(Lookup::Absent, |mark| Lookup::Found(mark.into()));
-        Whereabouts { place: place.into(), mark, record, right_at: Some(0), retention: None }
+        let (history, roster) = (History::Used, Roster::default());
+        Whereabouts {
+            place: place.into(),
+            mark,
+            record,
+            right_at: Some(0),
+            retention: None,
+            sees_token: false,
+            episode: 0,
+            history,
+            roster,
+        }
     }
 
     fn record(moves: u64, place: &str, mark: &str) -> Option<Record> {
@@ -132,8 +206,21 @@ mod tests {
 
     /// Whether each host finds its store right.
     fn verdicts<const N: usize>(hosts: [Whereabouts; N]) -> [bool; N] {
-        let setting = Setting { cluster: "us", is_founded: true, hosts: N };
-        hosts.each_ref().map(|own| judge(own, &hosts.each_ref(), &setting).1 == Verdict::Right)
+        let setting = Setting {
+            cluster: "us",
+            is_founded: true,
+            hosts: N,
+            unheard: None,
+            has_lost_a_folder: false,
+        };
+        std::array::from_fn(|me| {
+            let mut all = hosts.clone();
+            for (_, other) in all.iter_mut().enumerate().filter(|it| it.0 != me) {
+                other.sees_token = other
+                    .finds(&hosts[me].place, &hosts[me].mark.clone().found().unwrap_or_default());
+            }
+            judge(&hosts[me], &all.each_ref(), &setting).1 == Verdict::Right
+        })
     }
 
     #[test]
@@ -141,7 +228,18 @@ mod tests {
         let new = host("s3://typo", Some("us 2"), None);
         for (is_founded, hosts) in [(false, 3), (true, 5)] {
             assert_eq!(
-                judge(&new, &[&new, &new], &Setting { cluster: "us", is_founded, hosts }).0,
+                judge(
+                    &new,
+                    &[&new, &new],
+                    &Setting {
+                        cluster: "us",
+                        is_founded,
+                        hosts,
+                        unheard: None,
+                        has_lost_a_folder: false
+                    }
+                )
+                .0,
                 None
             );
         }
@@ -157,6 +255,19 @@ mod tests {
     }
 
     #[test]
+    fn a_new_cell_does_not_take_copies_of_a_bucket_for_one() {
+        let alone = host("s3://b", Some("us 1"), None);
+        let setting = Setting {
+            cluster: "us",
+            is_founded: true,
+            hosts: 3,
+            unheard: None,
+            has_lost_a_folder: false,
+        };
+        assert_eq!(judge(&alone, &[&alone; 3], &setting).0, None);
+    }
+
+    #[test]
     fn neither_a_copy_of_the_bucket_nor_another_of_its_name_is_the_archive() {
         let at = |place, mark| host(place, mark, record(0, "s3://b", "us 1"));
         let right = at("s3://b", Some("us 1"));
@@ -165,14 +276,21 @@ mod tests {
         assert_eq!(verdicts(hosts), [true, false, false, false]);
     }
 
-    /// A known bug: see `journal/bug-a-wiped-host-passes-for-a-new-one.md`.
     #[test]
-    #[should_panic(expected = "the new host has lost nothing")]
     fn a_new_host_does_not_keep_one_emptied_folder_from_being_filled() {
         let at = |mark| host(FOLDERS, mark, record(0, FOLDERS, FOLDERS));
-        let (whole, emptied, new) =
-            (at(Some(FOLDERS)), at(None), Whereabouts { right_at: None, ..at(None) });
-        let setting = Setting { cluster: "us", is_founded: true, hosts: 3 };
+        let (whole, emptied, new) = (
+            at(Some(FOLDERS)),
+            at(None),
+            Whereabouts { right_at: None, history: History::New(7), ..at(None) },
+        );
+        let setting = Setting {
+            cluster: "us",
+            is_founded: true,
+            hosts: 3,
+            unheard: None,
+            has_lost_a_folder: false,
+        };
         assert_ne!(judge(&emptied, &[&whole, &emptied, &emptied], &setting).1, Verdict::Unfilled);
         let (_, verdict) = judge(&emptied, &[&whole, &emptied, &new], &setting);
         assert_eq!(verdict, Verdict::Unfilled, "the new host has lost nothing");
@@ -186,14 +304,23 @@ mod tests {
             at(None),
             Whereabouts { right_at: None, ..host(FOLDERS, None, None) },
         );
-        let setting = Setting { cluster: "us", is_founded: true, hosts: 3 };
+        let setting = Setting {
+            cluster: "us",
+            is_founded: true,
+            hosts: 3,
+            unheard: None,
+            has_lost_a_folder: false,
+        };
         let (_, verdict) = judge(&unmounted, &[&whole, &unmounted, &wiped], &setting);
         assert_ne!(verdict, Verdict::Unfilled, "it may have the last copies");
     }
 
     #[test]
     fn the_latest_move_prevails_and_rival_records_stop_everyone() {
-        let at = |moves, place| host(place, Some("us 1"), record(moves, place, "us 1"));
+        let at = |moves, place| Whereabouts {
+            right_at: Some(moves),
+            ..host(place, Some("us 1"), record(moves, place, "us 1"))
+        };
         assert_eq!(verdicts([at(0, "s3://b"), at(1, "s3://c")]), [false, true]);
         assert_eq!(verdicts([at(1, "s3://b"), at(1, "s3://c")]), [false, false]);
     }

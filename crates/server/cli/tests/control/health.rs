@@ -89,6 +89,23 @@ fn a_node_that_started_with_a_wrong_clock_goes_by_its_cells() {
 }
 
 #[test]
+fn a_cell_that_started_with_one_wrong_time_follows_its_systems() {
+    let mut lab = Lab::new(false).with_cell("");
+    (1..=3).for_each(|id| lab.kill(id));
+    lab.restart_with_wrong_clock(1, -46800);
+    [2, 3].into_iter().for_each(|id| lab.start(id));
+    lab.await_members(1, 3);
+    (1..=3).for_each(|id| lab.switch(id, "clock_jump 46800"));
+    for id in 1..=3 {
+        until("its passes are good elsewhere", || {
+            let created = lab.api(id).create(&fastrand::u64(..).to_string(), serde_json::json!({}));
+            let now = ironfield_server_net::clock::unix_s();
+            lab.keys.tickets().verify(&created.passes[0].ticket, now).ok()
+        });
+    }
+}
+
+#[test]
 fn a_node_that_started_in_1970_joins_its_cell() {
     let mut lab = Lab::new(true).with_cell("");
     lab.restart_with_wrong_clock(1, 1000 - ironfield_server_net::clock::unix_s() as i32);
