@@ -1,6 +1,6 @@
 # At full size, the bursts over TLS break promises about time
 
-**State:** open. **Found by:** an independent review (the bursts).
+**State:** open. **Found by:** an independent review (B5).
 
 ## How it showed
 
@@ -45,7 +45,7 @@ Admission took all 12,000 matches each time.
 
 ## Test
 
-None in CI, since it needs 32 quiet cores: `scripts/acceptance burst-tls cold-tls`.
+`scripts/acceptance burst-tls cold-tls`. It needs 32 quiet cores, so `audit/known-issues/run B5` reports the second row and does not judge it.
 
 ## Cost
 
