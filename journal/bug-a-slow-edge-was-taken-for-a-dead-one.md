@@ -19,7 +19,7 @@ Both SDKs infer it. For 10 s after an edge has used all but 100 ms of its announ
 which a new attempt can still keep P8 (failover within 2 s).
 
 At first every client waited so. A review showed that one stall before a death then made a cold crowd miss P8, so now only a player waits
-that has a standby, or has fled to one in the last 10 s. Three such runs, in which all have their standbys, have 99 to 114 moves.
+that has a standby, or has fled to one in the last 10 s. At 2.5 times capacity, and with all standbys open, three runs have 114 to 196 moves, and 460 to 619 without that wait.
 Players without one, and spectators, still leave a slow edge as they did.
 After four late turns in a row they also wait 600 ms longer before they ask the standby, which took those runs from 1,029 to 1,518 fetches to 371 to 540.
 

@@ -19,7 +19,7 @@ fn a_cell_recovers_within_ten_seconds_of_an_overload() {
     assert!(total.get("datagrams dropped by a full link") > 0, "no link was ever full:\n{total}");
 }
 
-/// One of three gateways dies with about 100 clients, while all have half the time that they need.
+/// One of three gateways dies with about 100 clients, while all have half or less of the time that they need.
 /// By then every player has a standby. A stream has no flag to say that its edge is congested.
 #[test]
 fn the_clients_of_slow_edges_do_not_take_them_for_dead() {
@@ -29,10 +29,14 @@ fn the_clients_of_slow_edges_do_not_take_them_for_dead() {
         scenario.matches.iter_mut().for_each(|plan| plan.spectators_at.clear());
         scenario.faults = vec![fault(13_000, Fault::PowerLoss, Target::Machine(3), 6000)];
         scenario.heal_at = ms(23_000);
-        let overload = scenario.load.overload.as_mut().unwrap();
-        (overload.during, overload.peak, overload.usual) = (ms(13_000)..ms(19_000), 2.0, 0.6);
-        let tally = run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
+        let mut play = |peak| {
+            let overload = scenario.load.overload.as_mut().unwrap();
+            (overload.during, overload.peak, overload.usual) = (ms(13_000)..ms(19_000), peak, 0.6);
+            run(&scenario).unwrap_or_else(|violation| panic!("{violation}"))
+        };
+        let (tally, worse) = (play(2.0), play(2.5));
         assert!(tally.get("fetches from standbys") < 800, "{tally}");
         assert!(tally.get("reconnections") < 200, "{tally}");
+        assert!(worse.get("reconnections") < 300, "{worse}");
     }
 }
