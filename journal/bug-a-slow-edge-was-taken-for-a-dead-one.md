@@ -1,6 +1,6 @@
 # Over TLS, a slow edge was taken for a dead one
 
-**State:** fixed. **Found by:** an independent review (the bursts).
+**State:** open. **Found by:** an independent review (the bursts).
 
 ## How it showed
 
@@ -20,7 +20,8 @@ which a new attempt can still keep P8 (failover within 2 s).
 
 At first every client waited so. A review showed that one stall before a death then made a cold crowd miss P8, so now only a player waits
 that has a standby, or has fled to one in the last 10 s. At 2.5 times capacity, and with all standbys open, three runs have 114 to 196 moves, and 460 to 619 without that wait.
-Players without one, and spectators, still leave a slow edge as they did.
+Players without one, and spectators, still leave a slow edge as they did, so the bug is open for them. The first three runs, in which some have
+no standby yet, have 128 to 260 moves. With no standbys at all they have 433 to 543, against 181 to 207 when every client waited.
 After four late turns in a row they also wait 600 ms longer before they ask the standby, which took those runs from 1,029 to 1,518 fetches to 371 to 540.
 
 An edge that goes from punctual to silent in one step still loses its clients once, since that is just how a death looks.
@@ -28,8 +29,9 @@ An edge that goes from punctual to silent in one step still loses its clients on
 ## Test
 
 `a_cold_crowd_is_no_later_because_its_edge_stalled_before_it_died`,
-`the_clients_of_slow_edges_do_not_take_them_for_dead`, `an_edge_that_has_just_been_slow_is_given_longer_before_the_standby_takes_the_seat`,
+`players_with_standbys_do_not_take_slow_edges_for_dead`, `an_edge_that_has_just_been_slow_is_given_longer_before_the_standby_takes_the_seat`,
 `an_edge_that_is_overloaded_is_given_longer_before_the_standby_is_asked`, and their twins in `web/test/standby.test.ts`.
+`the_clients_of_slow_edges_do_not_take_them_for_dead` is expected to fail.
 
 ## Cost
 

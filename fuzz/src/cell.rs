@@ -343,6 +343,10 @@ impl Cell {
                     blocks.map(|blocks| self.machine(host).segments.insert(id, blocks)).is_some();
                 Done::SegmentInstalled { id, ok }
             }
+            Job::TrimSegment { id, rooms } => {
+                segments.entry(id).and_modify(|it| it.retain(|block| rooms.contains(&block.room)));
+                return None;
+            }
             Job::DeleteSegment(id) => return segments.remove(&id).and(None),
             Job::CheckSnapshot { token, header, packed } => Done::SnapshotChecked {
                 token,

@@ -20,23 +20,35 @@ fn a_cell_recovers_within_ten_seconds_of_an_overload() {
 }
 
 /// One of three gateways dies with about 100 clients, while all have half or less of the time that they need.
-/// By then every player has a standby. A stream has no flag to say that its edge is congested.
-#[test]
-fn the_clients_of_slow_edges_do_not_take_them_for_dead() {
+/// A stream has no flag to say that its edge is congested.
+fn assert_few_leave_slow_edges(from_ms: u64) {
     let is_over_streams = |it: &Scenario| it.transport == Transport::Stream;
     for scenario in (0..).map(Scenario::with_overload).filter(is_over_streams).take(3) {
         let mut scenario = Scenario { hosts: 3, edges: vec![3, 4, 5], standbys: true, ..scenario };
         scenario.matches.iter_mut().for_each(|plan| plan.spectators_at.clear());
-        scenario.faults = vec![fault(13_000, Fault::PowerLoss, Target::Machine(3), 6000)];
-        scenario.heal_at = ms(23_000);
+        scenario.faults = vec![fault(from_ms, Fault::PowerLoss, Target::Machine(3), 6000)];
+        scenario.heal_at = ms(from_ms + 10_000);
         let mut play = |peak| {
             let overload = scenario.load.overload.as_mut().unwrap();
-            (overload.during, overload.peak, overload.usual) = (ms(13_000)..ms(19_000), peak, 0.6);
+            (overload.during, overload.peak, overload.usual) =
+                (ms(from_ms)..ms(from_ms + 6000), peak, 0.6);
             run(&scenario).unwrap_or_else(|violation| panic!("{violation}"))
         };
         let (tally, worse) = (play(2.0), play(2.5));
         assert!(tally.get("fetches from standbys") < 800, "{tally}");
-        assert!(tally.get("reconnections") < 200, "{tally}");
-        assert!(worse.get("reconnections") < 300, "{worse}");
+        assert!(tally.get("reconnections") < 200, "too many moves:\n{tally}");
+        assert!(worse.get("reconnections") < 300, "too many moves:\n{worse}");
     }
+}
+
+#[test]
+fn players_with_standbys_do_not_take_slow_edges_for_dead() {
+    assert_few_leave_slow_edges(13_000);
+}
+
+/// A known issue: some players have no standby yet, and so do not wait for a slow edge.
+#[test]
+#[should_panic(expected = "too many moves")]
+fn the_clients_of_slow_edges_do_not_take_them_for_dead() {
+    assert_few_leave_slow_edges(10_000);
 }

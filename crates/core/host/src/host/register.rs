@@ -30,7 +30,7 @@ impl Host {
                     self.cx.out.peer(from, &PeerMessage::Register(register.clone()))
                 }
                 // This host may be superseded too, and neither would ever learn it from the other.
-                PeerMessage::Register(other) => {
+                PeerMessage::Register(other) if !register.is_foreign_to(other.founding) => {
                     register.incarnations.merge([(me, other.incarnations.of(me))])
                 }
                 _ => {}

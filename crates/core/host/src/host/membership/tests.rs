@@ -118,3 +118,16 @@ fn nothing_is_taken_from_the_register_of_another_cell() {
     host.on_register(foreign);
     assert_eq!(host.cx.cell.register, own);
 }
+
+#[test]
+fn nothing_is_taken_from_a_superseded_senders_register_of_another_cell() {
+    let (mut host, mut own, mut foreign) = (blank_host(), of_cell(1), of_cell(2));
+    let incarnation = host.cx.wal.notes.incarnation();
+    own.incarnations.merge([(NodeId(2), incarnation.successor(0))]);
+    host.on_register(own);
+    let own = host.cx.cell.register.clone();
+    foreign.incarnations.merge([(NodeId(1), incarnation.successor(0))]);
+    let sender = Sender { founding: None, incarnation, age: 0 };
+    host.on_peer(NodeId(2), &host.format().tagged(&(sender, PeerMessage::Register(foreign))));
+    assert_eq!(host.cx.cell.register, own);
+}
