@@ -160,11 +160,13 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open | K2 |
+| [A damaged segment of an abandoned era is never deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md) | open | seed 77100224 |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
+| [Over TLS, a slow edge was taken for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md) | open | the bursts |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
 | [A broken archive folder kept its host from starting](bug-a-broken-folder-kept-a-host-from-starting.md) | fixed | S13 |
@@ -277,7 +279,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [One spectator's pass kept other matches' spectators from catching up](bug-pages-were-fetched-for-clients-that-had-gone.md) | fixed | G6, U7 |
 | [One uploaded replay filled the disks, and stalled its cell](bug-a-replay-filled-the-disks.md) | fixed | X8 |
 | [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
-| [Over TLS, a slow edge was taken for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md) | fixed | the bursts |
 | [Over WebSocket, the C library failed in an `atexit` handler](bug-websocket-fails-at-exit.md) | fixed | C6 |
 | [Retiring a cell by the runbook lost replays and results](bug-retiring-a-cell-lost-its-results.md) | fixed | L5, S17 |
 | [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
