@@ -66,7 +66,10 @@ impl Rpc for AdminCommand {
                 let groups = Evidence::gather(node).await.groups();
                 node.command_hosts(Call::AcceptDamage(group), as_of, None).await?;
                 if let Some(group) = groups.iter().find(|it| it.id == group) {
-                    node.accept_wiped_folders(&group.replicas).await?;
+                    // A wiped host's report of the group names no replicas.
+                    let all = Vec::from_iter(node.own_hosts().iter().map(|host| host.id));
+                    let hosts = if group.replicas.is_empty() { &all } else { &group.replicas };
+                    node.accept_wiped_folders(hosts).await?;
                 }
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }

@@ -19,6 +19,9 @@ const FEED_RETENTION: Duration = Duration::from_secs(14 * 24 * 3600);
 /// have taken the new one from a server that is wrong.
 const JUMP_DOUBTED_FOR: Duration = Duration::from_secs(24 * 3600);
 
+/// A smaller change is only a slow probe, and must not start that time early.
+const JUMP_MIN_S: u64 = 60;
+
 const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
 
 /// The cell's time, in seconds since 1970. The true time is within it if at most one clock is
@@ -63,8 +66,12 @@ impl CellClock {
             both.map(|old| (now - old.1 < JUMP_DOUBTED_FOR).then_some(old))
         });
         *readings = Some([
-            earliest.filter(|old| old.at(now) < new.earliest).unwrap_or(Reading(new.earliest, now)),
-            latest.filter(|old| old.at(now) > new.latest).unwrap_or(Reading(new.latest, now)),
+            earliest
+                .filter(|old| old.at(now) + JUMP_MIN_S < new.earliest)
+                .unwrap_or(Reading(new.earliest, now)),
+            latest
+                .filter(|old| old.at(now) > new.latest + JUMP_MIN_S)
+                .unwrap_or(Reading(new.latest, now)),
         ]);
     }
 
@@ -145,6 +152,17 @@ mod tests {
             clock.set(vec![jumped + day; 3]);
             assert_eq!(clock.now().ok(), Bounds::of(vec![jumped + day; 3]));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn that_day_begins_with_the_jump_though_an_earlier_reading_was_a_little_low() {
+        let (clock, day) = (CellClock::default(), JUMP_DOUBTED_FOR.as_secs());
+        clock.set(vec![0; 3]);
+        tokio::time::advance(JUMP_DOUBTED_FOR - Duration::from_secs(10)).await;
+        clock.set(vec![day - 9; 3]);
+        tokio::time::advance(Duration::from_secs(20)).await;
+        clock.set(vec![30 * day; 3]);
+        assert_eq!(clock.now().unwrap().earliest, day + 11);
     }
 
     #[test]

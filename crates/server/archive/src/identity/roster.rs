@@ -178,6 +178,21 @@ mod tests {
         assert!(!own.merge(&other) && own.only_folder(host) == Some(7));
     }
 
+    /// A known bug: see `journal/bug-an-unmounted-folder-outwaits-a-loss.md`.
+    #[test]
+    #[should_panic(expected = "the loss is forgotten")]
+    fn a_loss_is_remembered_for_an_unmounted_folder_after_its_host_is_filled_or_removed() {
+        let (host, mut filled, mut removed) = (NodeId(2), Roster::default(), Roster::default());
+        filled.begin_life(host, true);
+        filled.note(host, None);
+        removed.begin_life(host, true);
+        removed.begin_life(host, false);
+        assert!(
+            [filled, removed].iter().all(|it| it.has_unmended_loss(host)),
+            "the loss is forgotten"
+        );
+    }
+
     #[test]
     fn a_move_forgets_the_folders_from_before_it() {
         let (mut before, mut after) = (Roster::default(), Roster::default());
