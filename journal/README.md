@@ -164,6 +164,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
+| [An unmounted folder passes for the archive once another host's loss is out of sight](bug-an-unmounted-folder-outwaits-a-loss.md) | open | S10 |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [Over TLS, a slow edge was taken for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md) | open | the bursts |
