@@ -15,10 +15,12 @@ It said `Alive` meanwhile, so the client tried no other.
 
 An edge whose path to the leader has failed for about a second refuses a `Hello` at once. It does so only once for each pass. Otherwise the clients
 of a group that has no leader at all would dial without a pause, and be backing off when one is elected.
+At first that refusal was remembered after the path had healed, so a second cut within 30 s had the old gap. It now counts only for its own outage.
 
 ## Test
 
-`an_edge_that_has_long_been_cut_off_from_a_leader_turns_a_newcomer_away_at_once_but_only_once`, and `audit/promises/run cut-edges` on real processes.
+`an_edge_that_has_long_been_cut_off_from_a_leader_turns_a_newcomer_away_at_once_but_only_once`,
+`a_refusal_in_one_outage_does_not_use_up_that_of_the_next`, and `audit/promises/run cut-edges` on real processes.
 
 ## Cost
 

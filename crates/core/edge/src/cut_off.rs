@@ -51,8 +51,9 @@ impl Edge {
             Some(leader) => self.upstreams[&leader.host].failing_since(now),
             None => self.cut_off.lost_at.get(&match_id.group()).copied(),
         };
+        // A refusal in an earlier outage does not count.
         let is_refused = since.is_some_and(|since| now - since >= REFUSES_AFTER)
-            && self.cut_off.sent_away_at.insert((match_id, grant), now).is_none();
+            && self.cut_off.sent_away_at.insert((match_id, grant), now) < since;
         if is_refused { Err(NO_LEADER) } else { Ok(()) }
     }
 }

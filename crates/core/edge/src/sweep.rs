@@ -222,7 +222,10 @@ impl Edge {
             // Its silence is the edge's doing.
             conn.heard_at = now;
         }
-        if conn.client().and_then(|it| it.role.player()).is_some_and(|it| it.unsaved.is_held()) {
+        let Some(player) = conn.client().and_then(|it| it.role.player()) else { return };
+        if !player.has_claimed_seat {
+            self.attach(now, id);
+        } else if player.unsaved.is_held() {
             self.release_held_actions(id);
         }
     }

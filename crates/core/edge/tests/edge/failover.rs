@@ -389,3 +389,42 @@ fn clients_are_told_of_new_edges_at_a_measured_pace_once_few_that_they_know_are_
     list(&mut rig, &[3, 4, 6], &[3], 65);
     assert_eq!((moves(&rig).len(), first_at(&rig, 6)), (600, 300));
 }
+
+#[test]
+fn a_refusal_in_one_outage_does_not_use_up_that_of_the_next() {
+    let mut rig = Rig::new();
+    rig.wait_ms(200);
+    for outage in 0..2 {
+        rig.hosts[0].silent = true;
+        rig.wait_ms(1200);
+        let newcomer = rig.player(0, 0);
+        rig.wait_ms(5);
+        assert_eq!(rig.clients[newcomer].bye(), Some(CloseReason::Unreachable), "{outage}");
+        rig.hosts[0].silent = false;
+        rig.host_says(0, &ToEdge::Pong { connected: true });
+        rig.wait_ms(500);
+    }
+}
+
+/// A claim that went down the stalled path could not be made a second time.
+#[test]
+fn a_player_who_comes_while_the_path_to_the_leader_is_stalled_is_seated_when_that_ends() {
+    for is_replaced in [true, false] {
+        let (mut rig, _) = playing();
+        rig.hosts[0].silent = true;
+        rig.wait_ms(700);
+        let from = rig.log.len() as TurnNumber;
+        let newcomer = rig.player(1, from);
+        rig.wait_ms(100);
+        if is_replaced {
+            rig.elect(1);
+        } else {
+            rig.hosts[0].silent = false;
+            rig.host_says(0, &ToEdge::Pong { connected: true });
+        }
+        rig.wait_ms(100);
+        rig.play(2);
+        let got = (rig.clients[newcomer].turns(), rig.clients[newcomer].bye());
+        assert_eq!(got, (run(from..from + 2), None), "{is_replaced}");
+    }
+}
