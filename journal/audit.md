@@ -768,3 +768,112 @@ kept out (Q89). Connections to the peer ports bore DSCP 20 or no mark, and those
   Once a second host had moved, every match stood still for good.
 - **Reproduced** by `audit/promises/run move-host` and by `twins`, in 4 of 4 runs, two of them at 523b1cd. Their controls restart the other nodes with mended lists, and held.
 - **Cause:** `Peer::to_dial` always prefers a `peer` flag's address to the one that the id's present holder advertises. The others' logs show them dialling the old one a minute later.
+
+## The check of the promises, at 97411752 and 4ff40b4f
+
+An independent review repeated [the check](../audit/promises/README.md), unchanged, with new seeds. These are all 59 runs. No turn forked or was lost, and no answer
+was wrong. Besides A6, two bugs break P8: N4 is only half fixed, and its fix has caused N8.
+
+97411752 does not compile, so its binary was built with the one missing import, which 4ff40b4f has. The machine had 32 cores, builds ran beside the check
+until the last runs, and *Load* is as above. A busy machine hides late turns: both bugs first counted when it was quiet.
+
+### One whole run at 97411752, six scenarios at a time
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `api-port` | 501 | 152 to 193 | Held |  |  |
+| `cells` | 501 | 50 to 108 | Held |  |  |
+| `crowd` | 501 | 65 to 96 | Held |  | 71 |
+| `cut-edges` | 501 | 77 to 92 | Held | But see N4 | 105 |
+| `edge` | 501 | 118 to 193 | Held |  | 5 |
+| `far` | 501 | 77 to 208 | **Broke** P10, P11, P17 | The recorder (b) | 1300 |
+| `full-disks` | 501 | 64 to 96 | Held |  |  |
+| `hung-disk` | 501 | 77 to 196 | Held |  | 182 |
+| `lasting` | 501 | 50 to 108 | Held |  |  |
+| `lone-copy` | 501 | 106 to 153 | Held |  |  |
+| `move-archive` | 501 | 95 to 208 | Held |  | 26 |
+| `move-host` | 501 | 77 to 95 | Held |  |  |
+| `names` | 501 | 64 to 95 | Held |  | 48 |
+| `one` | 501 | 50 to 108 | Held |  | 596 |
+| `orders` | 501 | 94 to 187 | Held |  |  |
+| `rack` | 501 | 70 to 121 | Held |  |  |
+| `read-errors` | 501 | 92 to 208 | Held |  | 486 |
+| `reboot` | 501 | 77 to 101 | **Broke** P8, Q24 | A6 (a) |  |
+| `removals` | 501 | 64 to 152 | Held |  |  |
+| `reports` | 501 | 64 to 184 | Held |  |  |
+| `retire` | 501 | 95 to 208 | Held |  | 10 |
+| `return` | 501 | 64 to 96 | **Broke** P10 | The recorder (c) | 426 |
+| `rotation` | 501 | 64 to 113 | Held |  |  |
+| `seven` | 501 | 50 to 108 | Held |  | 132 |
+| `sick` | 501 | 50 to 108 | Held |  | 107 |
+| `slow-links` | 501 | 64 to 100 | Held |  |  |
+| `snapshots` | 501 | 64 to 170 | Held |  |  |
+| `stale` | 501 | 154 to 208 | Held |  |  |
+| `stormy-moves` | 501 | 77 to 102 | Held |  | 2 |
+| `three` | 501 | 50 to 108 | Held |  | 48 |
+| `twins` | 501 | 77 to 92 | Held |  |  |
+| `two-old` | 501 | 177 to 201 | Held |  |  |
+| `two-wiped` | 501 | 188 to 208 | Held |  |  |
+| `unreadable-log` | 501 | 144 to 161 | Held |  |  |
+| `wrong-disks` | 501 | 92 to 173 | Held |  | 1 |
+
+- (a) Q24 broke because the load tester gave up on five replays. They were in four groups that stood still until its time was up.
+- (b) Six new matches took 8 to 25 s to get a first turn. The recorder was stalled for 62 to 80% of that time, and its clients kept displacing themselves.
+  Two lies were sent twice on connections that were being displaced, and were flagged two turns after their third sending. The check of P17 that needs no clock held.
+  **One thing is not explained:** with no fault in force, a gateway told 20 clients that it was cut off from its cell, while the other nodes served on. Its log says
+  nothing. The witness saw stalls for 90% of those seconds, so it may have been starved.
+- (c) One short match took 3.3 s to get its first turn, and the recorder was stalled for 3.0 s of that. It then kept the rate.
+
+### Fourteen scenarios at 4ff40b4f, and three more seeds of the two that broke
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `cells` | 502 | 14 to 49 | Held |  |  |
+| `cut-edges` | 502 | 17 to 23 | **Broke** P8 | N4 |  |
+| `cut-edges` | 503 | 7 to 37 | **Broke** P8 | N4 |  |
+| `cut-edges` | 504 | 7 to 37 | **Broke** P8 | N4 |  |
+| `cut-edges` | 505 | 7 to 37 | **Broke** P8 | N4 |  |
+| `doctor` | 502 | 4 to 18 | Held |  |  |
+| `edge` | 502 | 17 to 26 | **Broke** P8 | **New:** N8 |  |
+| `edge` | 503 | 7 to 37 | **Broke** P8 | **New:** N8 |  |
+| `edge` | 504 | 7 to 37 | Held |  |  |
+| `edge` | 505 | 7 to 37 | **Broke** P8 | **New:** N8 |  |
+| `far` | 502 | 37 to 86 | Held |  |  |
+| `lasting` | 502 | 43 to 86 | Held |  |  |
+| `one` | 502 | 16 to 47 | Held |  |  |
+| `reports` | 502 | 19 to 39 | Held |  |  |
+| `seven` | 502 | 36 to 86 | Held |  |  |
+| `sick` | 502 | 43 to 86 | Held |  |  |
+| `three` | 502 | 37 to 86 | Held |  |  |
+| `twins` | 502 | 22 to 39 | Held |  |  |
+| `two-old` | 502 | 17 to 20 | Held |  |  |
+| `two-wiped` | 502 | 12 to 18 | Held |  |  |
+| `wrong-disks` | 502 | 25 to 39 | Held |  |  |
+
+`doctor`'s record held, and the checker missed none of its alterations.
+
+### `edge` at 73b8399, before the fix for N4
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `edge` | 502 | 27 to 32 | Held |  |  |
+| `edge` | 503 | 27 to 32 | Held |  |  |
+| `edge` | 505 | 26 to 32 | Held |  |  |
+
+### N4 again. Each cut-off edge still holds a client for 1.2 s, if it was also cut off in the last 30 s
+
+- **Broken:** P8. A player waits 2.4 to 2.5 s for a turn.
+- **It takes** a leader that loses the same edges twice. In the first cut each edge refuses the player at once, as [the fix](bug-each-cut-off-edge-holds-a-client-afresh.md) intends.
+- **Reproduced** by `audit/promises/run cut-edges`, in 4 of 4 runs at 4ff40b4f. The run at 97411752 had a gap of 3.1 s for the same reason, which was set aside as a stall of the machine.
+- **Cause:** an edge refuses each pass at once only once, and `CutOff::sent_away_at` remembers that for 30 s, even if the path has healed meanwhile.
+- **A fix to try:** count only a refusal that was made in the present outage.
+
+### N8. A player that is refused three times in a row misses the new leader by up to a second
+
+- **Broken:** P8, as the checker judges it. Turns are late until 2.5 to 2.9 s after the fault, though no single wait was over 1.3 s.
+- **It takes** a leader that loses its paths to both of a cell's two edges, and a client that tries each edge once a second, as [the protocol](../docs/protocol.md#9-failover) says.
+  The Rust SDK tries again sooner.
+- **Reproduced** by `audit/promises/run edge`, in 3 of 4 runs at 4ff40b4f. The same three seeds held at 73b8399.
+- **Cause:** the player's edge sends it away, and the other now refuses it at once. The first then lets it wait, but closes with "the match's leader was lost before it had answered"
+  when its route changes, because each `Hello` may claim a seat only once. The client has then tried both edges within the second, and waits.
+- **A fix to try:** do not send the claim down a connection that is already failing, so that the `Hello` can wait for the next leader.
