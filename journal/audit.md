@@ -877,3 +877,5 @@ until the last runs, and *Load* is as above. A busy machine hides late turns: bo
 - **Cause:** the player's edge sends it away, and the other now refuses it at once. The first then lets it wait, but closes with "the match's leader was lost before it had answered"
   when its route changes, because each `Hello` may claim a seat only once. The client has then tried both edges within the second, and waits.
 - **A fix to try:** do not send the claim down a connection that is already failing, so that the `Hello` can wait for the next leader.
+
+Both fixes were then made as proposed. With them `edge` held on seeds 1, 502, 503 and 504, and `cut-edges` on 502, 503 and 504, at loads of under 20. The fixes' author made those runs.

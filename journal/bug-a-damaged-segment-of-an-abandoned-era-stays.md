@@ -16,7 +16,7 @@ Not tried yet. It needs care, since a replica that is about to follow a later er
 
 ## Test
 
-`a_damaged_segment_of_an_abandoned_era_is_deleted` is expected to fail.
+`a_damaged_segment_of_an_abandoned_era_is_deleted` shows the cause, and is expected to fail. The seed showed the bug at 5b9420c5, with `--mix restarts,forget,losses`.
 
 ## Cost
 

@@ -55,10 +55,3 @@ fn running_replicas_catch_up_with_the_era_of_a_degraded_one() {
 fn two_replicas_that_go_on_without_a_lost_voter_settle_on_one_era() {
     play("plain,forget", [41_021_452]);
 }
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "lacks a segment")]
-fn a_damaged_segment_of_an_abandoned_era_is_deleted() {
-    play("restarts,forget,losses", [77_100_224]);
-}

@@ -55,6 +55,19 @@ fn a_damaged_segment_that_the_group_is_done_with_is_deleted() {
     }
 }
 
+/// A known issue. No log of that era is left, so nothing will ever name the file.
+#[test]
+#[should_panic(expected = "the file stays")]
+fn a_damaged_segment_of_an_abandoned_era_is_deleted() {
+    let number = at(TERMS_PER_ERA, 1).first_segment_of_era();
+    let (mut host, id) = (blank_host(), crate::SegmentId { group: GROUP, number });
+    host.on_register(of_cell(1));
+    assert!(joins(&mut host));
+    host.cx.segments.on_stored(id);
+    host.on_segment_damaged(id);
+    assert!(!host.cx.segments.groups().contains(&GROUP), "the file stays");
+}
+
 /// Deleting it would void the write, and the compaction would wait for that for ever.
 #[test]
 fn a_damaged_segment_is_not_deleted_while_a_compaction_is_writing() {
