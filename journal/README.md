@@ -161,6 +161,9 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open | K2 |
 | [A damaged segment of an abandoned era is never deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md) | open | seed 77100224 |
+| [A failover takes over 2 s if several edges have died earlier](bug-many-dead-edges-make-a-failover-late.md) | open | the simulator |
+| [A host that returns after its loss was accepted can commit a second log in one era](bug-a-returning-host-reuses-an-era.md) | open | two seeds |
+| [A learner whose rival log was accepted stays for ever](bug-a-learner-with-a-rival-log-stays.md) | open | seed 88100419 |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |

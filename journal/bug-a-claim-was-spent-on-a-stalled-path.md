@@ -22,4 +22,4 @@ The claim waits until the path answers again, or there is a new leader.
 
 ## Cost
 
-None.
+On paths that keep stalling, a review saw a `Hello` wait up to 2.04 s for its answer, against 1.58 s before, and 61% more refusals.

@@ -39,7 +39,7 @@ so one of them may have made these rows worse: the review's runs of 523b1cd had 
 
 ## Fix
 
-Clients no longer race their own handshakes, and from e1d95c1f on they no longer [take a slow edge for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md).
+Clients no longer race their own handshakes, and from e1d95c1f on they did not [take a slow edge for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md), which now holds only for players with a standby.
 `burst-tls` did not collapse in the two runs after that, and moved only as many as lost their edge. What is left seems to need less processor time for each TLS client, or more cores.
 Admission took all 12,000 matches each time.
 

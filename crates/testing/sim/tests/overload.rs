@@ -37,7 +37,7 @@ fn assert_few_leave_slow_edges(from_ms: u64) {
         let (tally, worse) = (play(2.0), play(2.5));
         assert!(tally.get("fetches from standbys") < 800, "{tally}");
         assert!(tally.get("reconnections") < 200, "too many moves:\n{tally}");
-        assert!(worse.get("reconnections") < 300, "too many moves:\n{worse}");
+        assert!(worse.get("reconnections") < 300, "{worse}");
     }
 }
 
