@@ -879,3 +879,57 @@ until the last runs, and *Load* is as above. A busy machine hides late turns: bo
 - **A fix to try:** do not send the claim down a connection that is already failing, so that the `Hello` can wait for the next leader.
 
 Both fixes were then made as proposed. With them `edge` held on seeds 1, 502, 503 and 504, and `cut-edges` on 502, 503 and 504, at loads of under 20. The fixes' author made those runs.
+
+## The check of the promises, at 89678a9f
+
+An independent review repeated [the check](../audit/promises/README.md), unchanged, with a new seed, four scenarios at a time. These are all 34 runs. `reboot` was left out.
+No turn forked or was lost, and no answer was wrong. Builds and tests ran beside it, and *Load* is as above.
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `api-port` | 601 | 14 to 22 | Held |  |  |
+| `cells` | 601 | 22 to 46 | Held |  |  |
+| `crowd` | 601 | 6 to 24 | Held |  |  |
+| `cut-edges` | 601 | 37 to 46 | Held |  |  |
+| `edge` | 601 | 34 to 46 | Held |  |  |
+| `far` | 601 | 8 to 40 | Held |  |  |
+| `full-disks` | 601 | 6 to 9 | Held |  |  |
+| `hung-disk` | 601 | 6 to 9 | Held |  |  |
+| `lasting` | 601 | 10 to 31 | Held |  |  |
+| `lone-copy` | 601 | 6 to 9 | Held |  |  |
+| `move-archive` | 601 | 6 to 18 | Held |  |  |
+| `move-host` | 601 | 6 to 7 | Held |  |  |
+| `names` | 601 | 6 to 6 | Held |  |  |
+| `one` | 601 | 10 to 34 | Held |  |  |
+| `orders` | 601 | 9 to 21 | Held |  |  |
+| `rack` | 601 | 5 to 7 | Held |  |  |
+| `read-errors` | 601 | 6 to 9 | Held |  |  |
+| `removals` | 601 | 5 to 7 | Held |  |  |
+| `reports` | 601 | 5 to 7 | Held |  |  |
+| `retire` | 601 | 26 to 40 | Held |  |  |
+| `return` | 601 | 6 to 24 | Held |  | 7 |
+| `rotation` | 601 | 5 to 7 | Held |  |  |
+| `seven` | 601 | 10 to 41 | **Broke** Q24 | The load tester (a) |  |
+| `sick` | 601 | 10 to 31 | Held |  |  |
+| `slow-links` | 601 | 5 to 9 | Held |  |  |
+| `snapshots` | 601 | 6 to 15 | Held |  |  |
+| `stale` | 601 | 14 to 29 | Held |  |  |
+| `stormy-moves` | 601 | 6 to 24 | Held |  |  |
+| `three` | 601 | 22 to 46 | Held |  |  |
+| `twins` | 601 | 6 to 9 | Held |  |  |
+| `two-old` | 601 | 20 to 26 | Held |  |  |
+| `two-wiped` | 601 | 21 to 27 | Held |  |  |
+| `unreadable-log` | 601 | 6 to 6 | Held |  |  |
+| `wrong-disks` | 601 | 8 to 15 | Held |  |  |
+
+- (a) The load tester got no answer for seven replays. The first two hosts of its list were dead for good, and each last attempt went to the first. By reading, it avoids a host
+  for 3 s and waits as long for a connection, so it can go back and forth between two dead ones. A living host had ended all seven matches. The record does not show whether one would have served the replays.
+
+The simulator passed 1,500 seeds from 88,000,000. Of 6,000 from 88,100,000 with `--mix restarts,forget,losses`, four failed:
+
+| Seed | What happened |
+|---|---|
+| 88100419 | After `accept-damage`, a learner took up its own log in an era that no voter followed. It stayed a replica with no leader, while the group played on. |
+| 88102120 | An unwitnessed backup stood beside a wiped disk, which is a known issue. The check did not excuse it, since a second restore had gone forward again. |
+| 88103634 | A host that had been accepted as lost came back with a damaged log, and the group went on from the intact part in that log's old era. The order had given up the rest. |
+| 88104087 | A host that had been accepted as lost came back before an election, and took up its own log in the era that the others had begun with another. |
