@@ -4,7 +4,7 @@
 
 ## How it showed
 
-These are all the runs of the four rows of `scripts/acceptance` since the edge's fixes, unshortened, on 32-core virtual machines that ran nothing else.
+These are the runs of the four rows of `scripts/acceptance` since the edge's fixes, unshortened, on 32-core virtual machines that ran nothing else.
 "Waited" is how long their cores waited for real ones. Times are in ms, and about 20,000 clients lost their edge in each.
 
 | Row | Commit | Waited, s | Gap p99, max | Clients moved | Join p99 | Violations |
@@ -26,7 +26,15 @@ The P3 was a spectator that never got a turn. Every `burst-udp` run missed its a
 The last `burst-tls` run had 11 unplanned elections.
 
 Each row's three runs are of three commits. At the last two, every client was patient with a slow edge, which may have lengthened the cold gaps.
-Only players with a standby are now, and **that has not been run at this size.** It may bring back some of the needless moves.
+Only players with a standby are now, and **only `cold-tls` has been run so,** at e9a22610. It may bring back some of the needless moves.
+
+`cold-tls` was then run in turn, old and new, on one such machine. **Joins have become much slower,** and the gaps have not changed. By the table above, the
+change came after 7b76161d. We have not found which it was.
+
+| Commit | Waited, s | Longest gap | Join p99 | Violations |
+|---|---|---|---|---|
+| 523b1cd | 140; 8; 76 | 17,485; 2,768; 3,262 | 14,438; 2,669; 2,534 | 32,413; 1,765; 6,690. P8, P10 and P12, and in the first also P7 and P13 |
+| e9a22610 | 13; 5; 23 | 2,479; 3,354; 3,065 | **44,237; 49,050; 77,824** | 1,742; 5,235; 6,809. P8, P10, P12 and P13 |
 
 ## Cause
 
