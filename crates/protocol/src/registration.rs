@@ -26,9 +26,15 @@ pub struct Registration {
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     /// Whether the match ends at `start_timeout_s` if a seat is missing, instead of starting.
+    // It gives a league a result that names the no-shows, in place of a match with an empty seat: a
+    // rule, with no gain to measure. Off by default, since a casual match should start with whoever
+    // came. Turn it on for ranked play (journal/season.md).
     pub end_on_no_show: bool,
     /// The total time for which the match pauses to wait for one seat that has lost its connection
     /// or fallen silent. With 0 it never does.
+    // It saves a player's position while it reconnects: a rule, with no gain to measure. Off by
+    // default, since everyone then waits for one slow machine, and a loser can use it to delay the
+    // end. Turn it on for ranked play (journal/season.md, journal/endings.md).
     pub disconnect_pause_s: u32,
     /// How long the match goes on, pauses apart, for seats that play on after others have given an
     /// outcome. `docs/season.md` says how many must have.

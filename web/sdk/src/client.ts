@@ -33,6 +33,10 @@ export interface Options {
   /**
    * Whether to play every turn from the start instead of loading a snapshot. The default is false.
    */
+  // It gives the game every turn, and trusts no other player's snapshot. Off by default, since a
+  // late joiner must then play the whole match so far; neither the gain nor that cost was measured.
+  // Turn it on for a recorder, or in a game that cannot load snapshots
+  // (journal/forged-snapshots.md).
   fromSeed?: boolean;
   /**
    * Whether to keep a second, idle connection to another machine, so that a failover goes

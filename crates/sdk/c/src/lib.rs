@@ -55,14 +55,24 @@ pub struct IronfieldOptions {
     /// The text of the cluster's trust.pem. If it is null, the public authorities are trusted.
     pub trust_pem: *const c_char,
     /// If true, each turn is handed over as soon as it arrives, instead of at an even pace.
+    // It saves the buffer's delay, a mean of 4.6 ms at 20 ms of jitter and 28 ms at 80. Off by
+    // default, since 36,000 turns then stuttered 827 times instead of never, and 11,385 instead of
+    // 571. Turn it on in a game that paces turns itself, or in a bot (journal/jitter-buffer.md).
     pub no_jitter_buffer: bool,
     /// If true, the client plays every turn from the start instead of loading a snapshot.
+    // It gives the game every turn, and trusts no other player's snapshot. Off by default, since a
+    // late joiner must then play the whole match so far; neither the gain nor that cost was
+    // measured. Turn it on for a recorder, or in a game that cannot load snapshots
+    // (journal/forged-snapshots.md).
     pub from_seed: bool,
 }
 
 /// A flag for `ironfield_connect_with_flags`: keep no standby. A standby is a second, idle
 /// connection to another machine. Without it a failover takes about a second, and the client never
 /// returns to its first edge.
+// It saves a socket and a ping every 5 s. Off by default, since a silent edge then freezes the
+// player for 1.0 to 1.7 s instead of about 0.3 s, over UDP. Turn it on where sockets are scarce and
+// nobody watches, as in a crowd of bots (journal/standby.md).
 pub const IRONFIELD_NO_STANDBY: u32 = 1;
 
 /// # Safety

@@ -42,11 +42,18 @@ pub struct Config {
     /// pace. The default is true.
     pub jitter_buffer: bool,
     /// Whether to play every turn from the start instead of loading a snapshot.
+    // It gives the game every turn, and trusts no other player's snapshot. Off by default, since a
+    // late joiner must then play the whole match so far; neither the gain nor that cost was
+    // measured. Turn it on for a recorder, or in a game that cannot load snapshots
+    // (journal/forged-snapshots.md).
     pub from_seed: bool,
     /// Keep a second, idle connection to another machine, so that a failover goes unnoticed.
     /// Without it a failover takes about a second, and the client never returns to its first edge.
     pub standby: bool,
     /// Whether to keep a record for [`Session::next_trace`].
+    // It lets the load tester and the simulator check what a client saw. Off by default, since the
+    // record grows until it is read; its cost was not measured. Turn it on only in such a tool
+    // (journal/sdk-packages.md).
     #[cfg(feature = "test-hooks")]
     pub trace: bool,
 }

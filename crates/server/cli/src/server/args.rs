@@ -51,10 +51,15 @@ pub struct NodeArgs {
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub websocket: Option<SocketAddr>,
     /// Where to take clients over unencrypted TCP: on loopback only, unless --plaintext is given
+    // Off by default, since it lets anyone on the path read and forge turns. A full burst took
+    // about 3 cores fewer than over TLS (journal/tls.md). Turn it on for tests on one machine.
     #[arg(long, value_name = "ADDR", value_parser = address, help_heading = "Listening")]
     pub tcp: Option<SocketAddr>,
     /// Use no TLS between servers, for the API or for WebSockets. Anyone on the network can then
     /// read and forge that traffic
+    // Off by default, for that reason. It spares the certificates and the encryption between
+    // servers; that gain was not measured. Turn it on only for tests, or on a network that you
+    // trust wholly. journal/tls.md has what TLS costs for clients.
     #[arg(long, help_heading = "Listening")]
     pub plaintext: bool,
 
@@ -103,9 +108,15 @@ pub struct NodeArgs {
     pub upstream_batch_us: Option<u64>,
 
     /// Let catching up compete with live turns, in order to measure what that costs
+    // Off by default, since a failure should cost only those whom it hit. Over TLS it brought
+    // reconnecting clients back 270 ms sooner, but delayed everyone else's commands from 144 to 240
+    // ms; over TCP it changed nothing. Turn it on only to measure (journal/burst.md).
     #[arg(long, help_heading = "Testing")]
     pub no_budgets: bool,
     /// Take commands that inject faults on this Unix socket
+    // Off by default, since whoever can write to the socket can make the node lose data. It lets a
+    // test cut links and power, and gains a running cluster nothing. Turn it on only in tests; the
+    // production build lacks it (journal/build.md).
     #[cfg_attr(
         feature = "fault-switches",
         arg(long, value_name = "PATH", help_heading = "Testing")
@@ -128,6 +139,9 @@ pub struct ReplicaArgs {
     #[arg(long, value_name = "PLACE", help_heading = "Storage")]
     pub archive: Option<String>,
     /// Delete archived matches after this long [default: never]
+    // Off by default, since a deleted replay cannot be had back. It bounds the archive's size; the
+    // saving was not measured. Turn it on when you know how long your league needs its replays.
+    // journal/archive-repair.md says how expiry guards against a wrong clock.
     #[arg(long, value_name = "DAYS", value_parser = days, help_heading = "Storage")]
     pub retention_days: Option<Duration>,
     /// The host takes no new matches while its disk has less free space than this
@@ -163,9 +177,18 @@ pub struct ReplicaArgs {
     #[arg(long, value_parser = value_parser!(u64).range(..=100_000), help_heading = "Tuning")]
     pub sync_batch_us: Option<u64>,
     /// Have every snapshot uploaded, and not only those that a joiner needs
+    // It cut a join's p99 from 108 to 67 ms on loopback; the gain on a home connection was not
+    // measured. Off by default, since most matches are never watched, and by arithmetic the uploads
+    // would be four fifths of what players send. Turn it on if most of your matches are watched
+    // (journal/snapshots.md).
     #[arg(long, help_heading = "Tuning")]
     pub periodic_uploads: bool,
     /// Hold replicas, but lead new matches only if no other host can: for a small or distant host
+    // It keeps a weak host's delay out of most matches' turns; that gain was not measured, and no
+    // journal entry weighs it. Off by default, since the other hosts must then lead this one's
+    // share. Turn it on for a host that is smaller or farther away than its peers.
+    // journal/bug-an-unreachable-api-stopped-creates.md has the case in which a host does this by
+    // itself.
     #[arg(long, help_heading = "Tuning")]
     pub avoid_leading: bool,
 }
