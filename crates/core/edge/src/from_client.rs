@@ -219,7 +219,7 @@ impl Edge {
         if player.outcome.is_none() {
             player.outcome = Some(outcome.into());
             let seat = player.seat;
-            if let Some(route) = route {
+            if let Some(route) = route.filter(|_| !player.unsaved.is_held()) {
                 self.upstream(route).send(&ToHost::Outcome { feed: route.id, seat, outcome });
             }
         }

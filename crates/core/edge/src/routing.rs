@@ -159,9 +159,6 @@ impl Edge {
             epoch,
             generation,
         });
-        if let Some(outcome) = &player.outcome {
-            upstream.send(&ToHost::Outcome { feed: route.id, seat, outcome });
-        }
         player.unsaved.rewind();
         self.release_held_actions(conn);
     }
@@ -174,11 +171,16 @@ impl Edge {
         let (Some(player), Some(route)) = (client.role.player(), feed.route()) else { return };
         let upstream =
             self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection");
-        if !(player.unsaved.has_burst() && upstream.is_crowded()) {
-            let seat = player.seat;
-            player.unsaved.release(feed.seen(seat), |action| {
-                upstream.send(&ToHost::Act { feed: route.id, seat, action });
-            });
+        if !player.unsaved.is_held() || player.unsaved.has_burst() && upstream.is_crowded() {
+            return;
+        }
+        let (seat, seen, feed) = (player.seat, feed.seen(player.seat), route.id);
+        player.unsaved.release(seen, |action| upstream.send(&ToHost::Act { feed, seat, action }));
+        if let Some(outcome) = &player.outcome {
+            upstream.send(&ToHost::Outcome { feed, seat, outcome });
+        }
+        for action in player.unsaved.goodbyes() {
+            upstream.send(&ToHost::Act { feed, seat, action });
         }
     }
 

@@ -180,7 +180,7 @@ impl Unsaved {
         self.held_from.is_some()
     }
 
-    /// Passes what was held back to `send`, with the inputs in their order and `Leave` last. Reports
+    /// Passes what was held back to `send`, up to the goodbyes, with the inputs in their order. Reports
     /// come before inputs, so that no input is saved ahead of a report before it.
     pub fn release(&mut self, seen: FeedProgress, mut send: impl FnMut(Action)) {
         let Some(sent) = self.held_from.take() else { return };
@@ -200,10 +200,16 @@ impl Unsaved {
             payloads = rest;
             send(Action::Input { seq, payload });
         }
-        let pause = self.pause.map(|(wants_pause, _)| Action::WantPause(wants_pause));
-        let last =
-            [pause, self.finish.then_some(Action::Finish), self.leave.then_some(Action::Leave)];
-        last.into_iter().flatten().for_each(send);
+        if let Some((wants_pause, _)) = self.pause {
+            send(Action::WantPause(wants_pause));
+        }
+    }
+
+    /// The player's `Finish` and `Leave`, which follow all that was released, and its outcome.
+    pub fn goodbyes(&self) -> impl Iterator<Item = Action<'static>> {
+        [self.finish.then_some(Action::Finish), self.leave.then_some(Action::Leave)]
+            .into_iter()
+            .flatten()
     }
 }
 

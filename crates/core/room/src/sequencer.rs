@@ -229,14 +229,20 @@ impl Sequencer {
     /// its story.
     pub fn report_outcome(&mut self, seat: Seat, outcome: &[u8]) {
         let state = &self.record.state;
-        if (self.lifecycle.attached() - state.left).contains(seat)
-            && state.phase != Phase::Ended
-            && outcome.len() <= OUTCOME_BYTES_MAX
-            && !state.results.outcomes.contains_key(&seat)
+        if !(self.lifecycle.attached() - state.left).contains(seat)
+            || state.phase == Phase::Ended
+            || outcome.len() > OUTCOME_BYTES_MAX
         {
-            self.record.league_note(LeagueNote::Outcome(seat, Outcome(outcome.to_vec())));
-            self.lifecycle.hear_out(seat, self.inputs.last_waiting(seat));
+            return;
         }
+        let last_input = self.inputs.last_waiting(seat);
+        if state.results.outcomes.contains_key(&seat) {
+            return self.lifecycle.repeated_outcome(seat, last_input);
+        }
+        self.record.league_note(LeagueNote::Outcome(seat, Outcome(outcome.to_vec())));
+        self.lifecycle.outcome(seat, last_input);
+        // The next record may be written before the next tick, and must hold both or neither.
+        self.lifecycle.save_attendance(&mut self.record);
     }
 
     fn vouch(&mut self, seat: Seat, claim: SnapshotClaim) {

@@ -31,6 +31,8 @@ pub(crate) struct Attendance {
     pub finished: SeatSet,
     /// The seats that have asked to leave, and have no input still waiting for a turn.
     pub leaving: SeatSet,
+    /// The seats whose outcome was saved ahead of earlier inputs, which are not yet in a turn.
+    pub owing_inputs: SeatSet,
 }
 
 /// Everything that the rules need to know about a match's past.

@@ -305,6 +305,23 @@ fn a_players_first_outcome_goes_to_every_leader_ahead_of_its_finish() {
     }
 }
 
+#[test]
+fn an_outcome_follows_the_inputs_before_it_to_a_new_leader() {
+    let mut rig = Rig::new();
+    let client = rig.player(0, 0);
+    rig.acts(client, Action::Input { seq: 1, payload: b"input" });
+    rig.says(client, &ClientMessage::Outcome(b"0 won"));
+    rig.play(30);
+    rig.elect(1);
+    rig.wait_ms(20);
+    let said = rig.hosts[1].received().into_iter().filter_map(|message| match message {
+        ToHost::Outcome { outcome, .. } => Some(outcome),
+        ToHost::Act { action: Action::Input { payload, .. }, .. } => Some(payload),
+        _ => None,
+    });
+    assert_eq!(said.collect::<Vec<_>>(), [b"input", b"0 won"]);
+}
+
 /// An edge of cell 9 with a spectator of the usual match, which is in cell 0.
 fn foreign_edge() -> (Rig, usize) {
     let mut rig = Rig::with(Settings { cell: CellId(9), ..Settings::default() });

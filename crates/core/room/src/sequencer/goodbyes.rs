@@ -1,7 +1,8 @@
 //! Holds back a seat's `Finish` or `Leave` until the inputs that it sent before are in a turn.
 //!
 //! Neither is saved before those inputs are, or a failover could keep the request and lose the
-//! inputs. A new connection sends all of them again.
+//! inputs. A new connection sends all of them again. An outcome is saved at once, and with it the fact
+//! that its seat owes inputs.
 
 use crate::SEATS;
 use crate::state::{Attendance, MatchState};
@@ -42,7 +43,9 @@ impl Goodbyes {
     /// have inputs waiting.
     pub fn release(&mut self, sending: SeatSet, state: &MatchState, attendance: &mut Attendance) {
         let waits = |seat: &Seat| state.last_seq[seat.index()] < self.last_input[seat.index()];
-        self.unheard = (self.unheard & sending).iter().filter(waits).collect();
+        let heard = self.unheard - (self.unheard & sending).iter().filter(waits).collect();
+        self.unheard = self.unheard - heard;
+        attendance.owing_inputs = attendance.owing_inputs - heard;
         attendance.finished = attendance.finished | (self.finishing - self.unheard);
         self.finishing = self.finishing & self.unheard;
         attendance.leaving = attendance.leaving | (self.leaving - sending);

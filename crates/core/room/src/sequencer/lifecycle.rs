@@ -147,8 +147,23 @@ impl Lifecycle {
         }
     }
 
+    /// Takes a seat's first outcome, which came after its inputs up to `last_input`.
+    pub fn outcome(&mut self, seat: Seat, last_input: Option<InputSeq>) {
+        if last_input.is_some() {
+            self.attendance.owing_inputs.insert(seat);
+        }
+        self.hear_out(seat, last_input);
+    }
+
+    /// Takes an outcome that was sent again, after the inputs that its seat still wants.
+    pub fn repeated_outcome(&mut self, seat: Seat, last_input: Option<InputSeq>) {
+        if self.attendance.owing_inputs.contains(seat) {
+            self.hear_out(seat, last_input);
+        }
+    }
+
     /// Keeps a seat from being done until its inputs up to `last_input` are in a turn.
-    pub fn hear_out(&mut self, seat: Seat, last_input: Option<InputSeq>) {
+    fn hear_out(&mut self, seat: Seat, last_input: Option<InputSeq>) {
         self.goodbyes.hear_out(seat, last_input);
         self.next_review = Time::ZERO;
     }
@@ -162,6 +177,7 @@ impl Lifecycle {
         self.goodbyes.forget(seat);
         self.attendance.want_pause.remove(seat);
         self.attendance.finished.remove(seat);
+        self.attendance.owing_inputs.remove(seat);
         if !state.playing.contains(seat) {
             self.attendance.ready.remove(seat);
         }
@@ -252,14 +268,15 @@ impl Lifecycle {
 
     /// The seats that have been in play, and have said that the game is over.
     fn done(&self, state: &MatchState) -> SeatSet {
-        (self.attendance.finished & state.played)
-            | (state.seats_with_outcomes() - self.goodbyes.unheard)
+        let unheard = self.goodbyes.unheard | (self.attendance.owing_inputs & state.playing);
+        (self.attendance.finished & state.played) | (state.seats_with_outcomes() - unheard)
     }
 
     /// The seats that are done or have left, or will be so once their inputs are in a turn.
     fn out(&self, state: &MatchState) -> SeatSet {
         let going = SeatSet(u8::MAX) - self.staying(state);
-        self.done(state) | (self.goodbyes.unheard & state.played) | going
+        let finishing = (self.attendance.finished | self.goodbyes.unheard) & state.played;
+        finishing | state.seats_with_outcomes() | going
     }
 
     /// Whether nobody would play on after a pause, which need then hold up their last inputs no

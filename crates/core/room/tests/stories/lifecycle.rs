@@ -159,6 +159,32 @@ fn neither_a_finish_nor_an_outcome_overtakes_the_inputs_before_it() {
 }
 
 #[test]
+fn a_saved_outcome_waits_for_the_inputs_before_it_to_be_sent_again() {
+    for (fails_over, resent) in [(true, 8), (false, 8), (true, 0)] {
+        let mut table = prompt(MatchSpec { seat_bytes_per_s: 1024, ..spec(2) });
+        let say = |table: &mut Table, inputs| {
+            (1..=inputs).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+            table.say_outcome(1, b"0 won");
+        };
+        table.finish_with(0, b"0 won");
+        say(&mut table, 8);
+        table.run(1);
+        let saved = table.inputs().len();
+        if fails_over {
+            table.fail_over();
+            table.run(10);
+        }
+        table.seat_everyone();
+        table.run(1);
+        // A player that has restarted has no inputs to send again.
+        say(&mut table, resent);
+        table.run(if resent == 0 { 2 } else { 80 });
+        assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+        assert_eq!(table.inputs().len(), saved.max(resent as usize));
+    }
+}
+
+#[test]
 fn no_seat_shuts_its_rival_out_and_plays_on_by_taking_back_its_finish() {
     let mut table = prompt(spec(2));
     table.vanish(0);
