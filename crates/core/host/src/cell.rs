@@ -412,7 +412,7 @@ impl Cell {
 
     pub fn views(&self, now: Time) -> Vec<HostView> {
         let view = |(id, peer): (NodeId, &Peer)| {
-            let Status { rooms_led, rooms_held, groups_recovering, .. } = peer.status;
+            let Status { rooms_led, rooms_held, groups_recovering, out_of_room, .. } = peer.status;
             let health = match self.health(now, id) {
                 Health::Up if !self.can_lead(now, id) => Health::Degraded,
                 health => health,
@@ -424,6 +424,7 @@ impl Cell {
             HostView {
                 id,
                 deaf,
+                out_of_room,
                 health,
                 heard,
                 lost,

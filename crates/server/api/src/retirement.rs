@@ -13,7 +13,7 @@ use crate::{Error, Node, Result, archive};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, GroupView, Reply, Role};
 use ironfield_protocol::{CellId, NodeInfo};
-use ironfield_server_membership::{CellRecord, Draft, Stage};
+use ironfield_server_membership::{Bequest, CellRecord, Draft, Stage};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 
@@ -56,9 +56,12 @@ pub async fn close(node: &Node, as_of: u64) -> Result<()> {
     confirm_empty(node, &draft.record).await?;
     // A create that was under way may have finished since its host was asked.
     move_to(&mut draft, Stage::Sealed).await?;
-    let sharers = async { find_sharers(node, confirm_empty(node, &draft.record).await?).await };
-    match sharers.await {
-        Ok(sharers) => move_to(&mut draft, Stage::Empty { sharers }).await,
+    let empty = async {
+        let bequests = confirm_empty(node, &draft.record).await?;
+        Ok(Stage::Empty { sharers: find_sharers(node, bequests.clone()).await?, bequests })
+    };
+    match empty.await {
+        Ok(empty) => move_to(&mut draft, empty).await,
         Err(why) => move_to(&mut draft, Stage::Closed).await.and(Err(why)),
     }
 }
@@ -111,15 +114,6 @@ async fn find_sharers(node: &Node, bequests: Vec<Bequest>) -> Result<Vec<CellId>
         )),
         _ => Ok(sharers),
     }
-}
-
-/// What an heir must be able to take over from one host.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Bequest {
-    /// The host has left this in its archive, if its cell is sealed.
-    token: u64,
-    /// How long it keeps replays.
-    retention_s: u64,
 }
 
 fn retention_s(node: &Node) -> Result<u64> {
@@ -209,7 +203,7 @@ pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool, as_of: u64) -
         return Err(nothing_changed(format_args!("cell {cell} is already retired")));
     }
     if !accepts_loss {
-        ensure_nothing_is_lost(node, cell, &draft.record.stage)?;
+        ensure_nothing_is_lost(node, cell, &draft.record.stage).await?;
     }
     (draft.record.retired, draft.record.heir) = (true, Some(node.info.cell));
     draft.record.contacts.clear();
@@ -218,8 +212,8 @@ pub async fn retire(node: &Node, cell: CellId, accepts_loss: bool, as_of: u64) -
     Ok(())
 }
 
-fn ensure_nothing_is_lost(node: &Node, cell: CellId, stage: &Stage) -> Result<()> {
-    let Stage::Empty { sharers } = stage else {
+async fn ensure_nothing_is_lost(node: &Node, cell: CellId, stage: &Stage) -> Result<()> {
+    let Stage::Empty { sharers, bequests } = stage else {
         return Err(nothing_changed(format_args!(
             "cell {cell} may hold matches that are not archived; start it, and run `close-cell` \
              until that succeeds. If its disks are gone, say `--accept-loss`"
@@ -234,5 +228,16 @@ fn ensure_nothing_is_lost(node: &Node, cell: CellId, stage: &Stage) -> Result<()
             node.info.cell
         )));
     }
-    Ok(())
+    // This cell may have moved its archive or changed its retention since.
+    let question = CouldInherit { cell, bequests: bequests.clone(), is_forwarded: false };
+    let why = match question.handle(node).await {
+        Ok(true) => return Ok(()),
+        Ok(false) => "it no longer has that archive, or now keeps replays less long".into(),
+        Err(why) => format!("one of its hosts cannot say what it keeps: {why}"),
+    };
+    Err(nothing_changed(format_args!(
+        "cell {} cannot take over the archive of cell {cell}, since {why}; mend that, or say \
+         `--accept-loss`",
+        node.info.cell
+    )))
 }

@@ -3,6 +3,7 @@
 use crate::layout::{self, FEED, Partition, REPLAYS};
 use crate::{Blob, Lookup, Name};
 use ironfield_protocol::{CellId, NodeId};
+use ironfield_server_storage::is_shortage;
 use object_store::local::LocalFileSystem;
 use std::fs::{self, DirEntry, File};
 use std::io::{self, Read, Write};
@@ -242,9 +243,4 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 fn is_missing(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
-}
-
-/// Whether the process is out of memory or descriptors, which says nothing about any file.
-fn is_shortage(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(libc::ENOMEM | libc::ENFILE | libc::EMFILE))
 }

@@ -37,7 +37,16 @@ pub enum Stage {
     Sealed,
     /// It is sealed, and every host has said that it holds no match. `sharers` are the cells that
     /// use the very same archive, and keep replays at least as long.
-    Empty { sharers: Vec<CellId> },
+    Empty { sharers: Vec<CellId>, bequests: Vec<Bequest> },
+}
+
+/// What an heir must be able to take over from one host.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bequest {
+    /// The host has left this in its archive, if its cell is sealed.
+    pub token: u64,
+    /// How long it keeps replays.
+    pub retention_s: u64,
 }
 
 impl CellRecord {

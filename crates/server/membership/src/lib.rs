@@ -36,7 +36,7 @@ mod versions;
 mod view;
 
 pub use admission::Rejection;
-pub use cells::{CellRecord, Stage};
+pub use cells::{Bequest, CellRecord, Stage};
 pub use entry::{Entry, RunId};
 pub use etcd::Etcd;
 pub use liveness::{Liveness, Member, Status};

@@ -260,6 +260,11 @@ pub(crate) fn random() -> io::Result<u64> {
     getrandom::u64().map_err(|error| io::Error::other(error.to_string()))
 }
 
+/// Whether the process is out of memory or descriptors, which says nothing about any file.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.raw_os_error(), Some(libc::ENOMEM | libc::ENFILE | libc::EMFILE))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

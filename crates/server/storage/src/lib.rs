@@ -20,6 +20,6 @@ pub mod wal;
 
 pub use blob::{Blob, BlobReader, BlobWriter};
 pub use data_dir::{DataDir, OpenError};
-pub use disk::{Disk, Switches};
+pub use disk::{Disk, Switches, is_shortage};
 pub use format_file::check_format;
 pub use owner::check_owner;

@@ -192,6 +192,8 @@ pub struct HostView {
     pub health: Health,
     /// Whether the host's messages arrive although it does not get those of the reporting host.
     pub deaf: bool,
+    /// Whether its disk is so full that a group which depends on it closes no turns.
+    pub out_of_room: bool,
     /// Whether its status messages are arriving. A host that was given up may still be heard.
     pub heard: bool,
     /// Whether an operator has accepted the loss of its disk.

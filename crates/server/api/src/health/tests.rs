@@ -16,6 +16,7 @@ fn sound_cell() -> Evidence {
         health: Health::Up,
         heard: true,
         deaf: false,
+        out_of_room: false,
         lost: false,
         has_run: true,
         vacated: false,
@@ -213,6 +214,21 @@ fn a_node_is_not_drained_if_the_others_may_not_keep_a_majority_or_hold_the_seats
         }
     });
     assert!(blind.contains("majority"));
+}
+
+#[test]
+fn a_host_is_not_drained_if_the_two_that_stay_could_save_no_turn() {
+    let changes: [fn(&mut Evidence); 3] = [
+        |cell| core(cell, 3).hosts[2].out_of_room = true,
+        |cell| core(cell, 2).hosts[2].heard = false,
+        |cell| core(cell, 3).hosts[1].heard = false,
+    ];
+    for change in changes {
+        let mut cell = sound_cell();
+        change(&mut cell);
+        assert!(objection(&cell, HOSTS[0]).is_some_and(|why| why.contains("majority")));
+        assert_eq!(objection(&cell, HOSTS[2]), None, "the sick host itself may go");
+    }
 }
 
 #[test]

@@ -116,3 +116,17 @@ fn a_cell_that_keeps_replays_less_long_expires_anothers_only_if_loss_is_accepted
     lab.run_ok(11, "admin retire-cell 2 --accept-loss");
     until("the replay has expired", || (!replay.exists()).then_some(()));
 }
+
+#[test]
+fn an_heir_that_has_changed_since_the_cell_was_closed_is_refused() {
+    let (mut lab, _etcd) = two_cells("--archive archive");
+    close_and_stop(&mut lab);
+    lab.kill(13);
+    lab.server(13).arguments.push("--retention-days=30".into());
+    lab.start(13);
+    until("the order is refused for the retention", || {
+        let output = lab.run(11, "admin retire-cell 2");
+        assert!(!output.status.success(), "the cell was retired");
+        text(&output).contains("less long").then_some(())
+    });
+}

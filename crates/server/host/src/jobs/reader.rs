@@ -7,14 +7,14 @@ use crate::mailbox::{Mailbox, Message};
 use crossbeam_channel::Sender;
 use ironfield_core_host::{Block, SegmentFile, SegmentId, SegmentNumber};
 use ironfield_protocol::MatchId;
+use ironfield_server_storage::is_shortage;
 use ironfield_server_storage::segment::{self, SegmentError, Segments};
 use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, thread};
 
-/// How often a read is tried after an I/O error. A process that is out of descriptors for a moment
-/// must not take the segment for damaged.
-const OPEN_TRIES: u32 = 5;
+/// How often a read is tried after an I/O error, before its segment is taken for damaged.
+const READ_TRIES: u32 = 5;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// Opening a file and reading its index cost about as much as reading this many bytes of turns.
@@ -46,20 +46,27 @@ pub fn spawn(
     Ok(sender)
 }
 
+/// Runs `read`, and tries again after an I/O error. A shortage says nothing about the file, and is
+/// waited out: a host that gave up would tell its peers that it has lost the segment.
+fn retry<T>(read: impl Fn() -> Result<T, SegmentError>) -> Result<T, SegmentError> {
+    let mut tries = 1;
+    loop {
+        match read() {
+            Err(SegmentError::Io(error)) if is_shortage(&error) => {}
+            Err(SegmentError::Io(_)) if tries < READ_TRIES => tries += 1,
+            outcome => return outcome,
+        }
+        thread::sleep(RETRY_AFTER);
+    }
+}
+
 impl Reader {
-    /// Runs `read`, and tries again after an I/O error, which says nothing about the file. If this
-    /// build cannot read the file's format, it stops the host.
+    /// Runs `read` with retries. If this build cannot read the file's format, it stops the host.
     fn with_retries<T>(
         &self,
         read: impl Fn() -> Result<T, SegmentError>,
     ) -> Result<T, SegmentError> {
-        let mut outcome = self.watch.during(&read);
-        for _ in 1..OPEN_TRIES {
-            if let Err(SegmentError::Io(_)) = outcome {
-                thread::sleep(RETRY_AFTER);
-                outcome = self.watch.during(&read);
-            }
-        }
+        let outcome = self.watch.during(|| retry(read));
         if let Err(SegmentError::Unreadable(unreadable)) = &outcome {
             self.mailbox.post(Message::Unreadable(unreadable.clone()));
         }
@@ -109,5 +116,25 @@ impl Reader {
         let bytes = self.with_retries(|| self.segments.read_remains(on_disk(id))).ok()?;
         self.budget.spend(READ_OVERHEAD + bytes.len());
         Some(SegmentFile { is_damaged: segment::verify(on_disk(id), &bytes).is_err(), bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    #[test]
+    fn a_shortage_of_descriptors_or_memory_is_not_taken_for_a_lost_segment() {
+        let is_read_after = |errno| {
+            let tries = Cell::new(0);
+            let read = || match tries.replace(tries.get() + 1) {
+                ..=READ_TRIES => Err(io::Error::from_raw_os_error(errno).into()),
+                _ => Ok(()),
+            };
+            retry(read).is_ok()
+        };
+        assert!([libc::EMFILE, libc::ENFILE, libc::ENOMEM].into_iter().all(is_read_after));
+        assert!(!is_read_after(libc::EIO));
     }
 }
