@@ -3,7 +3,7 @@
 //! These are kept apart from [`MatchSpec`] because every client is sent the spec, and a client that
 //! is already shipped cannot read a spec with more fields. Only servers see what is here.
 
-use crate::MatchSpec;
+use crate::{MatchSpec, SeatSet};
 use serde::{Deserialize, Serialize};
 
 /// The longest id of a player, in bytes of UTF-8.
@@ -19,6 +19,8 @@ pub struct Registration {
     pub players: Vec<String>,
     /// How the match treats players who are not there.
     pub policy: Policy,
+    /// The seats that an official removed from the match whose replay this one goes on from.
+    pub removed: SeatSet,
 }
 
 /// How a match treats players who do not come, do not stay or do not finish.

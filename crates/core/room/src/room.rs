@@ -90,6 +90,7 @@ impl Room {
         self.state.results.players = seats.zip(registration.players).collect();
         self.state.results.created_unix_s = created_unix_s;
         self.state.policy = registration.policy;
+        self.state.officials.removed = registration.removed;
     }
 
     /// Adds the next turn of a recorded log. On an error nothing changes.
@@ -144,6 +145,8 @@ impl Room {
     pub fn finish_loading(&mut self) {
         if self.state.phase == Phase::Loading {
             self.state.phase = Phase::Waiting;
+            // The others were removed after the last turn that is kept.
+            self.state.officials.removed = self.state.officials.removed & self.state.left;
         }
     }
 

@@ -36,8 +36,11 @@ impl Node {
             )));
         }
         let lifetime = passes::lifetime(request.ticket_ttl_s)?;
-        let registration =
-            Registration { players: request.players.clone(), policy: request.policy };
+        let registration = Registration {
+            players: request.players.clone(),
+            policy: request.policy,
+            removed: log.as_ref().map(|log| log.removed).unwrap_or_default(),
+        };
         registration.check(&request.spec).map_err(Error::bad_request)?;
         let key =
             key.map(|key| (Digest::of(key), fingerprint(&request, &registration, seed, &log)));

@@ -10,7 +10,7 @@ use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::replay::stream::{self, StreamError, Turns};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Header, MATCH_BYTES_MAX, ReplayError};
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{TurnNumber, frame};
+use ironfield_protocol::{SeatResult, SeatSet, TurnNumber, frame};
 use ironfield_server_archive::Blob;
 
 /// A frame's length takes at most this many bytes.
@@ -23,6 +23,8 @@ pub struct Recorded {
     /// The last turns. The chain hash of the final one covers all earlier turns, so this identifies
     /// the whole recording.
     pub last_piece: Bytes,
+    /// The seats that an official removed, if the replay has a result to say so.
+    pub removed: SeatSet,
 }
 
 /// A run of framed turns that is small enough for one call to the core.
@@ -35,8 +37,15 @@ pub struct Piece {
 
 /// The ids of the players in a replay whose checksum is right: none, unless every seat has one.
 pub fn players_in(file: &Blob) -> Result<Vec<String>> {
-    let result = stream::result(file.reader(), file.size()).map_err(refused)?.unwrap_or_default();
-    Ok(result.seats.into_iter().map(|seat| seat.player).collect::<Option<_>>().unwrap_or_default())
+    Ok(seats_in(file)?
+        .into_iter()
+        .map(|seat| seat.player)
+        .collect::<Option<_>>()
+        .unwrap_or_default())
+}
+
+fn seats_in(file: &Blob) -> Result<Vec<SeatResult>> {
+    Ok(stream::result(file.reader(), file.size()).map_err(refused)?.unwrap_or_default().seats)
 }
 
 impl Recorded {
@@ -62,8 +71,14 @@ impl Recorded {
                 format!("a match holds {most} MiB of turns at most; ask for fewer `turns`");
             return Err(Error::new(ProblemCode::TooLarge, message));
         }
-        let recorded =
-            last.map(|last| Recorded { file: file.clone(), turns: count, last_piece: last.turns });
+        let seats = SeatSet::all(pieces.turns.header().spec.seats).iter().zip(seats_in(file)?);
+        let removed = seats.filter(|(_, result)| result.removed).map(|(seat, _)| seat).collect();
+        let recorded = last.map(|last| Recorded {
+            file: file.clone(),
+            turns: count,
+            last_piece: last.turns,
+            removed,
+        });
         Ok((pieces.turns.header().clone(), recorded))
     }
 

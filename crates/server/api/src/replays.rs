@@ -17,6 +17,9 @@ use std::time::{Duration, Instant};
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
+/// How long the archive alone is asked for a replay. A silent bucket takes far longer to fail.
+const STORE_HEAD_START: Duration = Duration::from_secs(3);
+
 /// A replay file that is ready to be sent. Reading it may block.
 pub struct ReplayFile {
     pub reader: Box<dyn Read + Send>,
@@ -88,8 +91,17 @@ impl Transfer for Download {
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
         let name = Name::Replay(self.0);
-        if let Ok(Lookup::Found(file)) = node.host()?.archive.store().get(name).await {
-            return Ok(Some(file));
+        let from_replicas_instead = async {
+            tokio::time::sleep(STORE_HEAD_START).await;
+            from_replicas(node, self.0).await
+        };
+        tokio::select! {
+            stored = node.host()?.archive.store().get(name) => {
+                if let Ok(Lookup::Found(file)) = stored {
+                    return Ok(Some(file));
+                }
+            }
+            Ok(file) = from_replicas_instead => return Ok(file),
         }
         let deadline = Instant::now() + FAILOVER_TIMEOUT;
         loop {

@@ -447,6 +447,8 @@ impl Lifecycle {
             }
         }
         self.delay_joining(now, spec, gone & playing);
+        // Its game may come back with everything still to load.
+        self.attendance.ready = self.attendance.ready - (gone & playing);
         (gone & playing).iter().for_each(|seat| record.event(Event::Dropped { seat }));
         leaving.iter().for_each(|seat| record.event(Event::Left { seat }));
     }

@@ -231,6 +231,10 @@ impl Trial {
         }
         next_seq[usize::from(seat)] = Some(table.sequencer.attach(table.now, Seat(seat)));
         self.report(seat, self.race.hash());
+        // The protocol has a client say so again on each connection.
+        if seat == RIVAL || self.is_cheat_ready {
+            self.table.act(seat, Action::Ready);
+        }
     }
 
     fn report(&mut self, seat: u8, hash: StateHash) {

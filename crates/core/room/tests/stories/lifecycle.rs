@@ -61,6 +61,22 @@ fn an_absent_seat_lags_is_dropped_and_rejoins() {
 }
 
 #[test]
+fn a_dropped_seat_joins_only_once_its_new_connection_is_ready() {
+    let mut table = prompt(MatchSpec { drop_after_s: 10, ..spec(2) });
+    table.vanish(1);
+    table.run(105);
+    table.fail_over();
+    table.join(0);
+    table.sequencer.attach(table.now, Seat(1));
+    table.run(50);
+    let joined = Event::Joined { seat: Seat(1) };
+    assert!(!story(&table).contains(&joined), "it is still loading");
+    table.act(1, Action::Ready);
+    table.run(1);
+    assert!(story(&table).contains(&joined));
+}
+
+#[test]
 fn a_failover_shows_in_no_turn() {
     let mut table = prompt(MatchSpec { drop_after_s: 1, abandon_after_s: 1, ..spec(3) });
     table.run(100);

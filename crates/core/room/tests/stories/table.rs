@@ -89,7 +89,7 @@ impl Table {
     pub fn registered(spec: MatchSpec, policy: Policy) -> Table {
         let players = (0..spec.seats).map(|seat| format!("player {seat}")).collect();
         let mut room = Room::new(spec, false);
-        room.register(Registration { players, policy }, Some(EPOCH_S));
+        room.register(Registration { players, policy, ..Registration::default() }, Some(EPOCH_S));
         Table::around(room, UploadPolicy::OnDemand)
     }
 

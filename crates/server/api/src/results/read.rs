@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 /// A page ends with the batch that takes it past this many events.
 const PAGE_EVENTS: usize = 500;
-/// A page that has events also ends with the stream that takes it past this time.
+/// A page that has events also ends with the batch that takes it past this time.
 const PAGE_TIME: Duration = Duration::from_secs(15);
 const BATCHES_PER_STREAM: usize = 64;
 
@@ -53,7 +53,7 @@ impl Rpc for ReadResults {
 
     async fn handle(self, node: &Node) -> Result<Bytes> {
         let _slot = node.limits.take(Resource::Survey).await?;
-        let began = Instant::now();
+        let deadline = Instant::now() + PAGE_TIME;
         let (ReadResults { cell, mut cursor }, own) = (self, node.info.cell);
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.
         let cells = if cell == own { [vec![own], node.inherited()].concat() } else { vec![cell] };
@@ -76,9 +76,6 @@ impl Rpc for ReadResults {
         }
         let mut events = Vec::new();
         for ((stream, cell), numbers) in listed {
-            if !events.is_empty() && began.elapsed() >= PAGE_TIME {
-                break;
-            }
             let fetch = |number, date| async move {
                 let name = match cell == own {
                     true => Name::Batch { stream, number },
@@ -87,7 +84,7 @@ impl Rpc for ReadResults {
                 archive.find_batch(node, name, date).await.map_err(failed)
             };
             let next = cursor.entry(stream).or_default();
-            held_up = held_up.and(read_stream(fetch, numbers, next, &mut events).await);
+            held_up = held_up.and(read_stream(fetch, numbers, next, &mut events, deadline).await);
         }
         // An empty page would tell the caller that it has caught up.
         if events.is_empty() {
@@ -139,9 +136,13 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
     listed: BTreeSet<u64>,
     next: &mut u64,
     events: &mut Vec<FeedEvent>,
+    deadline: Instant,
 ) -> Result<()> {
     let mut unread: BTreeMap<_, _> = listed.into_iter().map(|number| (number, None)).collect();
-    while let Some((number, date)) = unread.pop_first().filter(|_| events.len() < PAGE_EVENTS) {
+    while events.len() < PAGE_EVENTS
+        && (events.is_empty() || Instant::now() < deadline)
+        && let Some((number, date)) = unread.pop_first()
+    {
         if let Some(batch) = fetch(number, date).await? {
             if let Some(skipped) = batch.previous.filter(|&one| (*next..number).contains(&one)) {
                 unread.extend([(skipped, Some(batch.previous_unix_s)), (number, date)]);
@@ -180,6 +181,10 @@ mod tests {
 
     /// Batches 0, 2 and 3 were stored, and the write of 1 failed. Only 0 and 3 were listed.
     async fn read(two: Option<Result<Option<Batch>>>) -> (u64, Vec<String>) {
+        read_within(Duration::from_secs(3600), two).await
+    }
+
+    async fn read_within(time: Duration, two: Option<Result<Option<Batch>>>) -> (u64, Vec<String>) {
         let two = &two;
         let fetch = |number: u64, _| async move {
             let previous = match (number, two) {
@@ -194,12 +199,17 @@ mod tests {
             Ok(Some(Batch { name: None, previous, previous_unix_s: 0, events }))
         };
         let (mut next, mut events) = (0, Vec::new());
-        read_stream(fetch, [0, 3].into(), &mut next, &mut events).await.ok();
+        read_stream(fetch, [0, 3].into(), &mut next, &mut events, Instant::now() + time).await.ok();
         let label = |event| match event {
             FeedEvent::Divergence { label, .. } => label,
             FeedEvent::Result { .. } => unreachable!(),
         };
         (next, events.into_iter().map(label).collect())
+    }
+
+    #[tokio::test]
+    async fn a_page_that_is_out_of_time_ends_with_its_first_events() {
+        assert_eq!(read_within(Duration::ZERO, None).await, (1, vec!["0".into()]));
     }
 
     #[tokio::test]

@@ -266,3 +266,26 @@ fn a_removed_player_is_out_for_good_and_bad_orders_are_refused_in_words() {
     let first_player = status.result.unwrap().seats.remove(0).player;
     assert_eq!((first_player.as_deref(), status.policy.disconnect_pause_s), (Some("ann"), 9));
 }
+
+#[test]
+fn a_seat_that_was_removed_is_no_no_show_in_a_match_that_goes_on_from_the_replay() {
+    let lab = Lab::new(false).with_cell("");
+    let (api, spec) = (lab.api(1), json!({ "seats": 2, "turn_hz": 30, "start_timeout_s": 1 }));
+    let id = api.create("first", json!({ "spec": spec })).status.id;
+    api.status_once(id, |status| status.room.turns > 5);
+    api.post(&format!("/v1/matches/{id}/seats/1/remove"), json!({})).bytes();
+    let turns = api.status_once(id, |_| true).room.turns;
+    api.status_once(id, |status| status.room.turns > turns + 5);
+    api.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    let file = api.call(&format!("GET /v1/matches/{id}/replay?version=2")).bytes();
+    for (turns, is_removed) in [(turns + 5, true), (5, false)] {
+        let route = format!("POST /v1/matches/from-replay?turns={turns}");
+        let Created { status, .. } = api.send(&route, None, file.clone()).json();
+        let seats = status.result.unwrap().seats;
+        assert_eq!(
+            (seats[0].removed, seats[1].removed),
+            (false, is_removed),
+            "after {turns} turns"
+        );
+    }
+}
