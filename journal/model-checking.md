@@ -5,7 +5,8 @@
 Raft is proven for disks that forget nothing, and for one process to each member. We promise more, and an independent review forked
 matches in three ways that the simulator's seeds had missed. So [`crates/testing/model`](../crates/testing/model) describes one group
 in a cell of six hosts, and Stateright tries every order of its steps. A *fork* is two different entries committed at one index, or a
-leader that lacks an entry which was committed by its term.
+leader that lacks an entry which was committed by its term. A replica that has begun another era after an accepted loss, and has no entry of it yet, is
+not held to the entries of other eras, since its log ranks below them.
 
 We chose Stateright over TLA+ because the model can call the server's own `Survey` and `Members`, so those cannot drift from it, and
 because it runs in `cargo test`. A rule is taken out on the model's side, by changing what the survey is told or what is done with its
@@ -44,8 +45,11 @@ visited every state within those bounds, found no fork, and found a state in whi
 | `two-wiped`, `two-behind-their-markers`, `two-witnessed` | 2 disks that forget, 1 turn, 1 election | 68,005 for the first | 0.6 |
 | `damaged-beside-a-backup` | A lost last entry, an unnoticed backup, 1 election | 14,839 | 0.2 |
 | `twin-on-a-copy` | A twin on the same machine, 1 turn, 1 election | 9,160 | 0.1 |
-| `withdrawn-loss` | A host that was accepted as lost returns; 1 wipe, 1 turn, 1 election | 78,866 | 0.8 |
-| `two-accepted-losses` | Two sides have gone on without each other; a power cut, 1 election | 6,198 | 0.1 |
+| `withdrawn-loss` | A host that was accepted as lost returns; 1 wipe, 1 turn, 1 election | 132,192 | 0.9 |
+| `two-accepted-losses` | Two sides have gone on without each other; a power cut, 1 election | 5,935 | 0.1 |
+| `loss-on-a-fast-clock` | The same, and the first order is dated in the future | 4,239 | 0.1 |
+| `early-return` | A host that was accepted as lost returns before the new era has a leader; 2 elections | 34,086 | 0.3 |
+| `early-return-of-other-voters` | Two such hosts, which are a majority of their own log's voters; 2 elections | 164,798 | 1.4 |
 | `two-old-disks` | Two former members on backups, 1 turn, 1 election | 371 | 0.1 |
 | `lost-disk` | 1 loss, 1 turn, 1 election | 37,521 | 0.2 |
 | `lost-vote` | 1 wipe, 2 elections | 10,809 | 0.1 |
@@ -96,6 +100,9 @@ panicked when it rebuilt a path. The walks are a weak net: with a rule taken out
 | The marker is locked | `twin-on-a-copy` |
 | An accepted loss supersedes the host's incarnation | `withdrawn-loss` |
 | An era is dated by its order | `two-accepted-losses` |
+| A rival log stops the group | `loss-on-a-fast-clock` |
+| A log that differs from those of an era with no entries begins another | `early-return` |
+| It first waits, if that era is about to elect a leader among other voters | `early-return-of-other-voters` |
 | A dropped replica leaves a tombstone; a later tombstone outdates a log | `moved-and-forgotten` |
 
 Each of those is taken out alone, in `cargo test`. **Two rules prevent no fork that we could find or think of.** Without either, the
@@ -110,6 +117,7 @@ small scenarios still pass. So does `removal` without the first, and so do `two-
 ## What is not modelled
 
 - The repair of damaged logs, and `accept-damage`; when a doubt ends; ages, of which a witness simply knows the verdict; compaction and segments; founding a cell; a second twin.
+- Of the signs of a wrong clock, only a date that has yet to come has a scenario.
 - Raft is a description of the `raft` crate, and not its code. An append carries the whole log. Entries are saved, and committed ones
   applied, at once. A pre-vote is one step.
 - A request and its reply are one step, and acting on the replies is another. So faults fall between a vote and the victory, an

@@ -12,6 +12,7 @@
 
 pub mod answer;
 pub mod damage;
+mod eras;
 pub mod lost_majority;
 pub mod missing;
 pub mod repair;
@@ -27,6 +28,7 @@ use crate::raft::log::{Image, Log};
 use crate::raft::position::{Position, era, new_era};
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::damage::{Damage, Extent, Remains};
+use crate::recovery::eras::LatestEra;
 use crate::recovery::repair::{Findings, Repair, Verdict};
 use crate::recovery::survey::{Absence, Survey};
 use crate::wire::GroupMessage;
@@ -115,6 +117,8 @@ pub struct Recovery {
     newcomer: Option<NodeId>,
     /// The end of the best log that a complete survey has approved.
     approved: Position,
+    /// The latest era that the last complete survey showed.
+    latest_era: LatestEra,
     /// The incarnations that answered the last complete survey.
     answered: Incarnations,
     step: Step,
@@ -125,7 +129,13 @@ pub struct Recovery {
 }
 
 /// This host's answer to a survey, given what it has of the group.
-pub fn answer(group: GroupId, log: Option<&Log>, damage: Option<&Damage>, cx: &Context) -> Answer {
+pub fn answer(
+    group: GroupId,
+    log: Option<&Log>,
+    damage: Option<&Damage>,
+    is_active: bool,
+    cx: &Context,
+) -> Answer {
     let notes = &cx.wal.notes;
     let holding = log.map(|log| Holding {
         term: log.hard_state.term,
@@ -133,6 +143,7 @@ pub fn answer(group: GroupId, log: Option<&Log>, damage: Option<&Damage>, cx: &C
         members: log.possible_members(),
         lineage: log.lineage(),
         has_taken_part: notes.has_taken_part(group),
+        is_active,
     });
     let doubt = cx.wal.doubt_about(group).filter(|_| log.is_none());
     let mut extent = damage.map(|damage| damage.extent);
@@ -174,6 +185,7 @@ impl Recovery {
             after_loss: None,
             newcomer: None,
             approved: Position::default(),
+            latest_era: LatestEra::default(),
             answered: Incarnations::default(),
             step: Step::asking(cx.now),
             waiting_for: BTreeSet::new(),
@@ -318,7 +330,8 @@ impl Recovery {
                 && past.forgotten(cx.cell.register.ages.of(host), *incarnation).is_empty()
         });
         let mut answers = answers.clone();
-        answers.insert(cx.me(), answer(self.group, self.log.as_ref(), self.repair.damage(), cx));
+        let own = answer(self.group, self.log.as_ref(), self.repair.damage(), false, cx);
+        answers.insert(cx.me(), own);
         Some(Survey { me: cx.me(), answers })
     }
 
@@ -384,6 +397,12 @@ impl Recovery {
         if survey.has_found_nothing() {
             return true;
         }
+        if survey.awaits_an_election() {
+            cov_mark::hit!(better_log_waited_for_a_new_eras_election);
+            self.requested = None;
+            self.ask_again(cx.now + ASK_EVERY, cx);
+            return false;
+        }
         // An era that only an earlier survey showed may belong to a rival, which this one does not reach.
         let highest = survey.highest_term();
         self.term = if era(self.term) > era(highest) { highest } else { self.term.max(highest) };
@@ -419,7 +438,7 @@ impl Recovery {
     /// Decides which log to go on from. Returns false if this host has no part in the group.
     fn choose_log(&mut self, survey: &Survey, cx: &mut Context) -> bool {
         let Some(best) = survey.best() else { return false };
-        self.approved = best.last;
+        (self.approved, self.latest_era) = (best.last, survey.latest_era());
         self.answered.merge(survey.answers.iter().map(|(&host, it)| (host, it.incarnation)));
         let earlier = self.requested.take().filter(|it| it.after_loss == self.after_loss);
         let is_member = best.members.contains(cx.me());
@@ -524,11 +543,15 @@ impl Recovery {
         (self.repair, self.requested) = (Repair::default(), None);
         // This replica may have voted in the highest term and forgotten it. So it records a vote
         // for itself in that term, which nobody counts and which stops it from voting again.
+        let has_moved_on = era(log.hard_state.term) > era(self.term);
         log.hard_state.term = log.hard_state.term.max(self.term);
         if let Some(ordered_at) = self.after_loss {
             cov_mark::hit!(recovered_after_a_loss);
             cx.forgiven.insert(self.group, self.answered.clone());
             log.hard_state.term = new_era(log.hard_state.term, ordered_at, cx.rng.u8(..));
+        } else if !has_moved_on && !self.latest_era.admits(log.last()) {
+            cov_mark::hit!(better_log_began_an_era_of_its_own);
+            log.hard_state.term = new_era(log.hard_state.term, 0, cx.rng.u8(..));
         }
         log.hard_state.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();

@@ -95,7 +95,7 @@ impl Spec {
                 me.disk.incarnation.number -= u8::from(source == Source::Empty);
             }
         }
-        (me.register, me.role) = (me.disk.register, Role::STARTED);
+        (me.register, me.role, me.follows) = (me.disk.register, Role::STARTED, None);
         me.disk.has_taken_part &= is_proven;
         if let Fault::Swap(Source::HeardBy(witness), _) = fault {
             next.edit(witness).disk.old_disks[slot] = true;

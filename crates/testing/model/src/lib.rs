@@ -45,6 +45,9 @@ pub enum Rule {
     MarkerIsLocked,
     AcceptedLossSupersedes,
     EraIsDatedByItsOrder,
+    RivalLogStopsTheGroup,
+    BetterLogBeginsAnEra,
+    BetterLogAwaitsAnElection,
 }
 
 /// One atomic step. Its first number is the process that takes it, and any second is its peer.
@@ -65,9 +68,13 @@ pub enum Step {
     /// Ends the survey, and goes on from the peer's log, or from its own if it names itself.
     Recover(Id, Id),
     Dismiss(Id, Id),
+    /// Begins a survey, on hearing from a peer that is in a later era.
+    Follow(Id, Id),
 
     /// An operator tells the process that the peer's disk is gone for good.
     AcceptLoss(Id, Id),
+    /// The same, at a host whose clock is far ahead.
+    AcceptLossEarly(Id, Id),
     /// Ends the survey of a group whose majority is lost, and makes the peer its second voter.
     Force(Id, Id),
 
@@ -174,7 +181,9 @@ impl Spec {
             Step::Ask(id, peer) => self.ask(state, id, peer),
             Step::Recover(id, source) => self.recover(state, id, source),
             Step::Dismiss(id, peer) => self.dismiss(state, id, peer),
+            Step::Follow(id, peer) => self.follow(state, id, peer),
             Step::AcceptLoss(id, peer) => self.accept_loss(state, id, peer),
+            Step::AcceptLossEarly(id, peer) => self.accept_loss_early(state, id, peer),
             Step::Force(id, spare) => self.force(state, id, spare),
             Step::Backup(id) => self.backup(state, id),
             Step::Fault(id, fault) => self.fault(state, id, fault),
@@ -237,6 +246,7 @@ fn messages(state: &State, running: &[Id]) -> Vec<Step> {
     for (id, process) in running.clone() {
         let peers = running.clone().filter(|(_, peer)| peer.host != process.host);
         let with_peers = |step: fn(Id, Id) -> Step| peers.clone().map(move |it| step(id, it.0));
+        steps.extend(with_peers(Step::Follow).filter(|_| process.is_active()));
         match process.role {
             Role::Surveying(_) => {
                 steps.extend([Step::Accept(id), Step::Recover(id, id)]);

@@ -2,8 +2,41 @@
 
 use crate::state::{Body, Committed, Entry, HOSTS, Id, Incarnation, Process, Role, State};
 use crate::{Rule, Spec, require};
+use ironfield_core_host::inspect;
 
 const TERMS_PER_ERA: u8 = 16;
+
+/// The time between two of the model's eras, which is more than sound clocks may differ by.
+const ERA_S: u64 = 100;
+const REAL_TERMS_PER_ERA: u64 = ERA_S * inspect::ERAS_PER_SECOND * inspect::TERMS_PER_ERA;
+
+/// How many eras there are from the date of one order to that of the next.
+const ERAS_PER_DATE: u8 = 2;
+
+pub fn era(term: u8) -> u8 {
+    term / TERMS_PER_ERA
+}
+
+/// The term that the server would have in place of this one.
+pub fn real_term(term: u8) -> u64 {
+    u64::from(era(term)) * REAL_TERMS_PER_ERA + u64::from(term % TERMS_PER_ERA)
+}
+
+pub fn model_term(term: u64) -> u8 {
+    (term / REAL_TERMS_PER_ERA) as u8 * TERMS_PER_ERA + (term % REAL_TERMS_PER_ERA) as u8
+}
+
+/// The first term of the era after that of `term`.
+pub fn next_era(term: u8) -> u8 {
+    (era(term) + 1) * TERMS_PER_ERA
+}
+
+impl State {
+    /// What a right clock shows, which is after every era that follows from the orders so far.
+    pub fn unix_s(&self) -> u64 {
+        u64::from((self.date + 2) * ERAS_PER_DATE) * ERA_S
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Verdict {
@@ -56,10 +89,17 @@ impl Spec {
         Some(next)
     }
 
+    /// The same order, with a date that no right clock shows before the search ends.
+    pub(crate) fn accept_loss_early(&self, state: &State, id: Id, peer: Id) -> Option<State> {
+        let mut next = self.accept_loss(state, id, peer)?;
+        next.edit(id).disk.orders.date += 4;
+        Some(next)
+    }
+
     /// The first term of the era that this process would begin after `term`.
     pub(crate) fn new_era(&self, me: &Process, term: u8) -> u8 {
         let date = if self.keeps(Rule::EraIsDatedByItsOrder) { me.disk.orders.date } else { 0 };
-        ((term / TERMS_PER_ERA).max(2 * date) + 1) * TERMS_PER_ERA
+        next_era(term.max(ERAS_PER_DATE * date * TERMS_PER_ERA))
     }
 
     pub(crate) fn force(&self, state: &State, id: Id, spare: Id) -> Option<State> {

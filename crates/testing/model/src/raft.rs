@@ -3,6 +3,7 @@
 //! A request and its reply are one step. Acting on the replies is another, so anything may happen
 //! between a vote and the victory, or between an acknowledgement and the commit.
 
+use crate::orders::era;
 use crate::state::{Body, Committed, Entry, HOSTS, Id, Process, Register, Role, State, node};
 use crate::{Proposal, Rule, Spec, require};
 
@@ -23,6 +24,7 @@ impl Spec {
         voter.is_active()
             && self.admits(voter, candidate)
             && (voter.disk.term, voter.disk.vote.is_some()) <= (term, false)
+            && era(voter.disk.term) == era(term)
             && voter.disk.log.last() <= candidate.disk.log.last()
     }
 
@@ -116,6 +118,7 @@ impl Spec {
         let Role::Leader { mut matched } = me.role else { return None };
         let log = &me.disk.log;
         require(follower.is_active() && follower.disk.term <= me.disk.term)?;
+        require(era(follower.disk.term) == era(me.disk.term))?;
         require(self.admits(follower, me) && log.members().contains(node(follower.host)))?;
         if self.admits(me, follower) {
             matched[follower.slot()] = log.entries.len() as u8;

@@ -3,6 +3,7 @@
 //! A register learns only what the rules promise that it does. The server's also learns from every
 //! frame and from broadcasts, but those may be lost.
 
+use crate::orders::{era, model_term, next_era, real_term};
 use crate::state::{Disk, Id, Log, Process, Role, State, Tombstone, merge, node};
 use crate::{Rule, Spec, require};
 use ironfield_core_host::inspect::{self, Absence, Answer, Extent, Holding, Position, Survey};
@@ -38,6 +39,17 @@ impl Spec {
         let invitation = other.disk.log.possible_members().invitations.remove(&host);
         require(invitation.is_none_or(|it| it.number < at))?;
         Some(bury(state, peer, at))
+    }
+
+    pub(crate) fn follow(&self, state: &State, id: Id, peer: Id) -> Option<State> {
+        let (me, other) = (state.get(id)?, state.get(peer)?);
+        require(me.is_active() && other.is_active() && self.admits(me, other))?;
+        require(era(me.disk.term) < era(other.disk.term))?;
+
+        let mut next = state.clone();
+        let me = next.edit(id);
+        (me.role, me.follows) = (Role::STARTED, Some(other.host));
+        Some(next)
     }
 
     /// Gets one host's answer. A host that holds nothing asks only if it is taken for a member.
@@ -122,16 +134,26 @@ impl Spec {
         }
         needed.retain(|host| !survey.answers.contains_key(host));
         require(needed.iter().all(is_lost))?;
+        require(me.follows.is_none_or(|host| answers[usize::from(host)].is_some()))?;
         let is_excused =
             survey.known_commit() > best.last && !self.keeps(Rule::TombstoneOutdatesALog);
         require(!survey.may_lack_a_committed_entry() || is_excused)?;
+        require(!survey.awaits_an_election() || !self.keeps(Rule::BetterLogAwaitsAnElection))?;
+        require(
+            !survey.has_a_rival_log(state.unix_s()) || !self.keeps(Rule::RivalLogStopsTheGroup),
+        )?;
         require(best.members.contains(node(me.host)))?;
         require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;
 
         let keeps_its_own = me.disk.log.exists() && !self.keeps(Rule::BestLogIsCopied);
         let log = if keeps_its_own { &me.disk.log } else { &source.disk.log };
-        let term = source.disk.term.max(survey.highest_term() as u8);
-        let term = if needed.is_empty() { term } else { self.new_era(me, term) };
+        let mut term = source.disk.term.max(model_term(survey.highest_term()));
+        if !needed.is_empty() && me.follows.is_none() {
+            term = self.new_era(me, term);
+        } else if !survey.latest_era().admits(log.last()) && self.keeps(Rule::BetterLogBeginsAnEra)
+        {
+            term = next_era(term);
+        }
         let mut next = state.clone();
         let me = next.edit(id);
         self.take_part(me, log.clone(), term);
@@ -144,11 +166,12 @@ impl Spec {
         let disks = theirs.chain([(me.host, &me.disk)]);
         let answer = |(host, disk): (Id, &Disk)| {
             let mut holding = disk.log.exists().then(|| Holding {
-                term: disk.term.into(),
+                term: real_term(disk.term),
                 last: disk.log.last(),
                 members: disk.log.possible_members(),
-                lineage: Default::default(),
+                lineage: disk.log.lineage(),
                 has_taken_part: disk.has_taken_part,
+                is_active: disk.has_taken_part && host != me.host,
             });
             for (member, invitation) in
                 holding.iter_mut().flat_map(|it| &mut it.members.invitations)
@@ -167,7 +190,7 @@ impl Spec {
                 .filter(|_| self.keeps(Rule::DroppedReplicaLeavesATombstone))
                 .map(|it| inspect::Tombstone {
                     at: Position { term: it.at_term, index: it.at_index },
-                    term: it.term.into(),
+                    term: real_term(it.term),
                 });
             let incarnation = disk.incarnation.real();
             let damage = self.damage(disk);
@@ -179,8 +202,10 @@ impl Spec {
     fn damage(&self, disk: &Disk) -> Option<Extent> {
         let lost = disk.lost_entry.filter(|_| self.keeps(Rule::KnownLossStopsTheGroup));
         let (end, commit) = (disk.log.last(), disk.log.commit as u64);
-        let last = lost.map_or(end, |term| Position { term: term.into(), index: end.index + 1 });
-        let extent = Extent { term: disk.term.into(), last, commit, open_ended: disk.is_in_doubt };
+        let last =
+            lost.map_or(end, |term| Position { term: real_term(term), index: end.index + 1 });
+        let extent =
+            Extent { term: real_term(disk.term), last, commit, open_ended: disk.is_in_doubt };
         (disk.is_in_doubt || lost.is_some()).then_some(extent)
     }
 
@@ -188,7 +213,7 @@ impl Spec {
     pub(crate) fn take_part(&self, me: &mut Process, log: Log, term: u8) {
         (me.disk.log, me.disk.term, me.disk.has_taken_part) = (log, term, true);
         (me.disk.is_in_doubt, me.disk.lost_entry) = (false, None);
-        (me.role, me.loss, me.is_written_off) = (Role::Follower, None, false);
+        (me.role, me.loss, me.is_written_off, me.follows) = (Role::Follower, None, false, None);
         self.note_invitations(me, me.disk.log.entries.len());
     }
 

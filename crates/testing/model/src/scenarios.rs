@@ -156,15 +156,22 @@ fn moved() -> Vec<Step> {
 
 /// Hosts 0 and 1 have gone on without host 2. Then host 2 has gone on without them, beside host 3,
 /// and has the shorter log.
-fn divided() -> Vec<Step> {
+fn divided(first_order: fn(Id, Id) -> Step) -> Vec<Step> {
     let first = [
-        vec![AcceptLoss(0, 2), Fault(1, Reboot)],
-        vec![Ask(1, 0), Recover(1, 1)],
+        vec![first_order(0, 2), Fault(1, Reboot)],
+        vec![Ask(1, 0), Recover(1, 1), Follow(0, 1), Ask(0, 1), Recover(0, 0)],
         elect(1, 0, &[0]),
     ];
     let turns = vec![decide(1, Turn, &[0]); 8].concat();
     let orders = [Fault(2, Reboot), AcceptLoss(2, 0), AcceptLoss(2, 1), Force(2, 3)];
     [led(), first.concat(), turns, orders.to_vec(), survey(3, &[2]), elect(2, 3, &[3])].concat()
+}
+
+/// Hosts 1 and 2 have begun an era without the `lost` hosts, which return before it has a leader.
+fn new_era_without(lost: &[Id]) -> Vec<Step> {
+    let orders = lost.iter().map(|&host| AcceptLoss(2, host));
+    let era = survey(1, &[2]).into_iter().chain([Follow(2, 1), Ask(2, 1), Recover(2, 2)]);
+    orders.chain(era).chain(lost.iter().map(|&host| Fault(host, StartOver))).collect()
 }
 
 /// A second process of host 1 starts on an empty disk.
@@ -195,6 +202,17 @@ pub fn small() -> Vec<Scenario> {
     let forgetful = |name, faults: &[Step]| {
         new(name, &[led], &[0, 1, 2]).alone().one_survey_at_a_time().allow(2, faults).elections(1)
     };
+    let meeting = |name, first_order| {
+        let scenario = new(name, &[&divided(first_order), &[PowerCut]], &[0, 2, 3]);
+        Scenario { roster: 4, ..scenario }.one_survey_at_a_time().elections(1)
+    };
+    let left_2 = &[
+        decide(0, Turn, &[1, 2]),
+        invite(0, 1, 3),
+        swap(0, 1, 2, 3),
+        vec![swapped(1, BehindItsMarker)],
+    ]
+    .concat()[..];
     let old_disks = [swapped(0, Old), swapped(1, Old)];
     vec![
         forgetful("two-wiped", &[wiped(0), wiped(1)]).turns(1),
@@ -217,12 +235,23 @@ pub fn small() -> Vec<Scenario> {
             .allow(1, &[wiped(0)])
             .turns(1)
             .elections(1),
+        meeting("two-accepted-losses", AcceptLoss),
+        meeting("loss-on-a-fast-clock", AcceptLossEarly),
+        new("early-return", &[ahead, &[wiped(1)], &new_era_without(&[0])], &[0, 1, 2])
+            .alone()
+            .one_survey_at_a_time()
+            .elections(2),
         Scenario {
             roster: 4,
-            ..new("two-accepted-losses", &[&divided(), &[PowerCut]], &[0, 2, 3])
+            ..new(
+                "early-return-of-other-voters",
+                &[led, left_2, &new_era_without(&[0, 3])],
+                &[0, 1, 2, 3],
+            )
         }
         .one_survey_at_a_time()
-        .elections(1),
+        .allow(1, &[Campaign(0)])
+        .allow(1, &[Campaign(1)]),
         Scenario { old_disks: 2, ..new("two-old-disks", &[moved, &old_disks], &[0, 1, 2, 3, 4]) }
             .unfenced()
             .one_survey_at_a_time()

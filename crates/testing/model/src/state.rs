@@ -1,7 +1,7 @@
 //! The state of one group in a cell: its processes, their disks, and what has been committed.
 
-use crate::orders::Orders;
-use ironfield_core_host::inspect::{self, Change, Members, Position};
+use crate::orders::{Orders, era, real_term};
+use ironfield_core_host::inspect::{self, Change, Lineage, Members, Position};
 use ironfield_protocol::NodeId;
 use std::sync::Arc;
 
@@ -65,12 +65,20 @@ impl Log {
     }
 
     pub fn position(&self, index: usize) -> Position {
-        let term = self.entries[..index].last().map_or(0, |entry| entry.term.into());
+        let term = self.entries[..index].last().map_or(0, |entry| real_term(entry.term));
         Position { term, index: index as u64 }
     }
 
     pub fn last(&self) -> Position {
         self.position(self.entries.len())
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        let mut lineage = Lineage::default();
+        for index in 1..=self.entries.len() {
+            lineage.extend(self.position(index), index <= self.commit);
+        }
+        lineage
     }
 
     /// The members that Raft counts, which are those of the committed entries.
@@ -189,6 +197,8 @@ pub struct Process {
     pub loss: Option<Loss>,
     /// Set from when an operator gives up what its disk holds, until it has recovered.
     pub is_written_off: bool,
+    /// The host whose later era has sent it into its present survey.
+    pub follows: Option<Id>,
 }
 
 impl Process {
@@ -248,6 +258,7 @@ impl State {
                 role: Role::STARTED,
                 loss: None,
                 is_written_off: false,
+                follows: None,
             })
         };
         State {
@@ -276,7 +287,12 @@ impl State {
             let (disk, leads) = (&process.disk, matches!(process.role, Role::Leader { .. }));
             self.committed.iter().enumerate().any(|(index, committed)| {
                 let must_hold = index < disk.log.commit || leads && committed.in_term <= disk.term;
-                must_hold && disk.log.entries.get(index) != Some(&committed.entry)
+                // A replica that has begun another era, and has no entry of it, cannot be elected beside
+                // a log with this entry. It will give way.
+                let (own, theirs) = (era(disk.term), era(committed.in_term));
+                let last = disk.log.entries.last().map_or(0, |entry| era(entry.term));
+                let is_outranked = own != theirs && last < own.min(theirs);
+                must_hold && !is_outranked && disk.log.entries.get(index) != Some(&committed.entry)
             })
         })
     }

@@ -31,6 +31,9 @@ fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
         MarkerIsLocked => "twin-on-a-copy",
         AcceptedLossSupersedes => "withdrawn-loss",
         EraIsDatedByItsOrder => "two-accepted-losses",
+        RivalLogStopsTheGroup => "loss-on-a-fast-clock",
+        BetterLogBeginsAnEra => "early-return",
+        BetterLogAwaitsAnElection => "early-return-of-other-voters",
         DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",
         // No fork is known without these two. `journal/model-checking.md` says why.
         TombstoneSpendsAnInvitation | LeaderForgetsTheAskersProgress => return None,

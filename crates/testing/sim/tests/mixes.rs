@@ -56,16 +56,12 @@ fn two_replicas_that_go_on_without_a_lost_voter_settle_on_one_era() {
     play("plain,forget", [41_021_452]);
 }
 
-// These three are known issues. A change that only shifts a seed's timing can hide its bug.
-
 #[test]
-#[should_panic(expected = "is back without it")]
 fn a_damaged_host_that_returns_after_its_loss_does_not_go_on_in_its_old_era() {
     play("restarts,forget,losses", [88_103_634]);
 }
 
 #[test]
-#[should_panic(expected = "without the committed")]
 fn a_host_that_returns_after_its_loss_does_not_share_an_era_with_another_log() {
     play("restarts,forget,losses", [88_104_087]);
 }

@@ -56,7 +56,8 @@ impl Lineage {
         self.eras.last().copied().unwrap_or(0)
     }
 
-    fn has_bypassed(&self, era: u64) -> bool {
+    /// Whether this log has gone on to a later era, without an entry in that one.
+    pub fn has_bypassed(&self, era: u64) -> bool {
         let is_forgotten = self.eras.len() >= ERAS_KEPT && era < self.eras[0];
         (1..self.newest()).contains(&era) && !self.eras.contains(&era) && !is_forgotten
     }

@@ -12,7 +12,7 @@ pub const NUMBER_MAX: u64 = u64::MAX / 2;
 /// its log must count as older than any since, and none of its segments may pass for a new one.
 pub const TERMS_PER_ERA: u64 = 1 << 20;
 
-const ERAS_PER_SECOND: u64 = 1 << 10;
+pub const ERAS_PER_SECOND: u64 = 1 << 10;
 
 /// The era that a term belongs to.
 pub fn era(term: u64) -> u64 {

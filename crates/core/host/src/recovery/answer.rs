@@ -45,6 +45,8 @@ pub struct Holding {
     /// Whether the replica has taken part under its host's present incarnation, and so has forgotten
     /// nothing.
     pub has_taken_part: bool,
+    /// Whether it is taking part now, and is not in recovery.
+    pub is_active: bool,
 }
 
 /// What a host keeps of a replica that it has dropped.

@@ -34,9 +34,7 @@ impl Survey {
     /// Whether the best log would replace one that may have followed a later order, and no operator has
     /// accepted that.
     pub fn has_a_rival_log(&self, now_unix_s: u64) -> bool {
-        let Some(best) = self.holdings().map(|(_, held)| held).max_by_key(|held| held.last) else {
-            return false;
-        };
+        let Some(best) = self.best() else { return false };
         let is_forgiven = |host| {
             let incarnation = self.answers[&host].incarnation;
             let mut on_its_side = self.answers.values().filter(|answer| {
@@ -44,9 +42,13 @@ impl Survey {
             });
             on_its_side.any(|answer| answer.forgiven.of(host) == incarnation)
         };
-        self.holdings().any(|(host, held)| {
-            held.lineage.is_rival_of(&best.lineage, now_unix_s) && !is_forgiven(host)
-        })
+        // A majority of its voters has been in its era. So if most are in a lower one now, that came later.
+        let has_left =
+            |&&host: &&NodeId| self.may_have_left_the_era(host, best) && !is_forgiven(host);
+        best.members.voters.iter().filter(has_left).count() >= best.members.majority()
+            || self.holdings().any(|(host, held)| {
+                held.lineage.is_rival_of(best.lineage, now_unix_s) && !is_forgiven(host)
+            })
     }
 
     /// The extents of the replicas whose disks have lost something that still matters.
@@ -58,7 +60,10 @@ impl Survey {
                 && self
                     .invited(host)
                     .is_some_and(|it| it < answer.owned_up.max(answer.past.horizon()));
-            let mut extent = answer.damage.or(is_forgotten.then_some(Extent::UNKNOWN))?;
+            let has_left = self.best().is_some_and(|best| self.may_have_left_the_era(host, best));
+            let mut extent =
+                answer.damage.or((is_forgotten || has_left).then_some(Extent::UNKNOWN))?;
+            extent.open_ended |= has_left;
             extent.open_ended &= !self.is_past_its_doubt(host, answer);
             // What is known to be lost from before an accepted loss no longer counts. But a disk
             // that cannot tell how far it had come may have been in any era.
@@ -136,10 +141,13 @@ fn is_last_copy_short(only: &Extent, intact_to: Position) -> bool {
 mod tests {
     use super::*;
     use crate::raft::consensus::rig::{at, members};
+    use crate::raft::lineage::Lineage;
     use crate::raft::members::Members;
+    use std::sync::LazyLock;
 
     fn best(members: &Members) -> BestLog<'_> {
-        BestLog { holder: NodeId(3), last: at(2, 10), members }
+        static LINEAGE: LazyLock<Lineage> = LazyLock::new(Lineage::default);
+        BestLog { holder: NodeId(3), last: at(2, 10), members, lineage: &LINEAGE }
     }
 
     fn reached(last: Position, commit: u64) -> Extent {

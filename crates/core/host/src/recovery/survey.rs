@@ -3,6 +3,7 @@
 //! This is the whole of the argument for P19 (stale nodes wait). It reads no clock and no state of
 //! the host, so the model checker runs this very code.
 
+use crate::raft::lineage::Lineage;
 use crate::raft::members::Members;
 use crate::raft::position::{NUMBER_MAX, Position, era};
 use crate::recovery::answer::{Answer, Holding};
@@ -22,6 +23,7 @@ pub struct BestLog<'a> {
     pub holder: NodeId,
     pub last: Position,
     pub members: &'a Members,
+    pub lineage: &'a Lineage,
 }
 
 /// What is known of why a host has not answered.
@@ -51,7 +53,7 @@ impl Survey {
             (held.last, Reverse(members), host == self.me)
         };
         let (holder, held) = self.holdings().max_by_key(rank)?;
-        Some(BestLog { holder, last: held.last, members: &held.members })
+        Some(BestLog { holder, last: held.last, members: &held.members, lineage: &held.lineage })
     }
 
     /// The hosts that must answer before this replica may go on, given the hosts of the `cell`.
@@ -59,11 +61,11 @@ impl Survey {
         let Some(best) = self.best() else { return cell.map(|(host, _)| host).collect() };
         // A learner is not needed. If it is promoted, that entry brings it the leader's register.
         let members = best.members.electable();
-        if self.is_vouched_for(best) {
+        let mut needed: BTreeSet<_> = if self.is_vouched_for(best) {
             // A replica that may have forgotten a promise asks everyone who may be relying on it.
             // They all save its new incarnation, which shuts the old one out.
             let may_have_forgotten =
-                best.members.contains(self.me) && !self.is_current(self.me, best.members);
+                best.members.contains(self.me) && !self.is_current(self.me, best);
             members.filter(|_| may_have_forgotten).collect()
         } else if self.is_accounted_for(best) {
             // The voters may have been replaced, and then restored from backups. But a group that has
@@ -80,13 +82,15 @@ impl Survey {
         } else {
             // Something is missing, and any host may have it.
             members.chain(cell.map(|(host, _)| host)).collect()
-        }
+        };
+        needed.extend(self.other_members().into_iter().flat_map(|members| &members.voters));
+        needed
     }
 
     /// Whether a majority of the best log's voters are current. Whatever has been committed is on
     /// one of them, and so is in that log.
     pub fn is_vouched_for(&self, best: BestLog) -> bool {
-        let current = best.members.voters.iter().filter(|&&it| self.is_current(it, best.members));
+        let current = best.members.voters.iter().filter(|&&it| self.is_current(it, best));
         current.count() >= best.members.majority() && self.known_commit() <= best.last
     }
 
@@ -105,13 +109,14 @@ impl Survey {
     /// Whether that host has forgotten nothing that its replica ever promised. That is so if the
     /// replica has taken part under the host's present incarnation. It is also so if this very
     /// incarnation was invited and has not used the invitation yet, since it has promised nothing.
-    fn is_current(&self, host: NodeId, members: &Members) -> bool {
+    fn is_current(&self, host: NodeId, best: BestLog) -> bool {
         let Some(answer) = self.answers.get(&host) else { return false };
         let spent = answer.tombstone.unwrap_or_default().at;
-        let is_invited = members.invitations.get(&host).is_some_and(|invitation| {
+        let is_invited = best.members.invitations.get(&host).is_some_and(|invitation| {
             invitation.incarnation == answer.incarnation && invitation.number > spent
         });
-        is_invited || answer.holding.as_ref().is_some_and(|held| held.has_taken_part)
+        let has_taken_part = answer.holding.as_ref().is_some_and(|held| held.has_taken_part);
+        is_invited || has_taken_part && !self.may_have_left_the_era(host, best)
     }
 
     /// The latest entry that a tombstone shows to be committed. A log that ends before it is from

@@ -19,8 +19,14 @@ fn restarted() -> Answer {
 
 fn answer(recovery: &mut Recovery, from: u32, nonce: u64, log: &Log, cx: &mut Context) {
     let (term, last, members) = (log.hard_state.term, log.last(), log.possible_members());
-    let holding =
-        Some(Holding { term, last, members, lineage: Default::default(), has_taken_part: true });
+    let holding = Some(Holding {
+        term,
+        last,
+        members,
+        lineage: Default::default(),
+        has_taken_part: true,
+        is_active: true,
+    });
     recovery.on_answer(NodeId(from), nonce, Answer { holding, ..restarted() });
     recovery.tick(cx);
 }
@@ -123,6 +129,7 @@ fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {
             members,
             lineage: Default::default(),
             has_taken_part: false,
+            is_active: false,
         });
         recovery.on_answer(NodeId(3), nonce, Answer { holding, ..restarted() });
     } else {

@@ -16,6 +16,7 @@ mod officials;
 mod placement;
 mod reach;
 mod relays;
+mod returning;
 mod revival;
 mod rivals;
 mod slow_apply;

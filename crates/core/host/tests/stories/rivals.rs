@@ -187,6 +187,51 @@ fn an_order_on_a_fast_clock_does_not_prevail_though_all_were_down_until_its_date
     meet_two_days_later([0, DAY_S, DAY_S, 0]);
 }
 
+/// Host 2 was in the first side's era, and is in the second's now. That shows which came later.
+#[test]
+fn an_order_does_not_prevail_if_most_of_its_voters_have_since_gone_on_in_a_lower_era() {
+    for is_damaged in [false, true] {
+        let (mut cell, [a, b, c, _]) = (Cell::new(3), ALL);
+        cell.unix_s = NOW_S;
+        let (id, _) = cell.play();
+        let backup = cell.disks[&b].clone();
+        cell.stop(c);
+        cell.unix_s = NOW_S + 60;
+        cell.run_ms(1000);
+        cell.call(a, Call::AcceptLoss(c)).unwrap();
+        cell.start(b);
+        cell.run_ms(5000);
+        cell.stop_watching();
+        cell.stop(a);
+        if is_damaged {
+            cell.lose_from_turn(a, cell.turns.len() - 2);
+        }
+
+        cell.unix_s = NOW_S;
+        cell.disks.insert(b, backup);
+        [b, c].into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(1000);
+        cell.call(c, Call::AcceptLoss(a)).unwrap();
+        cell.run_ms(5000);
+        [b, c].into_iter().for_each(|host| cell.stop(host));
+        let before = cell.disks[&c].clone();
+        cell.unix_s = NOW_S + 600;
+        [a, b, c].into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(10_000);
+        assert!(has_all(&cell.disks[&c], &before), "turns are lost");
+        assert_eq!(view(&mut cell, a, id).unwrap().rival, Some(a));
+
+        cell.disks.insert(a, Disk::default());
+        cell.start(a);
+        cell.run_ms(6000);
+        // Two disks have now forgotten something.
+        cell.call(c, Call::AcceptDamage(id.group())).unwrap();
+        cell.run_ms(10_000);
+        assert_eq!(cell.raft_leaders(id).len(), 1);
+        assert!(has_all(&cell.disks[&c], &before));
+    }
+}
+
 /// Each order supersedes the hosts that it names, so each side drops what the other says.
 #[test]
 fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {

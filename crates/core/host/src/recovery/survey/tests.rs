@@ -38,6 +38,7 @@ fn holder(has_taken_part: bool) -> Answer {
         members: founders(),
         lineage: Default::default(),
         has_taken_part,
+        is_active: has_taken_part,
     };
     Answer { holding: Some(holding), ..wiped() }
 }
@@ -139,4 +140,21 @@ fn the_terms_of_dropped_and_damaged_replicas_count_too() {
     assert_eq!(survey([buried(Position::default(), absent()), current()]).highest_term(), 9);
     let damage = Some(Extent { term: 7, ..Extent::UNKNOWN });
     assert_eq!(survey([wiped(), Answer { damage, ..wiped() }]).highest_term(), 7);
+}
+
+/// Host 2 has forgotten the era in which it committed entries with host 1, and host 3 lags in that era.
+#[test]
+fn a_replica_in_an_era_that_the_best_log_bypassed_does_not_vouch_for_it() {
+    let (lower, higher) = (TERMS_PER_ERA, 2 * TERMS_PER_ERA);
+    let (mut left, mut lagging) = (current(), current());
+    left.holding.as_mut().unwrap().term = lower;
+    let held = lagging.holding.as_mut().unwrap();
+    (held.term, held.last) = (higher, at(higher, 11));
+    held.lineage.extend(held.last, true);
+    let short = Extent { term: higher, last: at(higher, 12), commit: 12, open_ended: false };
+    for damage in [Some(short), Some(Extent::UNKNOWN)] {
+        let beside = |other| survey([Answer { damage, ..wiped() }, other, lagging.clone()]);
+        assert!(beside(left.clone()).may_lack_a_committed_entry());
+        assert!(!beside(current()).may_lack_a_committed_entry(), "it has yet to follow");
+    }
 }

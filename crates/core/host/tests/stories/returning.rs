@@ -1,0 +1,81 @@
+//! A host returns after its loss was accepted, while the others' new era has yet to elect a leader.
+
+use crate::cell::{Cell, Disk};
+use ironfield_core_host::inspect::TERMS_PER_ERA;
+use ironfield_core_host::{Call, Role};
+use ironfield_protocol::{MatchId, NodeId};
+
+/// The host's term, once its replica has recovered.
+fn term(cell: &mut Cell, host: NodeId, id: MatchId) -> Option<u64> {
+    let view = cell.overview(host).groups.into_iter().find(|view| view.id == id.group())?;
+    (view.role != Role::Recovering).then_some(view.term)
+}
+
+fn run_until(cell: &mut Cell, is_done: impl Fn(&mut Cell) -> bool) {
+    assert!((0..5000).any(|_| is_done(cell)), "it never happened");
+}
+
+/// The two go on without the `lost` hosts, and are kept apart as soon as they are in one new era.
+fn begin_an_era(cell: &mut Cell, id: MatchId, [one, other]: [NodeId; 2], lost: &[NodeId]) {
+    cell.cut_off.clear();
+    cell.run_ms(1000);
+    lost.iter().for_each(|&host| drop(cell.call(one, Call::AcceptLoss(host)).unwrap()));
+    run_until(cell, |cell| term(cell, one, id).is_some_and(|it| Some(it) == term(cell, other, id)));
+    cell.cut_links.push([one, other]);
+    assert_eq!(cell.raft_leaders(id), []);
+}
+
+#[test]
+fn a_longer_log_does_not_join_an_era_that_began_from_a_shorter_one() {
+    cov_mark::check!(better_log_began_an_era_of_its_own);
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    cell.cut_off.insert(c);
+    cell.run_ms(5000);
+    cell.stop(a);
+    cell.disks.insert(b, Disk::default());
+    cell.start(b);
+    begin_an_era(&mut cell, id, [b, c], &[a]);
+
+    cell.start(a);
+    run_until(&mut cell, |cell| term(cell, a, id).is_some());
+    let eras = [a, c].map(|host| term(&mut cell, host, id).map(|term| term / TERMS_PER_ERA));
+    assert_ne!(eras[0], eras[1], "one era has two logs");
+    cell.cut_off.insert(a);
+    cell.cut_links.clear();
+    cell.run_ms(1000);
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+    cell.cut_off.clear();
+    cell.run_ms(15_000);
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+    assert!(cell.disks[&a].segments == cell.disks[&c].segments, "the replicas differ");
+}
+
+#[test]
+fn a_longer_log_with_other_voters_does_not_overtake_an_era_that_is_about_to_play() {
+    cov_mark::check!(better_log_waited_for_a_new_eras_election);
+    let mut cell = Cell::new(4);
+    let (id, [a, b, c]) = cell.play();
+    let d = (1..=4).map(NodeId).find(|host| ![a, b, c].contains(host)).unwrap();
+    cell.stop_watching();
+    let backup = cell.disks[&b].clone();
+    cell.cut_off.insert(c);
+    cell.run_ms(35_000);
+    assert_eq!(cell.possible_members(a, id), [a, b, d]);
+    [a, d].into_iter().for_each(|host| cell.stop(host));
+    cell.disks.insert(b, backup);
+    cell.start(b);
+    begin_an_era(&mut cell, id, [b, c], &[a, d]);
+
+    [a, d].into_iter().for_each(|host| cell.start(host));
+    (0..500).any(|_| [a, d].into_iter().all(|host| term(&mut cell, host, id).is_some()));
+    cell.cut_links = vec![[a, b], [a, c], [d, b], [d, c]];
+    cell.run_ms(5000);
+    assert_eq!(cell.raft_leaders(id).len(), 1, "both sides play");
+    let played = cell.disks[&c].segments.clone();
+    cell.cut_links.clear();
+    cell.run_ms(15_000);
+    let [leader] = cell.raft_leaders(id)[..] else { panic!("the group has no single leader") };
+    assert!(played.iter().all(|(id, blocks)| cell.disks[&leader].segments.get(id) == Some(blocks)));
+}
