@@ -1,6 +1,6 @@
-# A learner whose rival log was accepted stays for ever
+# A learner whose rival log was accepted stayed for ever
 
-**State:** open. **Found by:** an independent review (seed 88100419).
+**State:** fixed. **Found by:** an independent review (seed 88100419).
 
 ## How it showed
 
@@ -9,16 +9,18 @@ By reading, `health` would call the group leaderless.
 
 ## Cause
 
-The voters do not follow a host that is no member of theirs, and a replica with a rival log ignores its dismissal.
+Only a Raft message drew a replica into a later era, and a learner sends none. It only asks whether it is still a member, and rightly ignores
+a dismissal from an earlier era. The same held for a former member with the last log of its era.
 
 ## Fix
 
-Not tried yet.
+That question now says where the log ends. A running replica that hears of entries of a later era makes a survey, as it does after a Raft message.
+So the log that the operator chose prevails. A later term alone does not count, since a learner may take one while its group plays on.
 
 ## Test
 
-`a_learner_whose_rival_log_was_accepted_does_not_stay_for_ever` is expected to fail.
+The story `voters_follow_a_learner_whose_rival_log_an_operator_has_chosen`, and the seed in `a_learner_whose_rival_log_was_accepted_does_not_stay_for_ever`.
 
 ## Cost
 
-None.
+The layout of that message changed.

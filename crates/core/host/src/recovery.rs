@@ -449,10 +449,14 @@ impl Recovery {
             self.go_on_without_majority(survey, best.last, cx);
         } else if !is_member {
             // This replica was replaced while it was away. It keeps its copy until a member that is
-            // active says so. If it has the last copy, nobody else can draw the voters in.
-            if !survey.holdings().any(|(host, _)| best.members.contains(host)) {
+            // active says so. If it has the last copy, or the last of its era, nobody else can draw the
+            // voters in.
+            let mut of_its_era =
+                survey.holdings().filter(|it| era(it.1.term) >= era(best.last.term));
+            if !of_its_era.any(|(host, _)| best.members.contains(host)) {
+                let last = self.log.as_ref().map(Log::last).unwrap_or_default();
                 for &voter in &best.members.voters {
-                    cx.out.group(voter, self.group, GroupMessage::Stray);
+                    cx.out.group(voter, self.group, GroupMessage::Stray(last));
                 }
             }
             self.ask_again(cx.now + REFRESH_EVERY, cx);

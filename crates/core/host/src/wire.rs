@@ -115,8 +115,9 @@ pub enum GroupMessage {
     Behind {
         term: u64,
     },
-    /// A replica that has no vote, and hears from no leader, asks whether it is still a member.
-    Stray,
+    /// A replica that has no vote, and hears from no leader, asks whether it is still a member. Its log
+    /// ends here.
+    Stray(Position),
     /// The receiver is no member as of this committed entry, of a log with this lineage.
     NotAMember {
         at: Position,

@@ -67,7 +67,6 @@ fn a_host_that_returns_after_its_loss_does_not_share_an_era_with_another_log() {
 }
 
 #[test]
-#[should_panic(expected = "whole")]
 fn a_learner_whose_rival_log_was_accepted_does_not_stay_for_ever() {
     play("restarts,forget,losses", [88_100_419]);
 }

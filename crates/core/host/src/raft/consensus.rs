@@ -334,19 +334,21 @@ impl Consensus {
     pub fn campaign(&mut self, cx: &mut Context) {
         self.timer.on_pre_vote_sent(cx.now, &mut cx.rng);
         self.handed_over = false;
+        let last = self.log().last();
+        let stray = || GroupMessage::Stray(last);
         // This replica may have been replaced. Only a member can say so, and by now the members
         // may all be hosts that this replica has never known as voters.
         let leader = cx.cell.last_leader(self.group).filter(|&leader| leader != cx.me());
         if let Some(leader) = leader.filter(|leader| !self.members.voters.contains(leader)) {
             cov_mark::hit!(replica_asks_a_leader_that_it_knows_as_no_voter);
-            cx.out.group(leader, self.group, GroupMessage::Stray);
+            cx.out.group(leader, self.group, stray());
         }
         if self.node.raft.promotable() {
             // It fails only if there is a change of members to apply first.
             let _ = self.node.campaign();
         } else {
             for voter in &self.members.voters {
-                cx.out.group(*voter, self.group, GroupMessage::Stray);
+                cx.out.group(*voter, self.group, stray());
             }
         }
     }

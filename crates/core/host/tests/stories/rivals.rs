@@ -232,6 +232,48 @@ fn an_order_does_not_prevail_if_most_of_its_voters_have_since_gone_on_in_a_lower
     }
 }
 
+/// The first side's voters have forgotten their era, and only its learner still has that log.
+#[test]
+fn voters_follow_a_learner_whose_rival_log_an_operator_has_chosen() {
+    let (mut cell, [a, b, c, spare]) = (Cell::new(3), ALL);
+    cell.unix_s = NOW_S;
+    let (id, _) = cell.play();
+    cell.stop_watching();
+    cell.disks.insert(spare, Disk::default());
+    cell.stop(c);
+    ALL.into_iter().filter(|&host| host != c).for_each(|host| cell.start(host));
+    cell.unix_s = NOW_S.saturating_add_signed(DAY_S);
+    cell.run_ms(1000);
+    let backups = [a, b].map(|host| (host, cell.disks[&host].clone()));
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    let is_learner = |view: GroupView| view.learners == [spare] && view.leader.is_some();
+    assert!((0..5000).any(|_| view(&mut cell, spare, id).is_some_and(is_learner)));
+    cell.run_ms(50);
+    cell.stop(spare);
+
+    cell.unix_s = NOW_S;
+    cell.disks.extend(backups);
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(1000);
+    [c, spare].into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(5000);
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+
+    cell.start(spare);
+    cell.run_ms(5000);
+    assert_eq!(view(&mut cell, spare, id).unwrap().rival, Some(spare));
+    let chosen = view(&mut cell, spare, id).unwrap().term;
+    for _ in 0..2 {
+        [a, b, spare]
+            .into_iter()
+            .for_each(|host| _ = cell.call(host, Call::AcceptDamage(id.group())));
+        cell.run_ms(8000);
+    }
+    let views: Vec<_> = [a, b, spare].iter().flat_map(|&host| view(&mut cell, host, id)).collect();
+    assert!(views.iter().all(|it| it.leader.is_some() && it.term > chosen), "{views:?}");
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+}
+
 /// Each order supersedes the hosts that it names, so each side drops what the other says.
 #[test]
 fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {

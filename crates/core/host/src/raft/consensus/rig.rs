@@ -130,7 +130,7 @@ impl Rig {
     fn record(&mut self, to: u32, frame: &[u8]) {
         match wire::decode::<PeerFrame>(frame).unwrap().1 {
             PeerMessage::Group(_, GroupMessage::Raft(message)) => self.sent.push((to, message)),
-            PeerMessage::Group(_, GroupMessage::Stray) => self.strays.push(to),
+            PeerMessage::Group(_, GroupMessage::Stray(_)) => self.strays.push(to),
             _ => {}
         }
     }
