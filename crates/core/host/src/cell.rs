@@ -29,6 +29,7 @@ use crate::cell::tombstones::Tombstones;
 use crate::interface::{Config, Member};
 use crate::outbox::Outbox;
 use crate::raft::members::Members;
+use crate::raft::position::era;
 use crate::wire::PeerMessage;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +43,9 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 
 /// A host must have been well for this long before it is given work, since it may fail again.
 pub const SETTLED_AFTER: Duration = Duration::from_secs(3);
+
+/// A leader announces itself every second. One that has not for this long gives way to that of a lower era.
+const ERA_ABANDONED_AFTER: Duration = Duration::from_secs(3);
 
 /// A running host has connected to one that has just started within this time.
 const DIALLED_WITHIN: Duration = Duration::from_secs(2);
@@ -92,7 +96,7 @@ pub struct Cell {
     listed: BTreeSet<NodeId>,
     removed: BTreeSet<NodeId>,
     /// The highest known term of each group, and its leader in that term.
-    leaders: BTreeMap<GroupId, (u64, NodeId)>,
+    leaders: BTreeMap<GroupId, (u64, NodeId, Time)>,
     pub register: Register,
     tombstones: Tombstones,
 }
@@ -275,12 +279,16 @@ impl Cell {
         times.clone().filter(is_met_by_a_majority).min().unwrap_or_default()
     }
 
-    pub fn note_leader(&mut self, group: GroupId, term: u64, leader: NodeId) {
+    pub fn note_leader(&mut self, now: Time, group: GroupId, term: u64, leader: NodeId) {
         if self.tombstones.contains(group) {
             return;
         }
-        let known = self.leaders.entry(group).or_insert((term, leader));
-        *known = (term, leader).max(*known);
+        let known = self.leaders.entry(group).or_insert((term, leader, now));
+        // After a slow clock, a group may go on in a lower era than one whose logs are all lost.
+        let is_abandoned = era(known.0) > era(term) && now - known.2 > ERA_ABANDONED_AFTER;
+        if is_abandoned || (term, leader) >= (known.0, known.1) {
+            *known = (term, leader, now);
+        }
     }
 
     /// Records that a group has been disbanded. Returns false if that was known already.

@@ -77,7 +77,7 @@ impl Leader {
             tracing::info!(%group, term, "elected");
             cx.stats.elections += 1;
         }
-        cx.cell.note_leader(group, term, cx.me());
+        cx.cell.note_leader(cx.now, group, term, cx.me());
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Leads(vec![(group, term)]));
         cx.feeds.edges().for_each(|edge| cx.out.edge(edge, &ToEdge::Leads { group, term }));
         leader

@@ -274,6 +274,39 @@ fn voters_follow_a_learner_whose_rival_log_an_operator_has_chosen() {
     assert_eq!(cell.raft_leaders(id).len(), 1);
 }
 
+/// The fifth host has heard of the first side's era, of which no log is left.
+#[test]
+fn a_host_that_remembers_an_abandoned_era_plays_on_in_a_lower_one() {
+    let mut cell = Cell::new(5);
+    cell.unix_s = NOW_S;
+    let (id, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    cell.stop(c);
+    cell.unix_s = NOW_S + 60;
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    cell.start(b);
+    cell.run_ms(5000);
+    let first_side = cell.possible_members(a, id);
+    first_side.iter().for_each(|&host| cell.stop(host));
+
+    cell.unix_s = NOW_S;
+    cell.start(c);
+    cell.run_ms(1000);
+    first_side.iter().for_each(|&host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.call(c, Call::GiveUp { host: c, given_up: false }).unwrap();
+    cell.run_ms(6000);
+    _ = cell.call(c, Call::AcceptDamage(id.group()));
+    cell.run_ms(10_000);
+    let term = view(&mut cell, c, id).unwrap().term;
+    for _ in 0..5000 {
+        let view = view(&mut cell, c, id).unwrap();
+        assert!(view.leader.is_some() && view.term == term, "{view:?}");
+    }
+    let fifth = cell.possible_members(c, id).into_iter().find(|&host| host != c).unwrap();
+    assert!((0..5000).all(|_| view(&mut cell, fifth, id).unwrap().leader.is_some()));
+}
+
 /// Each order supersedes the hosts that it names, so each side drops what the other says.
 #[test]
 fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {

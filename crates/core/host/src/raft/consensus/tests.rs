@@ -333,7 +333,7 @@ fn a_replica_that_may_have_been_replaced_asks_a_leader_that_it_never_knew_as_a_v
     cov_mark::check!(replica_asks_a_leader_that_it_knows_as_no_voter);
     for (leader, asked) in [(2, vec![]), (4, vec![4])] {
         let mut rig = Rig::follower(1, &[]);
-        rig.cx.cell.note_leader(GROUP, 5, NodeId(leader));
+        rig.cx.cell.note_leader(rig.cx.now, GROUP, 5, NodeId(leader));
         rig.ms_until(Kind::AskPreVote);
         assert_eq!(rig.strays, asked);
     }
