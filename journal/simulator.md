@@ -399,4 +399,4 @@ outside the known issues. Every failure was traced.
 | 41012254 `--officials`, 41056546 of `damage,gray` | A group invited a host that had lost its disk unnoticed, and a second disk was then harmed. It stopped, as it must. | None. The simulator took the first disk for repaired. |
 | 41032210 of `plain,losses,forget` | An accepted loss apparently took the end of a recorded match's loading, which is given up only after ten minutes. | None. The run is shorter than that. |
 | 41022015 `--churn` | Two seats were dropped in an outage of 4 s. The third came back first and left, which ended the match. | The check accepts a match that its last seat in play has left. |
-| 77100224 of `restarts,forget,losses` | A host kept a damaged segment of an abandoned era. | None yet: [it is open](bug-a-damaged-segment-of-an-abandoned-era-stays.md). |
+| 77100224 of `restarts,forget,losses` | A host kept a damaged segment of an abandoned era. | [It is deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md). |

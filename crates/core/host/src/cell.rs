@@ -400,6 +400,11 @@ impl Cell {
         calm && !self.is_silent(now, host)
     }
 
+    /// Whether every replica in the cell has had a leader for a while, but for those of lost hosts.
+    pub fn has_led_replicas_everywhere(&self, now: Time) -> bool {
+        self.hosts_not_lost().all(|host| self.has_led_replicas_only(now, host, SETTLED_AFTER))
+    }
+
     /// Whether every group of the cell must by now have been heard of. One host may have been given
     /// up. With two, and a third that has lost its disk, a whole group could be out of sight.
     pub fn knows_every_group(&self, now: Time) -> bool {

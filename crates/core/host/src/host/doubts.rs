@@ -1,6 +1,5 @@
 //! How a running host comes to doubt its disk, and when it stops.
 
-use crate::cell::SETTLED_AFTER;
 use crate::host::state::Host;
 use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
@@ -37,10 +36,8 @@ impl Host {
             first.is_some_and(|it| doubt.since.contains(&it.founders.incarnations.of(cell.me)));
         // Once every replica in the cell has a leader, every group that counts on this host has
         // contacted it, unless that is an erased key group.
-        let has_settled = cell.has_seen_its_key_group_led()
-            && cell
-                .hosts_not_lost()
-                .all(|host| cell.has_led_replicas_only(now, host, SETTLED_AFTER));
+        let has_settled =
+            cell.has_seen_its_key_group_led() && cell.has_led_replicas_everywhere(now);
         if is_founder || has_settled {
             if !is_founder && doubt.is_shared && doubt.loss != Loss::Unconfirmed {
                 cov_mark::hit!(two_disks_forgot_together);

@@ -1,11 +1,14 @@
 //! Handling the results of the jobs that ran on other threads.
 
+use crate::context::Context;
+use crate::group::Group;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Done};
 use crate::leader::pages::block_read;
 use crate::pending::Purpose;
+use crate::raft::position::{Position, TERMS_PER_ERA, era};
 use ironfield_core_room::{CheckedSnapshot, Sequencer};
 use ironfield_protocol::{MatchId, Time};
 
@@ -66,7 +69,7 @@ impl Host {
             self.cx.segments.require(id.group, &[id.number], &holders);
         } else if let Some(group) = self.replicas.get(id.group).and_then(Replica::active)
             && group.compaction.has_written_all()
-            && group.state.is_done_with(id.number)
+            && (group.state.is_done_with(id.number) || is_of_an_abandoned_era(id, group, &self.cx))
         {
             self.cx.segments.delete(id.group, &mut self.cx.out, |number| number == id.number);
         }
@@ -128,4 +131,14 @@ impl Host {
             leading.tell_sequencer(room, tell);
         }
     }
+}
+
+/// Whether the segment is of a later era than the group's, and no log of that era is left. Such a log
+/// would have no leader, or one that this host has heard of.
+fn is_of_an_abandoned_era(id: SegmentId, group: &Group, cx: &Context) -> bool {
+    let own = era(group.consensus.term());
+    id.number >= Position { term: (own + 1) * TERMS_PER_ERA, index: 0 }.first_segment_of_era()
+        && group.consensus.leader().is_some()
+        && era(cx.cell.last_term(id.group)) <= own
+        && cx.cell.has_led_replicas_everywhere(cx.now)
 }

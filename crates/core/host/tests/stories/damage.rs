@@ -1,7 +1,8 @@
 //! Every host stops, and comes back without some of its log.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_core_host::inspect::{Position, TERMS_PER_ERA};
+use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{MatchId, NodeId, Seat};
@@ -174,4 +175,26 @@ fn reports_that_are_on_no_disk_cost_neither_the_replay_nor_the_flags_of_other_tu
     let Ok(Reply::Status(status)) = cell.call(leader, Call::Inspect(id)) else { panic!() };
     assert_eq!(status.room.divergences.iter().map(|it| it.turn).collect::<Vec<_>>(), [90]);
     assert!(!status.turns_lost);
+}
+
+/// No log names the file, but until every host has shown that, one may come back that does.
+#[test]
+fn a_damaged_segment_of_an_abandoned_era_is_deleted() {
+    let mut cell = Cell::new(3);
+    let (id, [_, b, c]) = cell.play();
+    let number = Position { term: TERMS_PER_ERA, index: 1 }.first_segment_of_era();
+    let segment = SegmentId { group: id.group(), number };
+    cell.disks.get_mut(&b).unwrap().segments.insert(segment, Vec::new());
+    cell.start(b);
+    cell.run_ms(1000);
+    let is_kept = |cell: &mut Cell| {
+        cell.run_ms(5000);
+        cell.give(b, Input::SegmentDamaged(segment));
+        cell.run_ms(100);
+        cell.disks[&b].segments.contains_key(&segment)
+    };
+    cell.stop(c);
+    assert!(is_kept(&mut cell), "host {c} may have a log of that era");
+    cell.start(c);
+    assert!(!is_kept(&mut cell), "the file stays");
 }
