@@ -272,6 +272,9 @@ impl Recovery {
         else {
             return;
         };
+        if era(log.hard_state.term) > era(self.term) {
+            return self.survey_later_era(cx);
+        }
         self.after_loss = requested.after_loss;
         let log = match &self.log {
             Some(own) => log.grafted_onto(own),
@@ -279,6 +282,15 @@ impl Recovery {
         };
         self.salvage(&log, cx);
         self.adopt(log, cx);
+    }
+
+    /// A copy has come from an era that no survey has shown. It may be a rival of this replica's log.
+    fn survey_later_era(&mut self, cx: &mut Context) {
+        if let (Step::Transferring { source, .. }, true) = (&self.step, self.only_fell_behind) {
+            (self.newcomer, self.only_fell_behind) = (Some(*source), false);
+        }
+        self.requested = None;
+        self.ask_again(cx.now, cx);
     }
 
     /// Writes the segments that this replica's log can make, before `successor` takes its place.
@@ -547,13 +559,12 @@ impl Recovery {
         (self.repair, self.requested) = (Repair::default(), None);
         // This replica may have voted in the highest term and forgotten it. So it records a vote
         // for itself in that term, which nobody counts and which stops it from voting again.
-        let has_moved_on = era(log.hard_state.term) > era(self.term);
         log.hard_state.term = log.hard_state.term.max(self.term);
         if let Some(ordered_at) = self.after_loss {
             cov_mark::hit!(recovered_after_a_loss);
             cx.forgiven.insert(self.group, self.answered.clone());
             log.hard_state.term = new_era(log.hard_state.term, ordered_at, cx.rng.u8(..));
-        } else if !has_moved_on && !self.latest_era.admits(log.last()) {
+        } else if !self.latest_era.admits(log.last()) {
             cov_mark::hit!(better_log_began_an_era_of_its_own);
             log.hard_state.term = new_era(log.hard_state.term, 0, cx.rng.u8(..));
         }

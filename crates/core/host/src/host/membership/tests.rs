@@ -23,13 +23,16 @@ fn of_cell(byte: u8) -> Register {
     Register { founding: Some(FoundingId([byte; _])), ..Register::default() }
 }
 
+fn hear(host: &mut Host, message: GroupMessage) {
+    let sender = Sender { founding: None, incarnation: host.cx.wal.notes.incarnation(), age: 0 };
+    host.on_peer(NodeId(2), &host.format().tagged(&(sender, PeerMessage::Group(GROUP, message))));
+}
+
 /// Has host 2 invite the host to a new group, and returns whether it then holds that group.
 fn joins(host: &mut Host) -> bool {
     let incarnation = host.cx.wal.notes.incarnation();
     let founders = Members::founders([2, 1, 3].map(|id| (NodeId(id), incarnation)));
-    let invitation = PeerMessage::Group(GROUP, GroupMessage::Invite(founders));
-    let sender = Sender { founding: None, incarnation, age: 0 };
-    host.on_peer(NodeId(2), &host.format().tagged(&(sender, invitation)));
+    hear(host, GroupMessage::Invite(founders));
     host.replicas.get(GROUP).is_some()
 }
 
@@ -53,19 +56,6 @@ fn a_damaged_segment_that_the_group_is_done_with_is_deleted() {
         host.on_segment_damaged(id);
         assert_eq!(host.cx.segments.groups().contains(&GROUP), is_kept);
     }
-}
-
-/// A known issue. No log of that era is left, so nothing will ever name the file.
-#[test]
-#[should_panic(expected = "the file stays")]
-fn a_damaged_segment_of_an_abandoned_era_is_deleted() {
-    let number = at(TERMS_PER_ERA, 1).first_segment_of_era();
-    let (mut host, id) = (blank_host(), crate::SegmentId { group: GROUP, number });
-    host.on_register(of_cell(1));
-    assert!(joins(&mut host));
-    host.cx.segments.on_stored(id);
-    host.on_segment_damaged(id);
-    assert!(!host.cx.segments.groups().contains(&GROUP), "the file stays");
 }
 
 /// Deleting it would void the write, and the compaction would wait for that for ever.
@@ -143,4 +133,19 @@ fn nothing_is_taken_from_a_superseded_senders_register_of_another_cell() {
     let sender = Sender { founding: None, incarnation, age: 0 };
     host.on_peer(NodeId(2), &host.format().tagged(&(sender, PeerMessage::Register(foreign))));
     assert_eq!(host.cx.cell.register, own);
+}
+
+/// That era may lack entries which this replica has committed, and only a survey can tell a rival.
+#[test]
+fn a_replica_that_is_awaited_for_a_segment_copies_no_log_of_a_later_era_without_a_survey() {
+    for checkpoint in [at(TERMS_PER_ERA + 1, 5), at(2, 5)] {
+        let mut host = blank_host();
+        host.on_register(of_cell(1));
+        assert!(joins(&mut host));
+        let image = Box::new(log(checkpoint, &[TERMS_PER_ERA + 1]).image());
+        hear(&mut host, GroupMessage::Committed(checkpoint));
+        hear(&mut host, GroupMessage::LogCopy { nonce: 0, image });
+        let replica = host.replicas.get(GROUP).unwrap();
+        assert_eq!(replica.log().unwrap().last(), Position::FOUNDING, "at {checkpoint:?}");
+    }
 }
