@@ -24,7 +24,7 @@ So one of the machines that knew its earlier folder is always heard. In a cell o
 Only a new host's empty folder is believed by the feed, and only it is not counted among the folders that may have lost something.
 A wiped host takes objects, but denies nothing while another folder is lost or any host is silent, until an operator accepts that loss. `accept-loss`
 does so for its host, and `accept-damage` and `init` for wiped hosts that they cover, so the usual steps are as they were. A host that remembers
-its mark may only be unmounted, and just then has the last copies, so it still waits for its volume or for `accept-archive`, though [not for long enough](bug-an-unmounted-folder-outwaits-a-loss.md). `remove` forgets a host's folders.
+its mark may only be unmounted, and just then has the last copies, so it still waits for its volume or for `accept-archive`, even [once the lost host is gone](bug-an-unmounted-folder-outwaits-a-loss.md). `remove` forgets a host's folders.
 
 Two wiped hosts could also take themselves for most of a new cell, and mark their own folders, if the third's API was slow to answer. Hosts now choose
 an archive only once they have heard every host that has been a part of the founded cell.

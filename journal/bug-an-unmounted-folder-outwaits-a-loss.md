@@ -1,24 +1,32 @@
-# An unmounted folder passes for the archive once another host's loss is out of sight
+# An unmounted folder passed for the archive once another host's loss was out of sight
 
-**State:** open. **Found by:** an independent review (S10).
+**State:** fixed. **Found by:** an independent review (S10).
 
 ## How it showed
 
-One host started without its archive volume, and the loss of the only other host with some replays was accepted. That host was then removed, or came back empty at once.
+One host started without its archive volume, and the loss of the only other host with some replays was accepted. That host was then removed, or came back empty.
 The empty mount point was filled and marked. Those replays got a 404 and the feed an empty page, while `health` passed. They were still on the volume.
+
+The feed gave that empty page too if the remaining holder was simply down.
 
 ## Cause
 
-The host waits only while the lost one is a member that has not been filled again. It does not remember that there was a loss.
+The host waited only while the lost one was a member that had not been filled again. Nobody remembered that there had been a loss.
+And the feed took it that one silent host can hide nothing, since every batch has two copies.
 
 ## Fix
 
-None yet. The roster could count losses, and each host save that count while its folder is right. An empty folder would then wait if the count has risen.
+The roster keeps every accepted loss. For each host it also keeps how many there had been when that host last found all of its objects on other machines that
+answered. A host that is behind may have the last copies. If its folder is empty it waits, and while it is silent the feed does not say that it has caught up.
+`health` fails until no host is behind. A move counts as a loss, since an operator may have filled only one folder.
+
+`accept-loss` saves the roster before it answers. `remove` counts a lost host again, because an `accept-loss` that was cut short tells only the hosts' cores.
 
 ## Test
 
-`a_loss_is_remembered_for_an_unmounted_folder_after_its_host_is_filled_or_removed` is expected to fail. It shows the cause.
+The tests in `crates/server/cli/tests/control/last_copies.rs`, and `a_loss_is_remembered_for_each_host_until_it_has_been_copied`.
 
 ## Cost
 
-None yet.
+An archive volume that is really lost between another host's loss and the next time that `health` passes takes `accept-archive`. The end of the feed gets a 503 while a
+host is down in that time. The roster has a number for each loss and two for each host, and `Whereabouts` has a new field.

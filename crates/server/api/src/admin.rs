@@ -2,7 +2,7 @@
 //! health. One that changed nothing is answered with an error that says why, so repeating a command
 //! is harmless.
 
-use crate::archive::Loss;
+use crate::archive::{Loss, failed};
 use crate::drain::Drain;
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
@@ -59,7 +59,7 @@ impl Rpc for AdminCommand {
                 }
                 ensure_stopped(node, id).await?;
                 node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await?;
-                node.host()?.archive.write_off(&[id]);
+                node.host()?.archive.write_off(&[id]).await.map_err(failed)?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
             AdminCommand::AcceptDamage { group, as_of } => {
@@ -180,12 +180,11 @@ async fn add(node: &Node, url: &str) -> Result<()> {
 async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     node.own_member(id)?;
     ensure_stopped(node, id).await?;
-    if node.own_host(id).is_some() {
-        crate::removal::check(node, id).await.map_err(nothing_changed)?;
-    }
+    let is_lost = node.own_host(id).is_some()
+        && crate::removal::check(node, id).await.map_err(nothing_changed)?;
     node.ensure_same_run(id, run).await?;
     if node.own_host(id).is_some() {
-        node.host()?.archive.forget(id);
+        node.host()?.archive.forget(id, is_lost).await.map_err(failed)?;
     }
     node.membership.update(|view| view.remove(id));
     Ok(())

@@ -20,7 +20,7 @@ use crate::{Archive, Blob, Cell, Keeper, Lookup, Result, Store, blocking, checks
 use anyhow::bail;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
-use roster::{History, Roster};
+use roster::{History, Roster, Stage};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -64,6 +64,8 @@ pub struct Inquiry {
 pub struct Identity {
     home: Home,
     state: Mutex<State>,
+    /// Held while the record is written, so that an older one never replaces a newer.
+    saving: tokio::sync::Mutex<()>,
     /// Begins the next round at once.
     pub wake: Notify,
 }
@@ -113,11 +115,12 @@ impl Identity {
             sees_token: false,
             episode: crate::random(),
             history: History::Unwitnessed,
+            may_have_last_copies: false,
             roster: roster.clone(),
         };
         let problem = Some("is checking that its archive is the cell's".into());
         let state = State { own, saved, roster, retentions: BTreeMap::new(), problem };
-        Identity { home, state: Mutex::new(state), wake: Notify::new() }
+        Identity { home, state: Mutex::new(state), saving: Default::default(), wake: Notify::new() }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -130,6 +133,17 @@ impl Identity {
 
     pub fn is_recorded_as_folders(&self) -> bool {
         self.state().own.record.as_ref().is_some_and(|record| record.place == FOLDERS)
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.state().roster.stage()
+    }
+
+    /// Notes that all of this host's objects were on others too, at that stage.
+    pub fn note_copied(&self, me: NodeId, stage: Stage) {
+        if self.state().roster.note_copied(me, stage) {
+            self.wake.notify_one();
+        }
     }
 
     pub fn own_retention(&self) -> Option<Duration> {
@@ -151,6 +165,11 @@ impl Identity {
 }
 
 impl Archive {
+    /// Whether a loss or a move may have left `host` with the only copy of an object.
+    pub fn may_have_last_copies(&self, host: NodeId) -> bool {
+        self.store.is_folder() && self.identity.state().roster.may_have_last_copies(host)
+    }
+
     /// Where this host keeps the archive.
     pub async fn whereabouts(&self, Inquiry { afresh, token, roster }: Inquiry) -> Whereabouts {
         if self.identity.state().roster.merge(&roster) {
@@ -221,6 +240,8 @@ impl Archive {
     }
 
     async fn identify(&self, cell: &impl Cell) {
+        // A host may be removed during the round, after the others have answered.
+        let members = cell.keepers();
         let (_, mut hosts) = tokio::join!(self.look_at_store(), self.inquire(cell));
         let is_empty = self.identity.state().own.mark == Lookup::Absent;
         let lost = if is_empty { cell.lost().await } else { Vec::new() };
@@ -230,17 +251,23 @@ impl Archive {
                 state.roster.hear(cell.me(), host, &answer.roster);
             }
             state.own.history = state.roster.history(cell.me(), cell.keepers());
+            // An order that was cut short may have told the hosts of a loss, and not the roster.
+            state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me())
+                || members.iter().any(|it| lost.contains(&it.id));
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
-            let (record, verdict) = judge(&state.own, &all, &self.setting(cell, &state, &lost));
+            let (record, verdict) = judge(&state.own, &all, &self.setting(cell, &state));
             state.roster.begin_move(record.as_ref().map_or(0, |record| record.moves));
             state.own.record = record;
             self.heed(&mut state, &verdict, &all);
             verdict
         };
+        if verdict == Verdict::Right && self.may_have_last_copies(cell.me()) {
+            self.monitor.begin_round();
+        }
         if verdict == Verdict::Unmarked
-            || verdict == Verdict::Unfilled && self.may_mark(cell, &hosts, &lost)
+            || verdict == Verdict::Unfilled && self.may_mark(cell, &members, &hosts, &lost)
         {
             // Another host may be quicker. The next round shows how it went.
             timeout(MARK_TIMEOUT, self.store.write_mark(self.new_mark())).await.ok();
@@ -255,23 +282,22 @@ impl Archive {
     fn may_mark(
         &self,
         cell: &impl Cell,
+        members: &[Keeper],
         heard: &BTreeMap<NodeId, Whereabouts>,
         lost: &[NodeId],
     ) -> bool {
-        let (keepers, is_filled) = (cell.keepers(), self.monitor.is_filled(cell));
+        let is_filled = self.monitor.is_filled(cell);
         let history = self.identity.state().own.history;
         let is_accounted_for = |host| heard.contains_key(&host) || lost.contains(&host);
-        is_filled && (history != History::Used || keepers.iter().all(|it| is_accounted_for(it.id)))
+        is_filled && (history != History::Used || members.iter().all(|it| is_accounted_for(it.id)))
     }
 
-    fn setting(&self, cell: &impl Cell, state: &State, lost: &[NodeId]) -> Setting<'_> {
+    fn setting(&self, cell: &impl Cell, state: &State) -> Setting<'_> {
         let hosts = cell.keepers().into_iter().filter(|keeper| !keeper.is_leaving);
         let hosts = Vec::from_iter(hosts.map(|keeper| keeper.id));
         let is_unheard =
             |host: &NodeId| cell.has_joined(*host) && !state.retentions.contains_key(host);
-        let is_lost = |it: &Keeper| lost.contains(&it.id) || state.roster.has_unmended_loss(it.id);
         Setting {
-            has_lost_a_folder: cell.keepers().iter().any(is_lost),
             cluster: &self.identity.home.cluster,
             is_founded: cell.has_joined(cell.me()),
             hosts: hosts.len(),
@@ -342,6 +368,7 @@ impl Archive {
     }
 
     async fn save_record(&self) -> Result<()> {
+        let _alone = self.identity.saving.lock().await;
         let record = {
             let state = self.identity.state();
             // An endpoint that was a slip must not replace the one that was right.

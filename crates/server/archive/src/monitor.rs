@@ -16,7 +16,7 @@ use crate::layout::Partition;
 use crate::store::Standing;
 use crate::{Archive, Cell, Name, Result};
 use futures_util::future::join_all;
-use ironfield_core_archive::{COPIES_WANTED, Keeper, with_failure_domains};
+use ironfield_core_archive::{COPIES_NEEDED, COPIES_WANTED, Keeper, with_failure_domains};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -103,6 +103,21 @@ impl State {
             .collect()
     }
 
+    /// Whether all of this host's objects are on other machines, which answered the last probe.
+    fn is_copied(&self) -> bool {
+        let machines =
+            BTreeSet::from_iter(keepers_in(&self.checked).into_iter().map(|it| it.machine));
+        self.is_checked()
+            && machines.len() >= COPIES_NEEDED
+            && self.checked.keys().all(|id| !self.peers[id].is_silent)
+    }
+
+    fn is_checked(&self) -> bool {
+        self.view().is_some_and(|view| view == self.checked)
+            && self.checked.values().any(|(epoch, _)| *epoch == self.epoch)
+            && self.short.is_empty()
+    }
+
     /// `hosts` are those of the cell at present, which may have changed since the last round.
     fn problem(&self, hosts: &[Keeper]) -> Option<String> {
         let failures = [&self.folder_failure, &self.scrub_failure, &self.check_failure];
@@ -112,11 +127,7 @@ impl State {
         let is_known = |host: &Keeper| {
             self.peers.get(&host.id).is_some_and(|peer| peer.keeper.is_leaving == host.is_leaving)
         };
-        let is_checked_here = self.peers.len() == hosts.len()
-            && hosts.iter().all(is_known)
-            && self.view().is_some_and(|view| view == self.checked)
-            && self.checked.values().any(|(epoch, _)| *epoch == self.epoch);
-        if !is_checked_here || !self.short.is_empty() {
+        if self.peers.len() != hosts.len() || !hosts.iter().all(is_known) || !self.is_checked() {
             return Some("is checking that its archived matches have enough copies".into());
         }
         self.peers.iter().find_map(|(id, peer)| {
@@ -195,6 +206,10 @@ impl Monitor {
         self.state().view().as_ref().map(keepers_in)
     }
 
+    pub fn begin_round(&self) {
+        self.wake.notify_one();
+    }
+
     /// Has every host compare its folder with this one again.
     pub fn renew_epoch(&self) {
         self.state().epoch = crate::random();
@@ -232,7 +247,12 @@ impl Archive {
         let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's, and waits for any silent host whose loss is not accepted".into());
         let damaged = self.store.damaged().clone();
         let Some(&first) = damaged.first() else {
-            return self.monitor.state().problem(&hosts).or(unmarked);
+            let problem = self.monitor.state().problem(&hosts).or(unmarked);
+            return problem.or_else(|| {
+                let mut staying = hosts.iter().filter(|it| !it.is_leaving).map(|it| it.id);
+                let host = staying.find(|&host| self.may_have_last_copies(host))?;
+                Some(format!("waits for host {host} to check its copies after a loss or a move"))
+            });
         };
         let (count, path) = (damaged.len(), crate::layout::path(self.store.cell, first));
         Some(format!("has damaged files in its archive, not yet replaced: {count}, such as {path}"))
@@ -270,6 +290,7 @@ impl Archive {
     pub(crate) async fn keep_monitoring(&self, cell: &impl Cell) {
         let mut gap = ROUND_GAP_MIN;
         loop {
+            let stage = self.identity.stage();
             self.probe_all(cell, &with_failure_domains(cell.keepers())).await;
             let (began, told) = (Instant::now(), self.monitor.state().reliance());
             self.review_gaps(cell).await;
@@ -286,6 +307,12 @@ impl Archive {
                     // This host may be about to stop, so the others are told at once.
                     self.monitor.wake.notify_one();
                 }
+            }
+            if self.may_have_last_copies(cell.me())
+                && self.monitor.state().is_copied()
+                && self.store.is_in_place().await.unwrap_or(false)
+            {
+                self.identity.note_copied(cell.me(), stage);
             }
             gap = if self.problem(cell).is_some() { ROUND_GAP.min(gap * 5 / 4) } else { ROUND_GAP };
             // A check that keeps failing must not keep the disks busy.

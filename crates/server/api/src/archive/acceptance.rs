@@ -76,7 +76,7 @@ impl Node {
         let archive = &self.host()?.archive;
         let wiped = archive.wiped_among(self, hosts).await;
         if wiped.len() >= COPIES_NEEDED {
-            archive.write_off(&wiped);
+            archive.write_off(&wiped).await.map_err(failed)?;
         }
         Ok(())
     }

@@ -118,13 +118,16 @@ pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
 
 /// Fails if these hosts, which gave no listing, could have every copy of a batch between them.
 async fn ensure_nothing_is_hidden(node: &Node, silent: Vec<NodeId>) -> Result<()> {
-    if silent.len() < COPIES_NEEDED {
+    let archive = &node.host()?.archive;
+    let holders = Vec::from_iter(silent.iter().filter(|&&it| archive.may_have_last_copies(it)));
+    if silent.len() < COPIES_NEEDED && holders.is_empty() {
         return Ok(());
     }
     let (lost, mut keepers) = (node.lost_hosts().await?, with_failure_domains(node.keepers()));
     keepers.retain(|keeper| silent.contains(&keeper.id));
     let machines: BTreeSet<_> = keepers.iter().map(|keeper| &keeper.machine).collect();
-    if machines.len() < COPIES_NEEDED || silent.iter().all(|host| lost.contains(host)) {
+    let are_too_few = machines.len() < COPIES_NEEDED && holders.iter().all(|it| lost.contains(it));
+    if are_too_few || silent.iter().all(|host| lost.contains(host)) {
         return Ok(());
     }
     let silent = crate::health::listed(&silent);

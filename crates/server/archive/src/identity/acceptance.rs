@@ -11,15 +11,19 @@ use tokio::time::timeout;
 
 impl Archive {
     /// Takes an operator's word that the folders which these hosts have lost are gone for good.
-    pub fn write_off(&self, hosts: &[NodeId]) {
-        hosts.iter().for_each(|&host| self.identity.state().roster.begin_life(host, true));
-        self.identity.wake.notify_one();
+    pub async fn write_off(&self, hosts: &[NodeId]) -> Result<()> {
+        self.begin_lives(hosts, true).await
     }
 
-    /// Notes that a host has been removed, so that one which takes its id later is new.
-    pub fn forget(&self, host: NodeId) {
-        self.identity.state().roster.begin_life(host, false);
+    /// Notes that a host is being removed, so that one which takes its id later is new.
+    pub async fn forget(&self, host: NodeId, is_lost: bool) -> Result<()> {
+        self.begin_lives(&[host], is_lost).await
+    }
+
+    async fn begin_lives(&self, hosts: &[NodeId], are_lost: bool) -> Result<()> {
+        hosts.iter().for_each(|&host| self.identity.state().roster.begin_life(host, are_lost));
         self.identity.wake.notify_one();
+        self.save_record().await
     }
 
     /// Those of `hosts` whose folders have no mark, and whose data directories remember none.
@@ -35,8 +39,7 @@ impl Archive {
     /// If some of `hosts` wait for an operator to accept a move, a digest of how things stand.
     pub async fn pending_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<Option<u64>> {
         let all = self.survey(cell, hosts, None).await?;
-        let lost = cell.lost().await;
-        let setting = self.setting(cell, &self.identity.state(), &lost);
+        let setting = self.setting(cell, &self.identity.state());
         let awaits_order = |host| {
             let (_, verdict) = judge(host, &Vec::from_iter(&all), &setting);
             matches!(verdict, Verdict::Wrong(_) | Verdict::Wiped | Verdict::Unproven)

@@ -4,6 +4,9 @@
 //! id, and every host records the ids that it hears of. A host is new for as long as it has had one id
 //! and no mark. It takes no object until enough others have recorded it, and passes for new only once
 //! so many have that one of them would be among those.
+//!
+//! The roster also remembers each loss of a folder that an operator has accepted. Any other host may then
+//! have the last copy of an object, until it has compared its folder with those that are left.
 
 use ironfield_core_archive::{Keeper, with_failure_domains};
 use ironfield_protocol::NodeId;
@@ -19,14 +22,21 @@ pub struct Roster {
     folders: BTreeMap<NodeId, (Life, Folders)>,
     /// The hosts that have saved a roster with this host in it.
     witnesses: BTreeSet<NodeId>,
+    /// A random number for each accepted loss, so that hosts which accept them apart count them all.
+    losses: BTreeSet<u64>,
+    /// The latest [`Stage`] at which each host found all of its objects on other hosts too.
+    copied_at: BTreeMap<NodeId, Stage>,
+}
+
+/// How many moves there have been, and how many losses since the last. Either may leave objects with one copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stage {
+    moves: u64,
+    losses: u64,
 }
 
 /// A host begins a new life when it is removed, or when the loss of its folders is accepted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Life {
-    number: u64,
-    follows_loss: bool,
-}
+type Life = u64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 enum Folders {
@@ -64,14 +74,23 @@ impl Roster {
 
     /// Forgets the folders that `host` has had.
     pub fn begin_life(&mut self, host: NodeId, follows_loss: bool) {
-        let number = self.of(host).0.number.saturating_add(1);
-        self.add(host, (Life { number, follows_loss }, Folders::None));
+        self.add(host, (self.of(host).0.saturating_add(1), Folders::None));
+        self.losses.extend(follows_loss.then(crate::random));
     }
 
-    /// Whether the loss of its folder has been accepted, and it has not been filled since.
-    pub fn has_unmended_loss(&self, host: NodeId) -> bool {
-        let (life, folders) = self.of(host);
-        life.follows_loss && folders != Folders::Used
+    pub fn stage(&self) -> Stage {
+        Stage { moves: self.moves, losses: self.losses.len() as u64 }
+    }
+
+    /// Notes that other hosts had all of this one's objects at that stage. Returns whether that is news.
+    pub fn note_copied(&mut self, host: NodeId, stage: Stage) -> bool {
+        let is_news = stage > self.copied_at.get(&host).copied().unwrap_or_default();
+        self.copied_at.extend(is_news.then_some((host, stage)));
+        is_news
+    }
+
+    pub fn may_have_last_copies(&self, host: NodeId) -> bool {
+        self.copied_at.get(&host).copied().unwrap_or_default() < self.stage()
     }
 
     fn of(&self, host: NodeId) -> (Life, Folders) {
@@ -92,12 +111,18 @@ impl Roster {
 
     /// Takes in another host's roster. Returns whether it had news.
     pub fn merge(&mut self, other: &Roster) -> bool {
+        let before = self.clone();
         self.begin_move(other.moves);
-        other.moves == self.moves
-            && other
-                .folders
-                .iter()
-                .fold(false, |is_news, (&host, &it)| is_news | self.add(host, it))
+        if other.moves == self.moves {
+            self.losses.extend(&other.losses);
+            for (&host, &folders) in &other.folders {
+                self.add(host, folders);
+            }
+            for (&host, &stage) in &other.copied_at {
+                self.note_copied(host, stage);
+            }
+        }
+        *self != before
     }
 
     /// Takes in the roster that `host` has on its disk.
@@ -173,24 +198,27 @@ mod tests {
         let (host, mut own, mut other) = (NodeId(1), Roster::default(), Roster::default());
         own.note(host, None);
         other.begin_life(host, true);
-        assert!(!other.merge(&own) && own.merge(&other) && own.has_unmended_loss(host));
+        assert!(!other.merge(&own) && own.merge(&other) && own.of(host).1 == Folders::None);
         own.note(host, Some(7));
         assert!(!own.merge(&other) && own.only_folder(host) == Some(7));
     }
 
-    /// A known bug: see `journal/bug-an-unmounted-folder-outwaits-a-loss.md`.
     #[test]
-    #[should_panic(expected = "the loss is forgotten")]
-    fn a_loss_is_remembered_for_an_unmounted_folder_after_its_host_is_filled_or_removed() {
-        let (host, mut filled, mut removed) = (NodeId(2), Roster::default(), Roster::default());
-        filled.begin_life(host, true);
-        filled.note(host, None);
-        removed.begin_life(host, true);
-        removed.begin_life(host, false);
-        assert!(
-            [filled, removed].iter().all(|it| it.has_unmended_loss(host)),
-            "the loss is forgotten"
-        );
+    fn a_loss_is_remembered_for_each_host_until_it_has_been_copied() {
+        let (kept, lost) = (NodeId(1), NodeId(2));
+        let (mut own, mut apart) = (Roster::default(), Roster::default());
+        assert!(!own.may_have_last_copies(kept));
+        own.begin_life(lost, true);
+        own.note(lost, None);
+        own.begin_life(lost, false);
+        assert!(own.may_have_last_copies(kept), "the lost host was filled, and then removed");
+        assert!(own.note_copied(kept, own.stage()) && !own.may_have_last_copies(kept));
+        apart.begin_life(lost, true);
+        assert!(own.merge(&apart) && own.may_have_last_copies(kept), "that is another loss");
+        let before_the_move = own.stage();
+        own.begin_move(1);
+        own.note_copied(kept, before_the_move);
+        assert!(own.may_have_last_copies(kept));
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub struct Whereabouts {
     /// Tells one time of doubt from the next. It is drawn at the start, and whenever a doubt ends.
     pub(super) episode: u64,
     pub(super) history: History,
+    /// Whether another host's folder has been lost since this one's was last found to be copied.
+    pub(super) may_have_last_copies: bool,
     /// The roster that it has on its disk.
     pub(super) roster: Roster,
 }
@@ -78,8 +80,6 @@ pub struct Setting<'a> {
     pub hosts: usize,
     /// One of those that has been a part of the founded cell, and has never answered this host.
     pub unheard: Option<NodeId>,
-    /// Whether some host's loss has been accepted, so that other folders may have the last copies.
-    pub has_lost_a_folder: bool,
 }
 
 /// Returns the record that this host should keep, and its verdict on its own store. `all` includes
@@ -112,7 +112,7 @@ pub fn judge(
         Lookup::Unreadable => Verdict::Unknown,
         // An empty folder is filled from the others, but only if one of them is the real thing.
         Lookup::Absent if place == FOLDERS && all.iter().any(|it| it.finds(FOLDERS, FOLDERS)) => {
-            judge_empty(own, all, record, setting)
+            judge_empty(own, all, record)
         }
         _ => Verdict::Wrong(format!("does not find the cell's archive in the {}", kind(place))),
     };
@@ -120,12 +120,7 @@ pub fn judge(
 }
 
 /// Two folders that are empty may only be unmounted, and may have every copy of an object.
-fn judge_empty(
-    own: &Whereabouts,
-    all: &[&Whereabouts],
-    record: &Record,
-    setting: &Setting,
-) -> Verdict {
+fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verdict {
     let may_have_lost = |host: &&&Whereabouts| {
         host.mark == Lookup::Absent && !matches!(host.history, History::New(_))
     };
@@ -137,7 +132,7 @@ fn judge_empty(
         History::Used if was_right && !is_alone => {
             Verdict::Wrong("finds its folder empty, and so does another host".into())
         }
-        History::Used if was_right && setting.has_lost_a_folder => {
+        History::Used if was_right && own.may_have_last_copies => {
             Verdict::Wrong("finds its folder empty, and another host's has been lost".into())
         }
         History::Used if is_alone => Verdict::Unfilled,
@@ -196,6 +191,7 @@ mod tests {
             sees_token: false,
             episode: 0,
             history,
+            may_have_last_copies: false,
             roster,
         }
     }
@@ -206,13 +202,7 @@ mod tests {
 
     /// Whether each host finds its store right.
     fn verdicts<const N: usize>(hosts: [Whereabouts; N]) -> [bool; N] {
-        let setting = Setting {
-            cluster: "us",
-            is_founded: true,
-            hosts: N,
-            unheard: None,
-            has_lost_a_folder: false,
-        };
+        let setting = Setting { cluster: "us", is_founded: true, hosts: N, unheard: None };
         std::array::from_fn(|me| {
             let mut all = hosts.clone();
             for (_, other) in all.iter_mut().enumerate().filter(|it| it.0 != me) {
@@ -231,13 +221,7 @@ mod tests {
                 judge(
                     &new,
                     &[&new, &new],
-                    &Setting {
-                        cluster: "us",
-                        is_founded,
-                        hosts,
-                        unheard: None,
-                        has_lost_a_folder: false
-                    }
+                    &Setting { cluster: "us", is_founded, hosts, unheard: None }
                 )
                 .0,
                 None
@@ -257,13 +241,7 @@ mod tests {
     #[test]
     fn a_new_cell_does_not_take_copies_of_a_bucket_for_one() {
         let alone = host("s3://b", Some("us 1"), None);
-        let setting = Setting {
-            cluster: "us",
-            is_founded: true,
-            hosts: 3,
-            unheard: None,
-            has_lost_a_folder: false,
-        };
+        let setting = Setting { cluster: "us", is_founded: true, hosts: 3, unheard: None };
         assert_eq!(judge(&alone, &[&alone; 3], &setting).0, None);
     }
 
@@ -284,13 +262,7 @@ mod tests {
             at(None),
             Whereabouts { right_at: None, history: History::New(7), ..at(None) },
         );
-        let setting = Setting {
-            cluster: "us",
-            is_founded: true,
-            hosts: 3,
-            unheard: None,
-            has_lost_a_folder: false,
-        };
+        let setting = Setting { cluster: "us", is_founded: true, hosts: 3, unheard: None };
         assert_ne!(judge(&emptied, &[&whole, &emptied, &emptied], &setting).1, Verdict::Unfilled);
         let (_, verdict) = judge(&emptied, &[&whole, &emptied, &new], &setting);
         assert_eq!(verdict, Verdict::Unfilled, "the new host has lost nothing");
@@ -304,13 +276,7 @@ mod tests {
             at(None),
             Whereabouts { right_at: None, ..host(FOLDERS, None, None) },
         );
-        let setting = Setting {
-            cluster: "us",
-            is_founded: true,
-            hosts: 3,
-            unheard: None,
-            has_lost_a_folder: false,
-        };
+        let setting = Setting { cluster: "us", is_founded: true, hosts: 3, unheard: None };
         let (_, verdict) = judge(&unmounted, &[&whole, &unmounted, &wiped], &setting);
         assert_ne!(verdict, Verdict::Unfilled, "it may have the last copies");
     }

@@ -16,6 +16,7 @@ mod health;
 mod identity;
 mod lab;
 mod large_replays;
+mod last_copies;
 mod late_commands;
 mod matchmaker;
 mod openapi;

@@ -8,14 +8,14 @@ use ironfield_protocol::MatchId;
 use ironfield_protocol::api::Cluster;
 use std::fs::remove_dir_all;
 
-fn wipe(lab: &mut Lab, host: u32) {
+pub fn wipe(lab: &mut Lab, host: u32) {
     lab.kill(host);
     remove_dir_all(lab.path(&format!("data-{host}"))).unwrap();
     remove_dir_all(folder(lab, host)).unwrap();
 }
 
 /// Leaves host 1 stopped.
-fn archive_without_host_1(lab: &mut Lab) -> MatchId {
+pub fn archive_without_host_1(lab: &mut Lab) -> MatchId {
     lab.kill(1);
     let api = lab.api(2);
     let id = api.create_running("missed");
@@ -24,7 +24,7 @@ fn archive_without_host_1(lab: &mut Lab) -> MatchId {
     id
 }
 
-fn add_host_4(lab: &mut Lab) {
+pub fn add_host_4(lab: &mut Lab) {
     lab.plan(4, "host", &format!("{HASTY} {}", lab.as_peer(1)));
     lab.start(4);
 }

@@ -1,0 +1,101 @@
+//! Once one holder of a match is lost, the other has the last copy. Nothing is denied while that is out of
+//! sight, whatever becomes of the lost host.
+
+use crate::archive::{HASTY, follow, replay, result_of};
+use crate::archive_faults::folder;
+use crate::feed_gaps::catch_up;
+use crate::lab::{Lab, text, until};
+use crate::wiped_hosts::{add_host_4, archive_without_host_1, wipe};
+use ironfield_protocol::MatchId;
+use ironfield_protocol::api::Cluster;
+use std::fs::{remove_dir_all, rename};
+
+/// Hosts 2 and 3 archive a match. Host 2 then runs without its volume, and host 3 is accepted as lost.
+fn lose_one_holder_and_unmount_the_other() -> (Lab, MatchId) {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_without_host_1(&mut lab);
+    lab.kill(2);
+    wipe(&mut lab, 3);
+    rename(folder(&lab, 2), lab.path("volume")).unwrap();
+    [1, 2].into_iter().for_each(|host| lab.start(host));
+    // The first order may reach only one of them.
+    until("the loss is accepted", || {
+        text(&lab.run(1, "admin accept-loss 3")).contains("already accepted").then_some(())
+    });
+    (lab, id)
+}
+
+fn remove_host_3(lab: &mut Lab) {
+    add_host_4(lab);
+    until("it is removed", || lab.run(1, "admin remove 3").status.success().then_some(()));
+}
+
+#[track_caller]
+fn assert_nothing_is_denied(lab: &Lab, id: MatchId) {
+    let replay = lab.api(1).call(&format!("GET /v1/matches/{id}/replay"));
+    assert_eq!(replay.status, 503, "the replay is on the volume");
+    assert_eq!(catch_up(lab, String::new()), None, "the result is on the volume");
+}
+
+/// Starts host 2, which must wait for its volume, and then gives it that.
+fn assert_it_waits_for_its_volume(mut lab: Lab, id: MatchId) {
+    lab.start(2);
+    until("host 2 has judged its folder", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        let waits = cell.problems.iter().any(|it| it.contains("Host 2 finds its folder empty"));
+        (waits || folder(&lab, 2).join("cells").exists()).then_some(())
+    });
+    assert_nothing_is_denied(&lab, id);
+    lab.kill(2);
+    remove_dir_all(folder(&lab, 2)).unwrap();
+    rename(lab.path("volume"), folder(&lab, 2)).unwrap();
+    lab.start(2);
+    follow(&lab.api(1), &mut String::new(), result_of(id));
+    replay(&lab.api(1), id);
+}
+
+#[test]
+fn an_unmounted_folder_still_waits_after_the_lost_host_is_removed() {
+    let (mut lab, id) = lose_one_holder_and_unmount_the_other();
+    remove_host_3(&mut lab);
+    lab.kill(2);
+    assert_it_waits_for_its_volume(lab, id);
+}
+
+#[test]
+fn an_unmounted_folder_still_waits_after_the_lost_host_has_come_back_empty_and_been_filled() {
+    let (mut lab, id) = lose_one_holder_and_unmount_the_other();
+    add_host_4(&mut lab);
+    // Nobody waits to be filled by a silent host that has been given up.
+    lab.run_ok(1, "admin give-up 2");
+    lab.kill(2);
+    lab.start(3);
+    until("host 3 is filled", || folder(&lab, 3).join("cells").exists().then_some(()));
+    assert_it_waits_for_its_volume(lab, id);
+}
+
+#[test]
+fn the_feed_does_not_say_caught_up_while_the_one_holder_that_is_left_is_down() {
+    let (mut lab, id) = lose_one_holder_and_unmount_the_other();
+    remove_host_3(&mut lab);
+    lab.kill(2);
+    assert_nothing_is_denied(&lab, id);
+}
+
+#[test]
+fn a_folder_that_was_copied_after_a_loss_is_filled_again_without_an_order() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_without_host_1(&mut lab);
+    lab.start(1);
+    lab.await_members(1, 3);
+    wipe(&mut lab, 3);
+    lab.run_ok(1, "admin accept-loss 3");
+    remove_host_3(&mut lab);
+    [1, 2, 4].into_iter().for_each(|host| lab.await_members(host, 3));
+    lab.kill(2);
+    until("the feed answers", || catch_up(&lab, String::new()));
+    remove_dir_all(folder(&lab, 2)).unwrap();
+    lab.start(2);
+    lab.await_members(1, 3);
+    replay(&lab.api(2), id);
+}
