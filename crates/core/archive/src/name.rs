@@ -23,6 +23,14 @@ pub enum Name {
 }
 
 impl Name {
+    /// The name that the cell `reader` has for a batch of the cell `writer`.
+    pub fn batch(reader: CellId, writer: CellId, stream: u64, number: u64) -> Name {
+        match reader == writer {
+            true => Name::Batch { stream, number },
+            false => Name::InheritedBatch { cell: writer, stream, number },
+        }
+    }
+
     /// The name under which the object was written, and which it bears inside.
     pub fn as_written(self) -> Name {
         match self {

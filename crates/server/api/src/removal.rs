@@ -145,6 +145,6 @@ impl Rpc for Testify {
     type Response = Testimony;
 
     async fn handle(self, node: &Node) -> Result<Testimony> {
-        Ok(node.host()?.archive.testify(self.0).await)
+        Ok(node.host()?.archive.testify(node, self.0).await)
     }
 }

@@ -162,7 +162,7 @@ mod tests {
     fn new_keepers(machines: &str) -> Vec<u32> {
         let names = [Name::Batch { stream: 1, number: 0 }];
         let prints = fingerprints(&names);
-        let summary = Summary::new(Partition::Stream(1), &prints);
+        let summary = Summary::new(Partition::Stream(ironfield_protocol::CellId(0), 1), &prints);
         let holding = |(id, letter): (u32, char)| {
             let machine = letter.to_ascii_lowercase().into();
             let theirs = if letter.is_uppercase() { &names[..] } else { &[] };

@@ -124,17 +124,20 @@ impl Folder {
         Ok(Some(file.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()))
     }
 
-    pub fn partitions(&self) -> io::Result<Vec<Partition>> {
-        let section = |section| self.root.join(format!("{section}/{}", self.cell));
+    /// The partitions of this cell, and of those that it has inherited.
+    pub fn partitions(&self, inherited: &[CellId]) -> io::Result<Vec<Partition>> {
         let mut partitions = Vec::new();
-        for_each_entry(&section(REPLAYS), |name, _| {
-            partitions.extend(name.parse().map(Partition::Group));
-            Ok(())
-        })?;
-        for_each_entry(&section(FEED), |name, _| {
-            partitions.extend(name.parse().map(Partition::Stream));
-            Ok(())
-        })?;
+        for &cell in [self.cell].iter().chain(inherited) {
+            let section = |section| self.root.join(format!("{section}/{cell}"));
+            for_each_entry(&section(REPLAYS), |name, _| {
+                partitions.extend(name.parse().map(|group| Partition::Group(cell, group)));
+                Ok(())
+            })?;
+            for_each_entry(&section(FEED), |name, _| {
+                partitions.extend(name.parse().map(|stream| Partition::Stream(cell, stream)));
+                Ok(())
+            })?;
+        }
         Ok(partitions)
     }
 
@@ -143,13 +146,13 @@ impl Folder {
     pub fn list(&self, partition: Partition) -> io::Result<Vec<Name>> {
         let mut names = Vec::new();
         let mut add = |file_name: &str, _: &DirEntry| {
-            names.extend(partition.name_of(file_name));
+            names.extend(partition.name_of(self.cell, file_name));
             Ok(())
         };
-        let path = self.root.join(partition.path(self.cell));
+        let path = self.root.join(partition.path());
         match partition {
-            Partition::Group(_) => for_each_entry(&path, add)?,
-            Partition::Stream(_) => {
+            Partition::Group(..) => for_each_entry(&path, add)?,
+            Partition::Stream(..) => {
                 for_each_entry(&path, |_, shelf| for_each_entry(&shelf.path(), &mut add))?;
             }
         }

@@ -89,7 +89,7 @@ mod tests {
         let batch = |number| Name::Batch { stream: 1, number };
         let mine = fingerprints(&(0..100_000).map(batch).collect::<Vec<_>>());
         let theirs: Vec<_> = (0..100_002).filter(|n| ![7, 70_000].contains(n)).map(batch).collect();
-        let summary = Summary::new(Partition::Stream(1), &mine);
+        let summary = Summary::new(Partition::Stream(ironfield_protocol::CellId(0), 1), &mine);
         let difference = summary.difference(&theirs);
         let missing: Vec<_> = (0..mine.len()).filter(|&at| !difference.has(mine[at])).collect();
         assert_eq!(missing, [7, 70_000]);

@@ -18,41 +18,41 @@ pub const FEED: &str = "feed";
 /// A stream's batches are in subfolders of this many, so that reading its tail lists little of it.
 pub const BATCHES_PER_SHELF: u64 = 256;
 
-/// The objects that are listed and compared together.
+/// The objects that are listed and compared together, with the cell that wrote them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Partition {
-    Group(GroupId),
-    Stream(u64),
+    Group(CellId, GroupId),
+    Stream(CellId, u64),
 }
 
 impl Partition {
-    pub fn of(name: Name) -> Partition {
+    /// An archive of the cell `own` also holds the objects of the retired cells that it has inherited.
+    pub fn of(own: CellId, name: Name) -> Partition {
         match name {
-            Name::Replay(id) | Name::Status(id) => Partition::Group(id.group()),
-            Name::Batch { stream, .. } | Name::InheritedBatch { stream, .. } => {
-                Partition::Stream(stream)
-            }
+            Name::Replay(id) | Name::Status(id) => Partition::Group(id.cell(), id.group()),
+            Name::Batch { stream, .. } => Partition::Stream(own, stream),
+            Name::InheritedBatch { cell, stream, .. } => Partition::Stream(cell, stream),
         }
     }
 
-    pub fn path(self, cell: CellId) -> String {
+    pub fn path(self) -> String {
         match self {
-            Partition::Group(group) => format!("{REPLAYS}/{cell}/{group}"),
-            Partition::Stream(stream) => format!("{FEED}/{cell}/{stream}"),
+            Partition::Group(cell, group) => format!("{REPLAYS}/{cell}/{group}"),
+            Partition::Stream(cell, stream) => format!("{FEED}/{cell}/{stream}"),
         }
     }
 
     /// The object that a file of this partition holds, if the archive wrote that file.
-    pub fn name_of(self, file_name: &str) -> Option<Name> {
+    pub fn name_of(self, own: CellId, file_name: &str) -> Option<Name> {
         let name = match (self, file_name.split_once('.')?) {
-            (Partition::Group(_), (id, "replay")) => Name::Replay(id.parse().ok()?),
-            (Partition::Group(_), (id, "json")) => Name::Status(id.parse().ok()?),
-            (Partition::Stream(stream), (number, "json")) => {
-                Name::Batch { stream, number: number.parse().ok()? }
+            (Partition::Group(..), (id, "replay")) => Name::Replay(id.parse().ok()?),
+            (Partition::Group(..), (id, "json")) => Name::Status(id.parse().ok()?),
+            (Partition::Stream(cell, stream), (number, "json")) => {
+                Name::batch(own, cell, stream, number.parse().ok()?)
             }
             _ => return None,
         };
-        (Partition::of(name) == self).then_some(name)
+        (Partition::of(own, name) == self).then_some(name)
     }
 }
 
@@ -65,13 +65,7 @@ pub fn tokens_path(cell: CellId) -> String {
 }
 
 pub fn path(cell: CellId, name: Name) -> String {
-    // A shared archive also holds the matches of retired cells, which any cell may read.
-    let cell = match name {
-        Name::Replay(id) | Name::Status(id) => id.cell(),
-        Name::Batch { .. } => cell,
-        Name::InheritedBatch { cell, .. } => cell,
-    };
-    let partition = Partition::of(name).path(cell);
+    let partition = Partition::of(cell, name).path();
     match name {
         Name::Replay(id) => format!("{partition}/{id}.replay"),
         Name::Status(id) => format!("{partition}/{id}.json"),

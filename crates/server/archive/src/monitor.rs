@@ -17,7 +17,7 @@ use crate::store::Standing;
 use crate::{Archive, Cell, Name, Result};
 use futures_util::future::join_all;
 use ironfield_core_archive::{COPIES_NEEDED, COPIES_WANTED, Keeper, with_failure_domains};
-use ironfield_protocol::NodeId;
+use ironfield_protocol::{CellId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
@@ -79,6 +79,8 @@ struct State {
     peers: BTreeMap<NodeId, Peer>,
     /// The view in which all of this host's objects were last found to have enough copies.
     checked: View,
+    /// The retired cells whose objects are among those.
+    inherited: Vec<CellId>,
     /// Whether this host's folder has been seen to hold anything.
     has_objects: bool,
     /// What each host last said that it relies on. It is kept for as long as the host is a member.
@@ -118,8 +120,8 @@ impl State {
             && self.short.is_empty()
     }
 
-    /// `hosts` are those of the cell at present, which may have changed since the last round.
-    fn problem(&self, hosts: &[Keeper]) -> Option<String> {
+    /// `hosts` and `inherited` are those of the cell at present, which may have changed since the last round.
+    fn problem(&self, hosts: &[Keeper], inherited: &[CellId]) -> Option<String> {
         let failures = [&self.folder_failure, &self.scrub_failure, &self.check_failure];
         if let Some(failure) = failures.into_iter().flatten().next() {
             return Some(format!("cannot check the copies of its archive: {failure}"));
@@ -127,7 +129,10 @@ impl State {
         let is_known = |host: &Keeper| {
             self.peers.get(&host.id).is_some_and(|peer| peer.keeper.is_leaving == host.is_leaving)
         };
-        if self.peers.len() != hosts.len() || !hosts.iter().all(is_known) || !self.is_checked() {
+        let is_same = self.peers.len() == hosts.len()
+            && hosts.iter().all(is_known)
+            && self.inherited == inherited;
+        if !is_same || !self.is_checked() {
             return Some("is checking that its archived matches have enough copies".into());
         }
         self.peers.iter().find_map(|(id, peer)| {
@@ -163,6 +168,7 @@ impl Default for Monitor {
             epoch: crate::random(),
             peers: BTreeMap::new(),
             checked: View::new(),
+            inherited: Vec::new(),
             has_objects: false,
             reliances: BTreeMap::new(),
             short: BTreeMap::new(),
@@ -218,8 +224,8 @@ impl Monitor {
 
     /// Whether every other host has sent this one the copies that it should have.
     pub fn is_filled(&self, cell: &impl Cell) -> bool {
-        let hosts = cell.keepers();
-        self.state().problem(&hosts).is_none()
+        let (hosts, inherited) = (cell.keepers(), cell.inherited());
+        self.state().problem(&hosts, &inherited).is_none()
     }
 
     pub fn is_full(&self, host: NodeId) -> bool {
@@ -242,12 +248,12 @@ impl Archive {
         if of_either_kind.is_some() || !self.store.is_folder() {
             return of_either_kind;
         }
-        let hosts = cell.keepers();
+        let (hosts, inherited) = (cell.keepers(), cell.inherited());
         let unmarked = matches!(*self.store.standing(), Standing::Filling { .. });
         let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's, and waits for any silent host whose loss is not accepted".into());
         let damaged = self.store.damaged().clone();
         let Some(&first) = damaged.first() else {
-            let problem = self.monitor.state().problem(&hosts).or(unmarked);
+            let problem = self.monitor.state().problem(&hosts, &inherited).or(unmarked);
             return problem.or_else(|| {
                 let mut staying = hosts.iter().filter(|it| !it.is_leaving).map(|it| it.id);
                 let host = staying.find(|&host| self.may_have_last_copies(host))?;
@@ -280,7 +286,7 @@ impl Archive {
             return;
         }
         if is_here {
-            self.monitor.note_short(Partition::of(name));
+            self.monitor.note_short(Partition::of(self.store.cell, name));
         } else {
             // Only the hosts that have it can send it, and a new epoch makes them look.
             self.monitor.renew_epoch();
@@ -356,8 +362,12 @@ impl Archive {
         if self.store.is_folder() && *self.store.standing() == Standing::Doubted {
             return Ok(());
         }
+        let inherited = cell.inherited();
         let (view, is_new_view, mut partitions) = {
             let mut state = self.monitor.state();
+            if state.inherited != inherited {
+                (state.checked, state.inherited) = (View::new(), inherited.clone());
+            }
             let Some(view) = state.view() else { return Ok(()) };
             if !self.store.is_folder() {
                 state.checked = view;
@@ -372,7 +382,7 @@ impl Archive {
             (view, is_new_view, state.short.keys().copied().collect::<BTreeSet<_>>())
         };
         if is_new_view {
-            partitions.extend(self.store.in_folder(|folder| folder.partitions()).await?);
+            partitions.extend(self.store.partitions(inherited).await?);
         }
         self.monitor.note_objects(!partitions.is_empty());
         // Each host takes the partitions in a different order, so that two seldom send the same

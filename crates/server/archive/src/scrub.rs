@@ -1,6 +1,7 @@
 //! Reads every object in the folder back, slowly and for ever, and replaces those that are damaged.
 
 use crate::anti_entropy::COPY_BYTES_PER_S;
+use crate::layout::Partition;
 use crate::{Archive, Batch, Cell, Lookup, Name, Pacer, Result, read_json};
 use std::time::{Duration, Instant};
 
@@ -22,7 +23,7 @@ impl Archive {
     pub(crate) async fn keep_scrubbing(&self, cell: &impl Cell) {
         while self.store.is_folder() {
             let mut began = Instant::now();
-            self.scrub(&mut began).await;
+            self.scrub(cell, &mut began).await;
             self.monitor.note_sampled();
             tokio::time::sleep(REST_MIN.max(began.elapsed() * REST_FACTOR)).await;
             // An error is ignored, because the monitor reports a host that does not answer and the
@@ -33,11 +34,10 @@ impl Archive {
 
     /// Reads every object once. The order is random, so that a host which is often restarted still
     /// reaches every object in time.
-    async fn scrub(&self, began: &mut Instant) {
+    async fn scrub(&self, cell: &impl Cell, began: &mut Instant) {
         let pacer = Pacer::default();
         self.insist(began, || async { self.store.reach_own() }).await;
-        let mut partitions =
-            self.insist(began, || self.store.in_folder(|it| it.partitions())).await;
+        let mut partitions = self.insist(began, || self.store.partitions(cell.inherited())).await;
         self.monitor.note_objects(!partitions.is_empty());
         fastrand::shuffle(&mut partitions);
         for partition in partitions {
@@ -84,7 +84,7 @@ impl Archive {
     /// Finds files that have vanished from another host's folder, which no epoch would show.
     async fn look_for_lost_copies(&self, cell: &impl Cell) -> Result<()> {
         let Some(keepers) = self.monitor.keepers() else { return Ok(()) };
-        for partition in self.store.in_folder(|folder| folder.partitions()).await? {
+        for partition in self.store.partitions(cell.inherited()).await? {
             if self.stays_short(cell, &keepers, partition).await? {
                 self.monitor.note_short(partition);
             }
@@ -125,10 +125,15 @@ impl Archive {
 
     /// Whether this is a batch that a later one passes over. Its events were then written again.
     async fn is_disowned(&self, name: Name) -> Result<bool> {
-        let Name::Batch { stream, number } = name else { return Ok(false) };
-        let later = self.store.batches(self.store.cell, stream, number + 1, 1).await?;
+        let own = self.store.cell;
+        let (Partition::Stream(cell, stream), Name::Batch { number, .. }) =
+            (Partition::of(own, name), name.as_written())
+        else {
+            return Ok(false);
+        };
+        let later = self.store.batches(cell, stream, number + 1, 1).await?;
         let Some(&next) = later.first() else { return Ok(false) };
-        let Some(file) = self.store.get(Name::Batch { stream, number: next }).await?.found() else {
+        let Some(file) = self.store.get(Name::batch(own, cell, stream, next)).await?.found() else {
             return Ok(false);
         };
         Ok(read_json::<Batch>(file).await?.previous.is_none_or(|previous| previous < number))

@@ -321,6 +321,10 @@ impl Store {
         }
     }
 
+    pub(crate) async fn partitions(&self, inherited: Vec<CellId>) -> Result<Vec<Partition>> {
+        self.in_folder(move |folder| folder.partitions(&inherited)).await
+    }
+
     /// The partition's objects in this host's folder, less those that are known to be damaged.
     pub(crate) async fn list(&self, partition: Partition) -> Result<Vec<Name>> {
         self.reach_own()?;
@@ -359,7 +363,7 @@ impl Store {
         from: u64,
         enough: usize,
     ) -> Result<Vec<u64>> {
-        let (path, mut numbers) = (Partition::Stream(stream).path(cell), Vec::new());
+        let (path, mut numbers) = (Partition::Stream(cell, stream).path(), Vec::new());
         for shelf in self.numbers_in(path.clone(), "").await? {
             if shelf >= from / BATCHES_PER_SHELF && numbers.len() < enough {
                 let shelved = self.numbers_in(format!("{path}/{shelf}"), ".json").await?;

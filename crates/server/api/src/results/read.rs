@@ -80,10 +80,7 @@ impl Rpc for ReadResults {
                 break;
             }
             let fetch = |number, date| async move {
-                let name = match cell == own {
-                    true => Name::Batch { stream, number },
-                    false => Name::InheritedBatch { cell, stream, number },
-                };
+                let name = Name::batch(own, cell, stream, number);
                 archive.find_batch(node, name, date).await.map_err(failed)
             };
             let next = cursor.entry(stream).or_default();

@@ -5,7 +5,7 @@
 //! nothing is lost with it.
 
 use super::{Epoch, State};
-use crate::Archive;
+use crate::{Archive, Cell};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -43,12 +43,12 @@ impl State {
 }
 
 impl Archive {
-    pub async fn testify(&self, about: NodeId) -> Testimony {
+    pub async fn testify(&self, cell: &impl Cell, about: NodeId) -> Testimony {
         // In the middle of a move, the objects are still in folders that nobody is looking at.
         let is_folder = self.store.is_folder() || self.identity.is_recorded_as_folders();
         let (mut is_sound, mut has_objects) = (true, false);
         if is_folder {
-            let partitions = self.store.in_folder(|folder| folder.partitions()).await;
+            let partitions = self.store.partitions(cell.inherited()).await;
             let is_in_place = self.store.is_in_place().await.unwrap_or(false);
             is_sound = is_in_place && partitions.is_ok() && self.store.damaged().is_empty();
             has_objects = !is_in_place || !partitions.is_ok_and(|partitions| partitions.is_empty());

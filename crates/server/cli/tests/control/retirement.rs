@@ -1,5 +1,6 @@
 //! Retiring a cell by the runbook, and every short cut that would lose a replay or a result.
 
+use crate::archive_faults::folder;
 use crate::cells::{await_cells, join, start_etcd};
 use crate::lab::{Lab, text, until};
 use ironfield_loadtest::cluster::{ChildGuard, disk};
@@ -115,4 +116,31 @@ fn a_cell_that_keeps_replays_less_long_expires_anothers_only_if_loss_is_accepted
     assert!(replay.exists());
     lab.run_ok(11, "admin retire-cell 2 --accept-loss");
     until("the replay has expired", || (!replay.exists()).then_some(()));
+}
+
+#[test]
+fn an_heir_with_folders_keeps_three_copies_of_what_it_has_inherited() {
+    let (mut lab, _etcd) = two_cells("");
+    let id = lab.api(11).create("last", json!({ "cell": 2 })).status.id;
+    lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
+    close_and_stop(&mut lab);
+    // Only one of the heir's folders is given the files.
+    for section in ["replays", "feed"] {
+        let [from, to] = [lab.path("archive"), folder(&lab, 11)].map(|it| it.join(section));
+        std::fs::create_dir_all(&to).unwrap();
+        disk::copy(&from.join("2"), &to.join("2")).unwrap();
+    }
+    lab.run_ok(11, "admin retire-cell 2 --accept-loss");
+    await_cells(&lab, 12, 1);
+    lab.await_members(11, 3);
+
+    lab.kill(11);
+    std::fs::remove_dir_all(folder(&lab, 11)).unwrap();
+    lab.start(11);
+    lab.await_members(11, 3);
+    lab.api(12).call(&format!("GET /v1/matches/{id}/replay")).bytes();
+    assert!(feed(&lab, "cell=1").0.contains(&id));
+    for host in [11, 12, 13] {
+        assert!(folder(&lab, host).join(format!("replays/2/{}/{id}.replay", id.group())).exists());
+    }
 }
