@@ -36,4 +36,4 @@ restarting one host moves all.
 
 A new call from each node to each host of its cell every 10 s, and a new field in reports. A node with the right
 time follows a majority that agrees on a wrong one, for as long as it does. On machines without NTP, a wrong jump of every clock is followed too, and can expire passes.
-For a day after the cell's time has been behind, the feed waits for batches that had rightly expired, unless the hosts are restarted.
+The day of doubt also [held the feed up](bug-the-feed-waited-for-what-had-expired.md) at first.

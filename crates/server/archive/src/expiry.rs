@@ -22,6 +22,9 @@ const JUMP_DOUBTED_FOR: Duration = Duration::from_secs(24 * 3600);
 /// A smaller change is only a slow probe, and must not start that time early.
 const JUMP_MIN_S: u64 = 60;
 
+/// The feed expires in steps of this length, since each step is saved.
+const FEED_STEP_S: u64 = 3600;
+
 const SWEEP_EVERY_MAX: Duration = Duration::from_secs(6 * 3600);
 
 /// The cell's time, in seconds since 1970. The true time is within it if at most one clock is
@@ -100,6 +103,22 @@ impl Archive {
         self.cutoff(cell, section).is_ok_and(|cutoff| archived_unix_s < cutoff)
     }
 
+    /// Whether a batch that cannot be found may have been swept. The cell's time may have been behind
+    /// since, so this goes by how far the feed has ever expired, unless no recent time bears that out.
+    pub(crate) fn has_batch_expired(&self, stored_unix_s: u64) -> bool {
+        let Ok(now) = self.clock.now() else { return false };
+        let [surely, perhaps] =
+            [now.earliest, now.latest].map(|it| it.saturating_sub(FEED_RETENTION.as_secs()));
+        stored_unix_s < self.identity.feed_expired_before().min(perhaps).max(surely)
+    }
+
+    /// Has the hosts remember how far the feed may be swept by now, and returns that.
+    pub(crate) fn advance_feed_expiry(&self, cell: &impl Cell) -> Result<u64> {
+        let cutoff = self.cutoff(cell, FEED)? / FEED_STEP_S * FEED_STEP_S;
+        self.identity.note_feed_expired_before(cutoff);
+        Ok(cutoff)
+    }
+
     fn cutoff(&self, cell: &impl Cell, section: &str) -> Result<u64> {
         let retention =
             if section == FEED { FEED_RETENTION } else { self.identity.retention(cell)? };
@@ -121,7 +140,11 @@ impl Archive {
             let gap = SWEEP_EVERY_MAX.min(retention / 2);
             tokio::time::sleep(gap.mul_f64(0.5 + fastrand::f64())).await;
             let sweep = async {
-                let (cutoff, mut deleted) = (self.cutoff(cell, section)?, 0);
+                let cutoff = match section {
+                    FEED => self.advance_feed_expiry(cell)?,
+                    _ => self.cutoff(cell, section)?,
+                };
+                let mut deleted = 0;
                 for owner in [self.store.cell].into_iter().chain(cell.inherited()) {
                     deleted += self.store.expire(section, owner, cutoff).await?;
                 }

@@ -32,7 +32,7 @@ impl Archive {
         let batch = match (self.find(cell, name).await, stored_unix_s) {
             (Lookup::Found(json), _) => Some(read_json(json).await?),
             (Lookup::Unreadable, _) => bail!("part of the feed is out of reach or damaged"),
-            (Lookup::Absent, Some(date)) if self.is_expired(cell, name, date) => None,
+            (Lookup::Absent, Some(date)) if self.has_batch_expired(date) => None,
             (Lookup::Absent, date) => {
                 self.gaps.all().insert(name, date);
                 bail!("part of the feed is missing; `ironfield admin health` says what to do")

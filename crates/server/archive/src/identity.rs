@@ -80,6 +80,8 @@ struct Saved {
     endpoint: Option<String>,
     #[serde(default)]
     roster: Roster,
+    #[serde(default)]
+    feed_expired_before: u64,
 }
 
 struct State {
@@ -112,6 +114,7 @@ impl Identity {
             record,
             right_at,
             retention,
+            feed_expired_before: saved.as_ref().map_or(0, |it| it.feed_expired_before),
             sees_token: false,
             episode: crate::random(),
             history: History::Unwitnessed,
@@ -142,6 +145,18 @@ impl Identity {
     /// Notes that all of this host's objects were on others too, at that stage.
     pub fn note_copied(&self, me: NodeId, stage: Stage) {
         if self.state().roster.note_copied(me, stage) {
+            self.wake.notify_one();
+        }
+    }
+
+    pub fn feed_expired_before(&self) -> u64 {
+        self.state().own.feed_expired_before
+    }
+
+    pub fn note_feed_expired_before(&self, unix_s: u64) {
+        let known = &mut self.state().own.feed_expired_before;
+        if unix_s > *known {
+            *known = unix_s;
             self.wake.notify_one();
         }
     }
@@ -245,6 +260,9 @@ impl Archive {
         let (_, mut hosts) = tokio::join!(self.look_at_store(), self.inquire(cell));
         let is_empty = self.identity.state().own.mark == Lookup::Absent;
         let lost = if is_empty { cell.lost().await } else { Vec::new() };
+        hosts
+            .values()
+            .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
         let verdict = {
             let mut state = self.identity.state();
             for (&host, answer) in &hosts {
@@ -381,6 +399,7 @@ impl Archive {
                 right_at,
                 endpoint: endpoint.map(String::from),
                 roster: state.roster.clone(),
+                feed_expired_before: state.own.feed_expired_before,
             };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
         };

@@ -299,6 +299,7 @@ impl Archive {
             let stage = self.identity.stage();
             self.probe_all(cell, &with_failure_domains(cell.keepers())).await;
             let (began, told) = (Instant::now(), self.monitor.state().reliance());
+            self.advance_feed_expiry(cell).ok();
             self.review_gaps(cell).await;
             self.replace_damaged(cell).await;
             let failure = self.check_copies(cell).await.err();

@@ -25,6 +25,8 @@ pub struct Whereabouts {
     /// The record's count of moves when this host last found its own store right, by its present endpoint.
     pub(super) right_at: Option<u64>,
     pub(super) retention: Option<Duration>,
+    /// Batches of the feed that are older than this have expired, by some host's reckoning.
+    pub(super) feed_expired_before: u64,
     /// Whether its bucket has the asker's token.
     pub(super) sees_token: bool,
     /// Tells one time of doubt from the next. It is drawn at the start, and whenever a doubt ends.
@@ -188,6 +190,7 @@ mod tests {
             record,
             right_at: Some(0),
             retention: None,
+            feed_expired_before: 0,
             sees_token: false,
             episode: 0,
             history,

@@ -110,3 +110,28 @@ fn a_host_that_is_added_beside_a_dead_one_does_not_hold_the_feed_up() {
     lab.await_problem(1, "Host 4 is checking that its archived matches");
     until("the feed answers", || catch_up(&lab, String::new()));
 }
+
+#[test]
+fn a_batch_that_has_expired_is_not_waited_for_after_the_cells_time_has_been_behind() {
+    const MONTH_S: i32 = 30 * 24 * 3600;
+    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    let restart_all = |lab: &mut Lab, error_s| {
+        (1..=3).for_each(|host| lab.kill(host));
+        lab.restart_with_wrong_clock(1, error_s);
+        [2, 3].into_iter().for_each(|host| lab.start(host));
+        lab.await_members(1, 3);
+    };
+    ["a", "b", "c", "d"].into_iter().for_each(|label| _ = archive_a_match(&lab, label));
+    // A month later, a sweep deletes a batch that another still names.
+    restart_all(&mut lab, MONTH_S);
+    let second = objects(&lab.path("shared")).into_keys().find(|it| it.ends_with("0/1.json"));
+    fs::remove_file(lab.path("shared").join(second.unwrap().with_file_name("0.json"))).unwrap();
+    assert!(catch_up(&lab, String::new()).is_some());
+
+    // The machines then boot a month behind, and are put right.
+    restart_all(&mut lab, 0);
+    assert_eq!(catch_up(&lab, String::new()), None, "by this time it is too young");
+    (1..=3).for_each(|host| lab.switch(host, &format!("clock_jump {MONTH_S}")));
+    until("the feed answers", || catch_up(&lab, String::new()));
+    lab.await_members(1, 3);
+}
