@@ -16,8 +16,8 @@ use crate::layout::Partition;
 use crate::store::Standing;
 use crate::{Archive, Cell, Name, Result};
 use futures_util::future::join_all;
-use ironfield_core_archive::{COPIES_WANTED, Keeper, with_failure_domains};
-use ironfield_protocol::NodeId;
+use ironfield_core_archive::{COPIES_NEEDED, COPIES_WANTED, Keeper, with_failure_domains};
+use ironfield_protocol::{CellId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
@@ -79,6 +79,8 @@ struct State {
     peers: BTreeMap<NodeId, Peer>,
     /// The view in which all of this host's objects were last found to have enough copies.
     checked: View,
+    /// The retired cells whose objects are among those.
+    inherited: Vec<CellId>,
     /// Whether this host's folder has been seen to hold anything.
     has_objects: bool,
     /// What each host last said that it relies on. It is kept for as long as the host is a member.
@@ -103,8 +105,23 @@ impl State {
             .collect()
     }
 
-    /// `hosts` are those of the cell at present, which may have changed since the last round.
-    fn problem(&self, hosts: &[Keeper]) -> Option<String> {
+    /// Whether all of this host's objects are on other machines, which answered the last probe.
+    fn is_copied(&self) -> bool {
+        let machines =
+            BTreeSet::from_iter(keepers_in(&self.checked).into_iter().map(|it| it.machine));
+        self.is_checked()
+            && machines.len() >= COPIES_NEEDED
+            && self.checked.keys().all(|id| !self.peers[id].is_silent)
+    }
+
+    fn is_checked(&self) -> bool {
+        self.view().is_some_and(|view| view == self.checked)
+            && self.checked.values().any(|(epoch, _)| *epoch == self.epoch)
+            && self.short.is_empty()
+    }
+
+    /// `hosts` and `inherited` are those of the cell at present, which may have changed since the last round.
+    fn problem(&self, hosts: &[Keeper], inherited: &[CellId]) -> Option<String> {
         let failures = [&self.folder_failure, &self.scrub_failure, &self.check_failure];
         if let Some(failure) = failures.into_iter().flatten().next() {
             return Some(format!("cannot check the copies of its archive: {failure}"));
@@ -112,11 +129,10 @@ impl State {
         let is_known = |host: &Keeper| {
             self.peers.get(&host.id).is_some_and(|peer| peer.keeper.is_leaving == host.is_leaving)
         };
-        let is_checked_here = self.peers.len() == hosts.len()
+        let is_same = self.peers.len() == hosts.len()
             && hosts.iter().all(is_known)
-            && self.view().is_some_and(|view| view == self.checked)
-            && self.checked.values().any(|(epoch, _)| *epoch == self.epoch);
-        if !is_checked_here || !self.short.is_empty() {
+            && self.inherited == inherited;
+        if !is_same || !self.is_checked() {
             return Some("is checking that its archived matches have enough copies".into());
         }
         self.peers.iter().find_map(|(id, peer)| {
@@ -152,6 +168,7 @@ impl Default for Monitor {
             epoch: crate::random(),
             peers: BTreeMap::new(),
             checked: View::new(),
+            inherited: Vec::new(),
             has_objects: false,
             reliances: BTreeMap::new(),
             short: BTreeMap::new(),
@@ -195,6 +212,10 @@ impl Monitor {
         self.state().view().as_ref().map(keepers_in)
     }
 
+    pub fn begin_round(&self) {
+        self.wake.notify_one();
+    }
+
     /// Has every host compare its folder with this one again.
     pub fn renew_epoch(&self) {
         self.state().epoch = crate::random();
@@ -203,8 +224,8 @@ impl Monitor {
 
     /// Whether every other host has sent this one the copies that it should have.
     pub fn is_filled(&self, cell: &impl Cell) -> bool {
-        let hosts = cell.keepers();
-        self.state().problem(&hosts).is_none()
+        let (hosts, inherited) = (cell.keepers(), cell.inherited());
+        self.state().problem(&hosts, &inherited).is_none()
     }
 
     pub fn is_full(&self, host: NodeId) -> bool {
@@ -227,12 +248,17 @@ impl Archive {
         if of_either_kind.is_some() || !self.store.is_folder() {
             return of_either_kind;
         }
-        let hosts = cell.keepers();
+        let (hosts, inherited) = (cell.keepers(), cell.inherited());
         let unmarked = matches!(*self.store.standing(), Standing::Filling { .. });
         let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's, and waits for any silent host whose loss is not accepted".into());
         let damaged = self.store.damaged().clone();
         let Some(&first) = damaged.first() else {
-            return self.monitor.state().problem(&hosts).or(unmarked);
+            let problem = self.monitor.state().problem(&hosts, &inherited).or(unmarked);
+            return problem.or_else(|| {
+                let mut staying = hosts.iter().filter(|it| !it.is_leaving).map(|it| it.id);
+                let host = staying.find(|&host| self.may_have_last_copies(host))?;
+                Some(format!("waits for host {host} to check its copies after a loss or a move"))
+            });
         };
         let (count, path) = (damaged.len(), crate::layout::path(self.store.cell, first));
         Some(format!("has damaged files in its archive, not yet replaced: {count}, such as {path}"))
@@ -260,7 +286,7 @@ impl Archive {
             return;
         }
         if is_here {
-            self.monitor.note_short(Partition::of(name));
+            self.monitor.note_short(Partition::of(self.store.cell, name));
         } else {
             // Only the hosts that have it can send it, and a new epoch makes them look.
             self.monitor.renew_epoch();
@@ -270,8 +296,10 @@ impl Archive {
     pub(crate) async fn keep_monitoring(&self, cell: &impl Cell) {
         let mut gap = ROUND_GAP_MIN;
         loop {
+            let stage = self.identity.stage();
             self.probe_all(cell, &with_failure_domains(cell.keepers())).await;
             let (began, told) = (Instant::now(), self.monitor.state().reliance());
+            self.advance_feed_expiry(cell).ok();
             self.review_gaps(cell).await;
             self.replace_damaged(cell).await;
             let failure = self.check_copies(cell).await.err();
@@ -286,6 +314,12 @@ impl Archive {
                     // This host may be about to stop, so the others are told at once.
                     self.monitor.wake.notify_one();
                 }
+            }
+            if self.may_have_last_copies(cell.me())
+                && self.monitor.state().is_copied()
+                && self.store.is_in_place().await.unwrap_or(false)
+            {
+                self.identity.note_copied(cell.me(), stage);
             }
             gap = if self.problem(cell).is_some() { ROUND_GAP.min(gap * 5 / 4) } else { ROUND_GAP };
             // A check that keeps failing must not keep the disks busy.
@@ -329,8 +363,12 @@ impl Archive {
         if self.store.is_folder() && *self.store.standing() == Standing::Doubted {
             return Ok(());
         }
+        let inherited = cell.inherited();
         let (view, is_new_view, mut partitions) = {
             let mut state = self.monitor.state();
+            if state.inherited != inherited {
+                (state.checked, state.inherited) = (View::new(), inherited.clone());
+            }
             let Some(view) = state.view() else { return Ok(()) };
             if !self.store.is_folder() {
                 state.checked = view;
@@ -345,7 +383,7 @@ impl Archive {
             (view, is_new_view, state.short.keys().copied().collect::<BTreeSet<_>>())
         };
         if is_new_view {
-            partitions.extend(self.store.in_folder(|folder| folder.partitions()).await?);
+            partitions.extend(self.store.partitions(inherited).await?);
         }
         self.monitor.note_objects(!partitions.is_empty());
         // Each host takes the partitions in a different order, so that two seldom send the same

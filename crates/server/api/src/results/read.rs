@@ -77,10 +77,7 @@ impl Rpc for ReadResults {
         let mut events = Vec::new();
         for ((stream, cell), numbers) in listed {
             let fetch = |number, date| async move {
-                let name = match cell == own {
-                    true => Name::Batch { stream, number },
-                    false => Name::InheritedBatch { cell, stream, number },
-                };
+                let name = Name::batch(own, cell, stream, number);
                 archive.find_batch(node, name, date).await.map_err(failed)
             };
             let next = cursor.entry(stream).or_default();
@@ -115,13 +112,16 @@ pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
 
 /// Fails if these hosts, which gave no listing, could have every copy of a batch between them.
 async fn ensure_nothing_is_hidden(node: &Node, silent: Vec<NodeId>) -> Result<()> {
-    if silent.len() < COPIES_NEEDED {
+    let archive = &node.host()?.archive;
+    let holders = Vec::from_iter(silent.iter().filter(|&&it| archive.may_have_last_copies(it)));
+    if silent.len() < COPIES_NEEDED && holders.is_empty() {
         return Ok(());
     }
     let (lost, mut keepers) = (node.lost_hosts().await?, with_failure_domains(node.keepers()));
     keepers.retain(|keeper| silent.contains(&keeper.id));
     let machines: BTreeSet<_> = keepers.iter().map(|keeper| &keeper.machine).collect();
-    if machines.len() < COPIES_NEEDED || silent.iter().all(|host| lost.contains(host)) {
+    let are_too_few = machines.len() < COPIES_NEEDED && holders.iter().all(|it| lost.contains(it));
+    if are_too_few || silent.iter().all(|host| lost.contains(host)) {
         return Ok(());
     }
     let silent = crate::health::listed(&silent);
