@@ -6,7 +6,15 @@ import { Failure, SendError } from "../sdk/src/index.js";
 import type { ClientMessage, Start } from "../sdk/src/messages.js";
 import { claimOf, pack } from "../sdk/src/packing.js";
 import { Writer } from "../sdk/src/postcard.js";
-import { counting, framed, items, Log, scripted, SILENCE_MS } from "./support/script.js";
+import {
+  AFTER_HELLO,
+  counting,
+  framed,
+  items,
+  Log,
+  scripted,
+  SILENCE_MS,
+} from "./support/script.js";
 
 const [DISPLACED, BAD_TICKET] = [4, 7];
 const NEWEST: Start = { kind: "snapshot", before: 2 ** 32 - 1 };
@@ -492,3 +500,7 @@ for (const hasOne of [false, true]) {
     else assert.throws(finish, new SendError("over"));
   });
 }
+
+test("every hello is followed by a promise to name snapshots", (t) => {
+  assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), AFTER_HELLO);
+});

@@ -3,7 +3,8 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { TestContext } from "node:test";
 import { Client, Runner, type Game, type Notice, type Options } from "../../sdk/src/index.js";
-import { encode, type ClientMessage, type SnapshotClaim } from "../../sdk/src/messages.js";
+import { encode, NO_SNAPSHOT } from "../../sdk/src/messages.js";
+import type { ClientMessage, SnapshotClaim } from "../../sdk/src/messages.js";
 import { pack } from "../../sdk/src/packing.js";
 import { Reader, Writer } from "../../sdk/src/postcard.js";
 import { genesis, nextLink } from "../../sdk/src/turn.js";
@@ -66,8 +67,13 @@ export class Edge extends EventTarget {
   }
 
   /** The frames that the client has sent since the last call, to compare with `framed`. */
-  heard(): string[] {
+  heardAll(): string[] {
     return this.frames.splice(0).map(bytesToHex);
+  }
+
+  /** The same, but for `AFTER_HELLO`. */
+  heard(): string[] {
+    return this.heardAll().filter((frame) => !AFTER_HELLO.includes(frame));
   }
 
   open(): this {
@@ -115,6 +121,9 @@ export class Edge extends EventTarget {
 export function framed(...messages: ClientMessage[]): string[] {
   return messages.map((message) => bytesToHex(encode(message)));
 }
+
+/** What follows every `hello`. */
+export const AFTER_HELLO = framed({ kind: "loaded", turn: NO_SNAPSHOT });
 
 /** Its world is how many turns it has played, which is also its hash. */
 export const counting: Game<{ turns: bigint }> = {

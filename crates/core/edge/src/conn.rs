@@ -4,6 +4,7 @@ use crate::capacity::Claim;
 use crate::debts::Account;
 use crate::feed::FeedKey;
 use crate::meter::{Meter, Rates};
+use crate::origins::Origin;
 use crate::scheduler::{Class, Scheduler, Work};
 use crate::standby::Standby;
 use crate::unsaved::Unsaved;
@@ -69,6 +70,8 @@ pub struct Client {
     /// The turn of the snapshot that its world came from, if it has asked to be told should that be
     /// withdrawn.
     pub loaded: Option<TurnNumber>,
+    /// What stands in for that until it sends a `Loaded`.
+    pub origin: Option<Box<Origin>>,
     /// Since when it has been behind its match, if it is. The deadline of its bulk writes counts
     /// from this time.
     pub catching_up_since: Option<Time>,

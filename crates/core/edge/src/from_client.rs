@@ -150,7 +150,7 @@ impl Edge {
                 ConnState::Admitted(Client { role: Role::Player(_), .. }),
             ) => self.on_outcome(id, outcome),
             (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
-                client.loaded = Some(turn);
+                (client.loaded, client.origin) = (Some(turn), None);
                 Ok(())
             }
             (
@@ -282,6 +282,7 @@ impl Edge {
             role,
             cursor: Cursor::Welcome(start),
             loaded: None,
+            origin: Some(Box::default()),
             catching_up_since: Some(arrived),
             waiting_since: None,
             asked_to_move_at: None,
@@ -328,10 +329,7 @@ impl Edge {
         {
             return Err((*why, "the match's leader refused this edge"));
         }
-        let holder = feed.and_then(|feed| match ticket.grant {
-            Grant::Seat(seat) => feed.player(seat),
-            Grant::View { serial } => feed.views.get(&serial).copied(),
-        });
+        let holder = feed.and_then(|feed| feed.holder(ticket.grant));
         if let Some(holder) = holder {
             self.disconnect(now, holder, CloseReason::Displaced, "");
         }

@@ -14,6 +14,7 @@
 
 mod endings;
 mod officials;
+mod origins;
 mod record;
 mod report_log;
 mod results;

@@ -4,7 +4,7 @@ use ironfield_client::{Config, ConnId, Effect, Notice, Request, Session, Trace};
 use ironfield_demo_game::{World, setup};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{
-    Action, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
+    Action, ClientMessage, CloseReason, NO_SNAPSHOT, ServerMessage, Start, Welcome,
 };
 use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
@@ -22,8 +22,16 @@ pub struct Conn {
     wire: Vec<u8>,
 }
 
+/// What follows every `Hello`.
+pub const AFTER_HELLO: [ClientMessage; 1] = [ClientMessage::Loaded { turn: NO_SNAPSHOT }];
+
 impl Conn {
+    /// What the client has sent, but for `AFTER_HELLO`.
     pub fn messages(&self) -> Vec<ClientMessage<'_>> {
+        self.all_messages().into_iter().filter(|it| !AFTER_HELLO.contains(it)).collect()
+    }
+
+    pub fn all_messages(&self) -> Vec<ClientMessage<'_>> {
         frame::each(&self.wire).map(|body| frame::decode(body.unwrap()).unwrap()).collect()
     }
 

@@ -1,4 +1,4 @@
-use crate::rig::{Rig, SEAT};
+use crate::rig::{AFTER_HELLO, Rig, SEAT};
 use ironfield_client::{Failure, Notice, SendError, Trace, claim};
 use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Start};
 use ironfield_protocol::turn::{Divergence, Event};
@@ -229,5 +229,14 @@ fn every_player_outside_a_majority_is_told_even_if_there_is_none_or_the_flag_is_
             assert_eq!(notices, [Notice::OutOfSync { turn: 10 }], "{votes:?}");
         }
         assert_eq!(notices_of_a_split(&[1, 1, 2], turns_later), []);
+    }
+}
+
+#[test]
+fn every_hello_is_followed_by_a_promise_to_name_snapshots() {
+    let mut rig = Rig::playing(3);
+    rig.wait(600);
+    for conn in &rig.conns[..2] {
+        assert_eq!(conn.all_messages()[1..=AFTER_HELLO.len()], AFTER_HELLO);
     }
 }
