@@ -27,4 +27,4 @@ An edge now takes back a `Welcome` that has not left when its connection is disp
 
 ## Cost
 
-If the next edge is dead or frozen too, a failover takes about 1.5 s and not 0.8. Each further such edge in a row adds 250 ms, so a third may break P8. Clients that were written to the old rule still work, and still race early.
+If the next edge is dead or frozen too, a failover takes about 1.5 s and not 0.8. Each further such edge in a row adds 250 ms, unless the client has been [told of it](bug-many-dead-edges-make-a-failover-late.md). Clients that were written to the old rule still work, and still race early.

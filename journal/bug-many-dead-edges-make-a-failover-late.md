@@ -1,6 +1,6 @@
-# A failover takes over 2 s if several edges have died earlier
+# A failover took over 2 s if several edges had died earlier
 
-**State:** open. **Found by:** an independent review (the simulator).
+**State:** fixed. **Found by:** an independent review (the simulator).
 
 ## How it showed
 
@@ -12,12 +12,20 @@ To [keep a cold crowd from multiplying its handshakes](bug-cold-crowd-multiplies
 
 ## Fix
 
-Not tried yet. That change stays, since its bug took only one failure. A client could be told sooner which edges are gone.
+That change stays, and so do all its timers. Racing more edges at the last moment would bring its bug back, since a frozen edge looks like a busy one.
+
+Instead, an edge sends [`Advice`](../docs/protocol.md#advice) to the clients that ask, with the nodes that are down. Those are the ones that gossip shows not to serve,
+and for 10 s any that a host has suspected, because gossip may take 8 s. Both SDKs try them last. The same clients are now at most 1.48 s late.
+
+A suspicion may be false, and would then send a whole crowd to fewer edges. So a failover's first attempt keeps to the pass.
 
 ## Test
 
-`a_client_is_in_time_though_many_of_its_edges_died_earlier` is expected to fail.
+`a_client_is_in_time_though_many_of_its_edges_died_earlier`, over UDP and streams, with dead and frozen edges;
+`edges_that_are_said_to_be_down_come_last_but_for_the_first_attempt` and its twin in `client.test.ts`;
+`only_those_who_ask_for_advice_hear_of_congestion_and_of_edges_that_are_down`.
 
 ## Cost
 
-None.
+Two bytes after each `Hello`, and a few more in a client's next packet whenever the advice changes. An edge knows nothing of other cells' edges,
+and a client that does not ask is as late as before.

@@ -504,3 +504,25 @@ for (const hasOne of [false, true]) {
 test("every hello is followed by a promise to name snapshots", (t) => {
   assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), AFTER_HELLO);
 });
+
+test("an edge that advises that it is congested is given longer, until it takes that back", (t) => {
+  const { dialed, log, wait } = scripted(t, null);
+  const first = dialed[0]!.open().welcome({ seat: null }).turns(log.add()).advice(true);
+  wait(1000);
+  assert.equal(dialed.length, 1);
+  first.turns(log.add()).advice(false);
+  wait(800);
+  assert.equal(dialed.length, 2);
+});
+
+test("only the first attempt goes to an edge that is said to be down, if another is free", (t) => {
+  const { client, dialed, log, wait } = scripted(t);
+  const edges = [..."abcdef"].map((websocket, at) => ({ node: at + 1, websocket }));
+  client.renew({ match_id: "", seat: 0, ticket: "T", edges });
+  dialed[0]!.open().welcome().turns(log.add()).advice(false, 2, 3, 4, 5);
+  wait(1600);
+  assert.deepEqual(
+    dialed.map(({ url }) => url),
+    ["a", "b", "f"],
+  );
+});

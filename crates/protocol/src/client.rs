@@ -70,6 +70,8 @@ pub enum ClientMessage<'a> {
     WantReceipts,
     /// Asks for a `Departure` once this player's seat has been given up, or if it has been.
     WantDeparture,
+    /// Asks for `Advice`, now if there is any, and whenever it changes.
+    WantAdvice,
 }
 
 /// Where a client's stream of turns should begin.
@@ -217,6 +219,13 @@ pub enum ServerMessage<'a> {
     Departure {
         /// No turn from this one on holds an input of the seat.
         turn: TurnNumber,
+    },
+    /// Helps the client to tell a slow edge from a dead one. It comes only after `WantAdvice`.
+    Advice {
+        /// Whether this edge is short of time, and so may be silent for longer than it has announced.
+        is_congested: bool,
+        /// The nodes of its cell that probably take no clients at present.
+        down: Vec<NodeId>,
     },
 }
 

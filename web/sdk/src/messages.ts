@@ -49,6 +49,7 @@ export type ClientMessage =
   | { kind: "loaded"; turn: number }
   | { kind: "want_receipts" }
   | { kind: "want_departure" }
+  | { kind: "want_advice" }
   | Action;
 
 export interface Welcome {
@@ -83,6 +84,7 @@ export type ServerMessage =
   | { kind: "refused"; seq: number; why: Refusal }
   | { kind: "upload_wanted" | "withdrawn" | "departure"; turn: number }
   | { kind: "receipt"; reports: number }
+  | { kind: "advice"; isCongested: boolean; down: number[] }
   | { kind: "alive" }
   | { kind: "pong"; token: number }
   | { kind: "move"; edges: EdgeAddress[] }
@@ -96,6 +98,7 @@ const ACTIONS = [
 const SERVER_MESSAGES = [
   ...["turn", "welcome", "snapshot", "chunk", "refused"],
   ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn", "receipt", "departure"],
+  "advice",
 ] as const;
 const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
 const CLOSE_REASONS = [
@@ -139,6 +142,8 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     to.u32(9);
   } else if (message.kind === "want_departure") {
     to.u32(10);
+  } else if (message.kind === "want_advice") {
+    to.u32(11);
   } else {
     writeAction(to.u32(1), message);
   }
@@ -193,6 +198,8 @@ function readMessage(from: Reader): ServerMessage {
       return { kind, turn: from.u32() };
     case "receipt":
       return { kind, reports: Number(from.u64()) };
+    case "advice":
+      return { kind, isCongested: from.bool(), down: from.list(() => from.u32()) };
     case "alive":
       return { kind };
     case "pong":

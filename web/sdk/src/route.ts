@@ -76,9 +76,10 @@ const RESPITE_MS_MAX = 300;
 /** An edge that speaks with less than this left of the silence that it announced is slow. */
 const SLOW_WITHIN_MS = 100;
 /**
- * For a while after that, an edge may be silent for this much longer. It is probably overloaded,
- * and so are the others. Moving would only add to their work. That is only for a client that has a
- * standby, or has just fled to it. A cold crowd needs the time for its handshakes.
+ * An edge that advises that it is congested may be silent for this much longer. So are the others,
+ * probably, and moving would only add to their work. An edge that has only been slow gets that for
+ * a while from a client that has a standby, or has just fled to it. A cold crowd needs the time for
+ * its handshakes.
  */
 const SLOW_PATIENCE_MS = 600;
 const SLOW_FOR_MS = 10_000;
@@ -86,6 +87,8 @@ const SLOW_FOR_MS = 10_000;
 const LEAVING_FOR_MS_MAX = 10_000;
 const SLACK_MS_MIN = 50;
 const SLACK_PART_MS_MAX = 300;
+
+const NO_ADVICE = { isCongested: false, down: [] as number[] };
 
 /** An edge that may be dialled, with its retry state. */
 interface Candidate {
@@ -138,6 +141,10 @@ export class Route {
   lastError: Error | null = null;
   /** How much longer the edge may be silent, because a move would begin a download again. */
   downloadPatienceMs = 0;
+  /** What the current edge has last advised. */
+  advice = NO_ADVICE;
+  /** Whether an attempt has begun since a connection was last seen to work. */
+  private hasTriedOne = false;
   /** The connections that have not been welcomed yet. There is at most one for each edge. */
   private attempts: EdgeConnection[] = [];
   private edges: Candidate[] = [];
@@ -211,6 +218,7 @@ export class Route {
     for (const edge of this.edges) edge.rejected = false;
     [this.current, this.silenceMs] = [conn, silenceMs];
     [this.firstRejection, this.interrupted] = [null, false];
+    [this.advice, this.hasTriedOne] = [NO_ADVICE, false];
     if (!this.expectsTurn) this.countFrom(performance.now());
   }
 
@@ -274,7 +282,7 @@ export class Route {
     } else if (!current && this.attempts.some((conn) => conn.wasStandby)) {
       this.interrupt();
     } else if (current && this.interrupted && this.attempts.length === 0) {
-      this.interrupted = false;
+      this.interrupted = this.hasTriedOne = false;
       this.owner.notify({ kind: "connected", node: current.node, again: true });
     }
     if (!this.wantsAnother(now) || now < this.nextDial) return;
@@ -284,7 +292,11 @@ export class Route {
       current?.leaving && !this.interrupted ? [...this.attempts, current] : this.attempts;
     const rotation = [...this.edges.slice(this.nextEdge), ...this.edges.slice(0, this.nextEdge)];
     const isFree = (edge: Candidate) => busy.every((conn) => conn.node !== edge.node);
-    const edge = rotation.find((edge) => now >= edge.notBefore && isFree(edge));
+    const ready = rotation.filter((edge) => now >= edge.notBefore && isFree(edge));
+    // Advice may be wrong. So the first attempt keeps to the pass, which spreads a crowd evenly, and
+    // in an outage every edge has its turn.
+    const down = this.hasTriedOne && !this.isOutage(now) ? this.advice.down : [];
+    const edge = ready.find(({ node }) => !down.includes(node)) ?? ready[0];
     if (edge) this.dial(edge, now);
   }
 
@@ -308,6 +320,7 @@ export class Route {
       wasStandby: false,
     };
     this.attempts.push(conn);
+    this.hasTriedOne = true;
     const staggerMs = this.isOutage(now) ? OUTAGE_MS / 2 : STAGGER_MS;
     this.nextDial = Math.max(this.raceFrom, now + staggerMs);
     return conn;
@@ -350,6 +363,7 @@ export class Route {
     conn.connection.send({ kind: "hello", version: VERSION, ticket, start });
     // The room then need not remember which snapshot this client is given.
     conn.connection.send({ kind: "loaded", turn: NO_SNAPSHOT });
+    conn.connection.send({ kind: "want_advice" });
   }
 
   private heard(conn: EdgeConnection): void {
@@ -440,7 +454,8 @@ export class Route {
     const patience = conn.respiteMs + this.downloadPatienceMs;
     const usual = conn.heard + this.silenceMs + patience + SLACK_MS_MIN + path + jitter;
     const canWait = this.owner.hasStandby() || conn.heard < this.fledUntil;
-    const ifSlow = canWait && conn.heard < this.slowUntil ? SLOW_PATIENCE_MS : 0;
+    const isSlow = this.advice.isCongested || (canWait && conn.heard < this.slowUntil);
+    const ifSlow = isSlow ? SLOW_PATIENCE_MS : 0;
     // That patience ends while there is still time for an attempt within P8.
     return Math.max(usual, Math.min(usual + ifSlow, this.raceFrom));
   }

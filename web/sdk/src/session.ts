@@ -319,6 +319,9 @@ export class Session {
       case "departure":
         this.departure ??= message.turn;
         return;
+      case "advice":
+        this.route.advice = message;
+        return;
       case "receipt":
         return this.outbox.takeReceipt(message.reports);
       case "refused":

@@ -109,6 +109,11 @@ export class Edge extends EventTarget {
     return this.say(header.u32(packed.length)).say(new Writer().u32(3).bytes(packed));
   }
 
+  advice(isCongested: boolean, ...down: number[]): this {
+    const to = new Writer().u32(13).bool(isCongested).u32(down.length);
+    return this.say(down.reduce((to, node) => to.u32(node), to));
+  }
+
   alive(): this {
     return this.say(new Writer().u32(6));
   }
@@ -123,7 +128,7 @@ export function framed(...messages: ClientMessage[]): string[] {
 }
 
 /** What follows every `hello`. */
-export const AFTER_HELLO = framed({ kind: "loaded", turn: NO_SNAPSHOT });
+export const AFTER_HELLO = framed({ kind: "loaded", turn: NO_SNAPSHOT }, { kind: "want_advice" });
 
 /** Its world is how many turns it has played, which is also its hash. */
 export const counting: Game<{ turns: bigint }> = {

@@ -48,6 +48,14 @@ pub struct Alternatives {
     untold: Vec<(ConnId, u64)>,
 }
 
+impl Alternatives {
+    /// The other edges that do not serve, or have lately been removed.
+    pub fn down(&self) -> impl Iterator<Item = NodeId> {
+        let idle = self.members.iter().filter(|edge| !edge.is_serving);
+        idle.map(|edge| edge.address.node).chain(self.gone.iter().copied())
+    }
+}
+
 impl Edge {
     /// Gives the edge the cell's other edges. Call it about once a second.
     pub fn set_other_edges(&mut self, now: Time, mut edges: Vec<OtherEdge>) {

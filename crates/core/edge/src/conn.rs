@@ -72,6 +72,8 @@ pub struct Client {
     pub loaded: Option<TurnNumber>,
     /// What stands in for that until it sends a `Loaded`.
     pub origin: Option<Box<Origin>>,
+    /// How many changes of the advice it has heard of, if it has asked for advice.
+    pub advice_heard: Option<u32>,
     /// Since when it has been behind its match, if it is. The deadline of its bulk writes counts
     /// from this time.
     pub catching_up_since: Option<Time>,

@@ -153,6 +153,10 @@ impl Edge {
                 (client.loaded, client.origin) = (Some(turn), None);
                 Ok(())
             }
+            (Ok(ClientMessage::WantAdvice), ConnState::Admitted(client)) => {
+                client.advice_heard.get_or_insert(0);
+                Ok(())
+            }
             (
                 Ok(ClientMessage::WantReceipts),
                 ConnState::Admitted(Client { role: Role::Player(player), .. }),
@@ -282,6 +286,7 @@ impl Edge {
             role,
             cursor: Cursor::Welcome(start),
             loaded: None,
+            advice_heard: None,
             origin: Some(Box::default()),
             catching_up_since: Some(arrived),
             waiting_since: None,

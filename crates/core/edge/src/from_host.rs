@@ -37,6 +37,7 @@ impl Edge {
                 return Ok(());
             }
             ToEdge::Suspects { node } => {
+                self.advice.note_suspect(now, node);
                 self.on_suspected(now, node);
                 return Ok(());
             }

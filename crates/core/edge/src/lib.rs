@@ -15,6 +15,7 @@
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod advice;
 mod alternatives;
 mod capacity;
 mod conn;
@@ -108,6 +109,7 @@ pub struct Edge {
     is_cell_reachable: bool,
     strain: strain::Strain,
     alternatives: alternatives::Alternatives,
+    advice: advice::Advice,
     draining: bool,
     short_of_memory: bool,
     /// The counters of [`Stats`]. Its gauges are filled in by [`Edge::stats`].
@@ -147,6 +149,7 @@ impl Edge {
             is_cell_reachable: false,
             strain: strain::Strain::default(),
             alternatives: alternatives::Alternatives::default(),
+            advice: advice::Advice::default(),
             draining: false,
             short_of_memory: false,
             counts: Stats::default(),

@@ -148,6 +148,12 @@ impl Edge {
         }
         if !out.is_empty() {
             conn.wrote_at = now;
+            if let Some(heard) = &mut client.advice_heard
+                && matches!(client.cursor, Cursor::Turn(_))
+                && !matches!(stop, Stop::Over(..))
+            {
+                self.advice.put_if_new(heard, out);
+            }
         }
         match stop {
             Stop::CaughtUp if matches!(client.cursor, Cursor::Welcome(_)) => {}

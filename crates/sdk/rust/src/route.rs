@@ -64,10 +64,10 @@ pub(crate) const EDGES_MAX: usize = 16;
 const RESPITE_MS: Range<u64> = 0..300;
 /// An edge that speaks with less than this left of the silence that it announced is slow.
 const SLOW_WITHIN: Duration = ms(100);
-/// For a while after that, an edge may be silent for this much longer. It is probably overloaded, and
-/// so are the others, and a stream has no flag to say so. Moving would only add to their work.
-/// That is only for a client that has a standby, or has just fled to it. A cold crowd needs the time
-/// for its handshakes.
+/// An edge that advises that it is congested may be silent for this much longer. So are the others,
+/// probably, and moving would only add to their work. An edge that has only been slow gets that for a
+/// while from a client that has a standby, or has just fled to it. A cold crowd needs the time for its
+/// handshakes.
 const SLOW_PATIENCE: Duration = ms(600);
 const SLOW_FOR: Duration = ms(10_000);
 /// After an outage both ways, what waited during it has this long to be acknowledged.
@@ -140,6 +140,11 @@ pub(crate) struct Route {
     pub unheard_from: Time,
     /// How much longer the current edge may be silent, because it may be sending a snapshot, which a move would begin again.
     pub download_patience: Duration,
+    /// What the current edge has last advised.
+    pub is_congested: bool,
+    pub down: Vec<NodeId>,
+    /// Whether an attempt has begun since a connection was last seen to work.
+    has_tried_one: bool,
     /// Until when edges count as slow.
     slow_until: Time,
     pub has_standby: bool,
@@ -174,6 +179,9 @@ impl Route {
             patience: Duration::ZERO,
             unheard_from: Time::NEVER,
             download_patience: Duration::ZERO,
+            is_congested: false,
+            down: Vec::new(),
+            has_tried_one: false,
             slow_until: Time::ZERO,
             has_standby: false,
             fled_until: Time::ZERO,
@@ -242,9 +250,12 @@ impl Route {
 
     /// Begins no other attempt for `stagger`, or for longer in an outage.
     fn hold_off(&mut self, now: Time, stagger: Duration) {
-        let stagger =
-            if now >= self.turn_due.max(self.last_heard) + OUTAGE { OUTAGE } else { stagger };
+        let stagger = if self.is_outage(now) { OUTAGE } else { stagger };
         self.next_dial = self.next_dial.max(now + stagger);
+    }
+
+    fn is_outage(&self, now: Time) -> bool {
+        now >= self.turn_due.max(self.last_heard) + OUTAGE
     }
 
     pub fn heard(&mut self, now: Time, id: ConnId) {
@@ -305,6 +316,7 @@ impl Route {
         self.edges.iter_mut().for_each(|edge| edge.rejected = false);
         (self.current, self.silence, self.unheard_from) = (Some(winner), silence, Time::NEVER);
         (self.first_rejection, self.interrupted, self.next_dial) = (None, false, Time::ZERO);
+        (self.is_congested, self.down, self.has_tried_one) = (false, Vec::new(), false);
         if !self.expects_turn {
             self.count_from(now);
         }
@@ -454,8 +466,8 @@ impl Route {
         let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
         let usual = conn.heard + self.silence + self.download_patience + conn.respite + slack;
         let can_wait = self.has_standby || conn.heard < self.fled_until;
-        let if_slow =
-            if can_wait && conn.heard < self.slow_until { SLOW_PATIENCE } else { Duration::ZERO };
+        let is_slow = self.is_congested || (can_wait && conn.heard < self.slow_until);
+        let if_slow = if is_slow { SLOW_PATIENCE } else { Duration::ZERO };
         // That patience ends while there is still time for an attempt within P8.
         (usual + self.patience).max((usual + if_slow).min(self.race_from))
     }
@@ -519,7 +531,7 @@ impl Route {
             }
             Some(conn) if self.interrupted && self.attempts.is_empty() => {
                 out.notify(Notice::Connected { node: conn.node, again: true });
-                self.interrupted = false;
+                (self.interrupted, self.has_tried_one) = (false, false);
             }
             _ => {}
         }
@@ -527,9 +539,14 @@ impl Route {
             return;
         }
         let count = self.edges.len();
-        let mut rotation = (0..count).map(|step| (self.next_edge + step) % count);
+        let rotation = (0..count).map(|step| (self.next_edge + step) % count);
         let ready = |&at: &usize| now >= self.edges[at].not_before && self.is_free(&self.edges[at]);
-        if let Some(at) = rotation.find(ready) {
+        // Advice may be wrong. So the first attempt keeps to the pass, which spreads a crowd evenly, and
+        // in an outage every edge has its turn.
+        let heeds_advice = self.has_tried_one && !self.is_outage(now);
+        let is_down =
+            |&at: &usize| heeds_advice && self.down.contains(&self.edges[at].address.node);
+        if let Some(at) = rotation.filter(ready).min_by_key(is_down) {
             self.dial(now, at, ticket, start, out);
         }
     }
@@ -598,6 +615,8 @@ impl Route {
         );
         // The room then need not remember which snapshot this client is given.
         out.send(now, attempt.id, ClientMessage::Loaded { turn: NO_SNAPSHOT });
+        out.send(now, attempt.id, ClientMessage::WantAdvice);
+        self.has_tried_one = true;
         self.attempts.push(attempt);
         if now >= std::mem::replace(&mut self.abandoned_hellos_until, now + ABANDONED_HELLO_LIFE) {
             self.abandoned_hellos = 0;

@@ -76,6 +76,7 @@ fn optional_client_messages() -> Vec<Value> {
         ClientMessage::Loaded { turn: 600 },
         ClientMessage::WantReceipts,
         ClientMessage::WantDeparture,
+        ClientMessage::WantAdvice,
     ];
     messages.map(client_vector).into()
 }
@@ -87,6 +88,7 @@ fn optional_server_messages() -> Vec<Value> {
         ServerMessage::Withdrawn { turn: 600 },
         ServerMessage::Receipt { reports: 300 },
         ServerMessage::Departure { turn: 600 },
+        ServerMessage::Advice { is_congested: true, down: vec![NodeId(2), NodeId(300)] },
     ]
     .map(vector)
     .into()

@@ -283,8 +283,12 @@ impl Worker {
         }
         let processor_us = clock::thread_processor_time().as_micros() as u64;
         let mut stats = Stats { processor_us, ..self.edge.stats() };
+        let is_behind = now - self.caught_up_at >= BEHIND_AFTER;
+        if is_behind {
+            self.edge.note_short_of_time(now);
+        }
         if let Some(udp) = self.clients.udp() {
-            if now - self.caught_up_at >= BEHIND_AFTER {
+            if is_behind {
                 udp.server.note_short_of_time(now);
             }
             udp.publish(&mut stats);

@@ -20,7 +20,6 @@ fn a_cell_recovers_within_ten_seconds_of_an_overload() {
 }
 
 /// One of three gateways dies with about 100 clients, while all have half or less of the time that they need.
-/// A stream has no flag to say that its edge is congested.
 fn assert_few_leave_slow_edges(from_ms: u64) {
     let is_over_streams = |it: &Scenario| it.transport == Transport::Stream;
     for scenario in (0..).map(Scenario::with_overload).filter(is_over_streams).take(3) {
@@ -46,9 +45,25 @@ fn players_with_standbys_do_not_take_slow_edges_for_dead() {
     assert_few_leave_slow_edges(13_000);
 }
 
-/// A known issue: some players have no standby yet, and so do not wait for a slow edge.
+/// Some players have no standby yet.
 #[test]
-#[should_panic(expected = "too many moves")]
 fn the_clients_of_slow_edges_do_not_take_them_for_dead() {
     assert_few_leave_slow_edges(10_000);
+}
+
+#[test]
+fn spectators_and_players_with_no_standbys_do_not_take_slow_edges_for_dead() {
+    let is_over_streams = |it: &Scenario| it.transport == Transport::Stream;
+    for scenario in (0..).map(Scenario::with_overload).filter(is_over_streams).take(2) {
+        let mut scenario = Scenario { hosts: 3, edges: vec![3, 4, 5], standbys: false, ..scenario };
+        scenario.matches.iter_mut().for_each(|plan| plan.spectators_at = vec![ms(6000)]);
+        scenario.faults = vec![fault(10_000, Fault::PowerLoss, Target::Machine(3), 6000)];
+        scenario.heal_at = ms(20_000);
+        for (peak, moves_max) in [(2.0, 200), (2.5, 450)] {
+            let overload = scenario.load.overload.as_mut().unwrap();
+            (overload.during, overload.peak, overload.usual) = (ms(10_000)..ms(16_000), peak, 0.6);
+            let tally = run(&scenario).unwrap_or_else(|violation| panic!("{violation}"));
+            assert!(tally.get("reconnections") < moves_max, "too many moves:\n{tally}");
+        }
+    }
 }

@@ -401,3 +401,26 @@ fn the_pages_of_those_who_have_gone_are_not_fetched() {
     let is_early = |message: &ToHost| matches!(message, ToHost::Fetch { from: 6..59, .. });
     assert_eq!(rig.hosts[0].count(is_early), 0);
 }
+
+#[test]
+fn only_those_who_ask_for_advice_hear_of_congestion_and_of_edges_that_are_down() {
+    let mut rig = Rig::new();
+    let [asking, silent] = [(); 2].map(|()| rig.spectator(Start::Turn(0)));
+    rig.says(asking, &ClientMessage::WantAdvice);
+    let other = |node, is_serving| {
+        let address = EdgeAddress { node: NodeId(node), ..EdgeAddress::default() };
+        OtherEdge { address, is_serving, is_gateway: true }
+    };
+    rig.play(3);
+    rig.edge.set_other_edges(rig.now, vec![other(7, false), other(8, true)]);
+    rig.host_says(0, &ToEdge::Suspects { node: NodeId(8) });
+    rig.edge.note_short_of_time(rig.now);
+    rig.play(110);
+    let advice = |viewer: usize| {
+        rig.clients[viewer].pick(|message| match message {
+            ServerMessage::Advice { is_congested, down } => Some((is_congested, down.len())),
+            _ => None,
+        })
+    };
+    assert_eq!([asking, silent].map(advice), [vec![(true, 2), (false, 2), (false, 1)], vec![]]);
+}

@@ -105,6 +105,9 @@ impl Session {
             }
             ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
             ServerMessage::Receipt { reports } if welcomed => self.outbox.take_receipt(reports),
+            ServerMessage::Advice { is_congested, down } if welcomed => {
+                (self.route.is_congested, self.route.down) = (is_congested, down);
+            }
             ServerMessage::Departure { turn } if welcomed => {
                 self.departure.get_or_insert(turn);
                 self.complete_if_left();

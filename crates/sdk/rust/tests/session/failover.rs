@@ -2,6 +2,7 @@ use crate::rig::{Rig, SEAT, SILENCE_MS, edge, pass};
 use ironfield_client::{Failure, Notice, Trace};
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::turn::Event;
+use ironfield_protocol::{NodeId, Pass};
 
 #[test]
 fn a_silent_edge_is_replaced_and_all_that_was_unsaved_is_sent_again() {
@@ -309,4 +310,27 @@ fn a_move_that_no_edge_accepts_is_given_up_while_the_old_one_serves() {
         }
     }
     assert!(rig.conns[0].open && rig.conns.len() < 50, "{} dials", rig.conns.len());
+}
+
+#[test]
+fn an_edge_that_advises_that_it_is_congested_is_given_longer_until_it_takes_that_back() {
+    let mut rig = Rig::playing(3);
+    for (is_congested, silent_ms, conns) in [(true, 900, 1), (false, 800, 2)] {
+        rig.live(0, 1);
+        rig.say(0, ServerMessage::Advice { is_congested, down: Vec::new() });
+        rig.wait(silent_ms);
+        assert_eq!(rig.conns.len(), conns);
+    }
+}
+
+#[test]
+fn edges_that_are_said_to_be_down_come_last_but_for_the_first_attempt() {
+    let mut rig = Rig::playing(3);
+    rig.session.renew(rig.now, Pass { edges: (2..=6).map(edge).collect(), ..pass(Some(SEAT)) });
+    rig.say(0, ServerMessage::Advice { is_congested: false, down: (2..=5).map(NodeId).collect() });
+    let nodes = |rig: &Rig| Vec::from_iter(rig.conns.iter().map(|conn| conn.node));
+    rig.wait(1450);
+    assert_eq!(nodes(&rig), [1, 2, 6]);
+    rig.wait(4000);
+    assert!((2..=5).all(|node| nodes(&rig).contains(&node)));
 }

@@ -23,7 +23,8 @@ pub struct Conn {
 }
 
 /// What follows every `Hello`.
-pub const AFTER_HELLO: [ClientMessage; 1] = [ClientMessage::Loaded { turn: NO_SNAPSHOT }];
+pub const AFTER_HELLO: [ClientMessage; 2] =
+    [ClientMessage::Loaded { turn: NO_SNAPSHOT }, ClientMessage::WantAdvice];
 
 impl Conn {
     /// What the client has sent, but for `AFTER_HELLO`.

@@ -76,6 +76,7 @@ impl EdgeDriver {
     pub(super) fn receive_datagrams(&mut self, world: &mut World) {
         let now = self.now;
         if now - self.udp.caught_up_at >= BEHIND_AFTER {
+            self.core.note_short_of_time(now);
             self.udp.server.note_short_of_time(now);
         }
         while self.now < now + RECEIVE_BATCH

@@ -1,0 +1,59 @@
+//! Tells the clients that ask what they cannot find out in time for themselves: that this edge is slow
+//! and not dead, and which other edges are dead and not slow.
+//!
+//! Advice costs no write of its own. It goes with a client's next one after each change.
+
+use crate::Edge;
+use ironfield_protocol::client::ServerMessage;
+use ironfield_protocol::{NodeId, Time, frame};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// How long the edge counts as congested after it was last short of time.
+const CONGESTED_FOR: Duration = Duration::from_secs(2);
+
+/// How long a node that a host suspects counts as down. By then gossip has shown whether it is.
+const SUSPECTED_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Advice {
+    is_congested: bool,
+    down: BTreeSet<NodeId>,
+    /// How often those have changed. A new connection has heard of no change.
+    changes: u32,
+    congested_until: Time,
+    suspected_at: BTreeMap<NodeId, Time>,
+}
+
+impl Advice {
+    pub fn note_suspect(&mut self, now: Time, node: NodeId) {
+        self.suspected_at.insert(node, now);
+    }
+
+    /// Appends the advice to `out`, unless the client has `heard` of its last change.
+    pub fn put_if_new(&self, heard: &mut u32, out: &mut Vec<u8>) {
+        if std::mem::replace(heard, self.changes) != self.changes {
+            let down = self.down.iter().copied().collect();
+            frame::put(out, &ServerMessage::Advice { is_congested: self.is_congested, down });
+        }
+    }
+}
+
+impl Edge {
+    /// Tells the edge that its thread has not caught up with its work for a good while.
+    pub fn note_short_of_time(&mut self, now: Time) {
+        self.advice.congested_until = now + CONGESTED_FOR;
+    }
+
+    /// Brings the advice up to date. The sweep calls this.
+    pub(crate) fn revise_advice(&mut self, now: Time) {
+        let it = &mut self.advice;
+        it.suspected_at.retain(|_, &mut at| now - at < SUSPECTED_FOR);
+        let down = self.alternatives.down().chain(it.suspected_at.keys().copied()).collect();
+        let is_congested = now < it.congested_until;
+        if it.down != down || it.is_congested != is_congested {
+            (it.down, it.is_congested) = (down, is_congested);
+            it.changes = it.changes.wrapping_add(1);
+        }
+    }
+}
