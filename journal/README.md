@@ -159,18 +159,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | What went wrong | State | Id |
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
-| [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open | K2 |
-| [A damaged segment of an abandoned era is never deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md) | open | seed 77100224 |
-| [A failover takes over 2 s if several edges have died earlier](bug-many-dead-edges-make-a-failover-late.md) | open | the simulator |
-| [A host that returns after its loss was accepted can commit a second log in one era](bug-a-returning-host-reuses-an-era.md) | open | two seeds |
-| [A learner whose rival log was accepted stays for ever](bug-a-learner-with-a-rival-log-stays.md) | open | seed 88100419 |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
-| [An unmounted folder passes for the archive once another host's loss is out of sight](bug-an-unmounted-folder-outwaits-a-loss.md) | open | S10 |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
-| [Over TLS, a slow edge was taken for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md) | open | the bursts |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
 | [A broken archive folder kept its host from starting](bug-a-broken-folder-kept-a-host-from-starting.md) | fixed | S13 |
@@ -181,16 +174,23 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
+| [A client that sends no `Loaded` was not told of a withdrawal if no hashes differed](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | fixed | K2 |
+| [A copied log could take a replica into a later era with no survey](bug-a-copied-log-led-into-a-later-era.md) | fixed |  |
 | [A copy of the bucket passed for the archive](bug-a-copied-bucket-passed-for-the-archive.md) | fixed |  |
 | [A crowd with no standbys multiplied its own handshakes](bug-cold-crowd-multiplies-its-handshakes.md) | fixed | B2 |
+| [A damaged segment of an abandoned era was never deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md) | fixed | seed 77100224 |
 | [A dead host was never replaced if the first spare turned out to be slow](bug-slow-spare-was-never-exchanged.md) | fixed | K3, T4 |
 | [A download that its caller had abandoned was still read to its end](bug-abandoned-downloads-were-still-checked.md) | fixed | X7 |
+| [A dropped seat was `Joined` before its game had loaded](bug-a-dropped-seat-joined-before-it-had-loaded.md) | fixed | a tester |
+| [A failover took over 2 s if several edges had died earlier](bug-many-dead-edges-make-a-failover-late.md) | fixed | the simulator |
 | [A few colluding matches took all of a host's room for uploads](bug-colluders-took-all-room-for-uploads.md) | fixed | M8 |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
 | [A group went back to a host that an edge could not hear](bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md) | fixed | N5 |
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
 | [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
+| [A host that remembered an abandoned era unseated every later leader](bug-an-abandoned-era-unseated-every-leader.md) | fixed | bug-a-returning-host-reuses-an-era.md |
+| [A host that returned after its loss was accepted could commit a second log in one era](bug-a-returning-host-reuses-an-era.md) | fixed | two seeds |
 | [A host that was moved to another address was never dialed again](bug-a-moved-host-was-never-dialed.md) | fixed | N7 |
 | [A host whose data disk hung could not be stopped](bug-a-hung-disk-kept-a-host-from-exiting.md) | fixed | S3 |
 | [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
@@ -203,6 +203,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A late order could reopen a cell, or accept a loss that came after it](bug-a-late-order-reopened-a-cell.md) | fixed | A2 |
 | [A leader that no edge could reach kept its matches](bug-unreachable-leader-kept-its-matches.md) | fixed | K4, A4 |
 | [A leader whose segments hung, or could not be read, kept its matches](bug-a-hung-segment-write-stopped-matches.md) | fixed | S9 |
+| [A learner whose rival log was accepted stayed for ever](bug-a-learner-with-a-rival-log-stays.md) | fixed | seed 88100419 |
 | [A live match whose group had no trace on any disk got a 404](bug-match-with-no-trace-is-denied.md) | fixed |  |
 | [A log that took over 8 s to copy was never copied](bug-slow-log-was-never-copied.md) | fixed | R7 |
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
@@ -218,6 +219,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
 | [A read error at the end of the log was taken for a torn write](bug-unreadable-end-was-taken-for-a-torn-write.md) | fixed | S2 |
+| [A reader that had fallen behind got no page from a slow bucket](bug-a-slow-bucket-gave-no-page-of-the-feed.md) | fixed | a tester |
 | [A refusal closed its connection without saying so](bug-a-refusal-closed-its-connection-unannounced.md) | fixed |  |
 | [A refused request for passes held other cells' room](bug-a-refused-request-held-room.md) | fixed | L18 |
 | [A replacement went ahead without the pieces of a segment that it was sent](bug-a-learner-threw-pieces-away.md) | fixed | K8 |
@@ -227,23 +229,29 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
 | [A run on empty volumes left a group stopped after the true ones were back](bug-run-on-empty-volumes-leaves-a-needless-stop.md) | fixed | F11 |
 | [A scrub that hung passed `health` for ever](bug-a-hung-scrub-passed-health.md) | fixed | S9 |
+| [A seat that an official had removed forfeited the match that went on from the replay](bug-a-removed-seat-forfeited-a-resumed-match.md) | fixed | a tester |
 | [A segment that vanished under a running host was never noticed](bug-a-vanished-segment-was-never-noticed.md) | fixed | S7, R9 |
+| [A silent bucket held up a replay that its replicas had](bug-a-silent-bucket-held-up-a-replay.md) | fixed | a tester |
 | [A slow link between servers carried turns, but could never be made again](bug-a-slow-link-was-never-made-again.md) | fixed | D7 |
 | [A thief kept a seat after every key was retired and the seat was reissued](bug-a-forged-ticket-outlasted-its-key.md) | fixed | G1 |
 | [A visible page never freed a match that it had closed](bug-page-keeps-closed-matches.md) | fixed | C8 |
 | [A withdrawn `accept-loss` was acted on again](bug-withdrawn-loss-was-acted-on.md) | fixed | R2 |
 | [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
+| [After a failover, an outcome overtook its seat's inputs](bug-an-outcome-overtook-inputs-after-a-failover.md) | fixed | a tester |
 | [After an accepted loss, some clients that had seen the lost turns reported no fork](bug-some-clients-reported-no-fork.md) | fixed | C11 |
 | [After an order on a fast clock, the earlier of two accepted losses could prevail](bug-fast-clock-lets-an-earlier-order-prevail.md) | fixed | F6 |
 | [After hosts had been replaced, one crash stranded every client of a live match](bug-replaced-hosts-stranded-clients.md) | fixed | C3 |
 | [After one host died, the archive's repair filled the other disks and stopped live matches](bug-repair-filled-the-disks.md) | fixed | S4 |
+| [After the cell's time had been behind, the feed waited a day for batches that had expired](bug-the-feed-waited-for-what-had-expired.md) | fixed |  |
 | [An API that had fallen behind a crowd never recovered](bug-api-stayed-behind-a-crowd.md) | fixed | L2 |
 | [An archived file that could not be opened counted as a good copy for ever](bug-an-unopenable-file-counted-as-a-copy.md) | fixed | S6 |
 | [An archived file with another match's contents was served as this match's](bug-another-matchs-file-was-served.md) | fixed | S12 |
 | [An edge behind an unsteady link kept its clients](bug-slow-edge-keeps-its-clients.md) | fixed | K11 |
 | [An edge that was cut off from the leader served a withdrawn forgery, and fed a revoked pass](bug-a-cut-off-edge-served-what-was-revoked.md) | fixed | K5, A7 |
+| [An heir with folders never copied what it had inherited](bug-an-heir-never-copied-what-it-inherited.md) | fixed | a tester |
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
 | [An order that had been carried out got a 409 because of its own retry](bug-an-order-was-refused-for-its-own-retry.md) | fixed | N6 |
+| [An unmounted folder passed for the archive once another host's loss was out of sight](bug-an-unmounted-folder-outwaits-a-loss.md) | fixed | S10 |
 | [Any stall of half a second threw a snapshot's download away](bug-a-stall-threw-a-download-away.md) | fixed | C2 |
 | [Behind a NAT that does not reflect, a host's edge could not reach its own host](bug-an-edge-could-not-reach-its-own-host.md) | fixed | D6 |
 | [Damage to hash reports alone cost a replay, and ended late flags](bug-lost-reports-cost-a-replay.md) | fixed | K7 |
@@ -260,6 +268,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Hash reports were dropped in silence, so a divergence was never flagged](bug-bursts-of-reports-were-dropped.md) | fixed | K9, A3 |
 | [Hostile matches could delay an honest match's flag](bug-hostile-matches-delayed-an-honest-flag.md) | fixed | by reading |
 | [Hosts that each took the other for superseded never heard each other again](bug-two-superseded-hosts-never-heard-each-other.md) | fixed |  |
+| [Hosts that were out of descriptors declared intact turns lost](bug-a-shortage-of-descriptors-passed-for-lost-turns.md) | fixed |  |
 | [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
 | [On a busy machine, one key's crowd held up every other call to the API](bug-a-crowd-delayed-another-key.md) | fixed | N3 |
@@ -284,6 +293,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [One spectator's pass kept other matches' spectators from catching up](bug-pages-were-fetched-for-clients-that-had-gone.md) | fixed | G6, U7 |
 | [One uploaded replay filled the disks, and stalled its cell](bug-a-replay-filled-the-disks.md) | fixed | X8 |
 | [One write to etcd could join a cell, or stop it](bug-etcd-could-take-over-a-cell.md) | fixed | X2 |
+| [Over TLS, a slow edge was taken for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md) | fixed | the bursts |
 | [Over WebSocket, the C library failed in an `atexit` handler](bug-websocket-fails-at-exit.md) | fixed | C6 |
 | [Retiring a cell by the runbook lost replays and results](bug-retiring-a-cell-lost-its-results.md) | fixed | L5, S17 |
 | [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
@@ -315,9 +325,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`accept-damage` for a segment was forgotten at a restart](bug-accepted-loss-of-a-segment-is-forgotten.md) | fixed |  |
 | [`admin remove` took a host that groups counted on](bug-remove-took-a-host-that-groups-counted-on.md) | fixed | R6 |
 | [`admin remove` took away the hosts that had the archive's last copies](bug-remove-took-the-last-copies.md) | fixed | S11, L7 |
+| [`drain` counted on hosts that could save no turn](bug-drain-counted-on-hosts-that-could-save-nothing.md) | fixed | a tester |
 | [`drain` was allowed when it stopped or ended matches](bug-a-drain-stopped-matches.md) | fixed | L8 |
 | [`health` passed for a host that could not read its new keys](bug-health-passed-with-unread-keys.md) | fixed | K12 |
 | [`health` passed when one more host, or one machine, could not go](bug-health-passed-when-no-host-could-go.md) | fixed | L9 |
 | [`leave` never finished for a seat that had already left](bug-leave-never-finishes.md) | fixed | C4 |
 | [`pause?limit_s=2` got a 200, and paused the match for an hour](bug-a-query-was-ignored.md) | fixed | K13 |
+| [`retire-cell` trusted an heir that had changed](bug-retire-cell-trusted-an-heir-that-had-changed.md) | fixed | a tester |
 | [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |
