@@ -19,7 +19,7 @@ pub struct FeedProgress {
     /// The seat's newest saved input.
     pub input: Option<InputSeq>,
     /// How many times the match has paused or resumed. Either one cancels all earlier requests to
-    /// do so.
+    /// pause.
     pub pause_changes: u32,
 }
 
@@ -136,7 +136,8 @@ impl Unsaved {
         if let Some(seq) = seen.input {
             self.saved(seq);
         }
-        self.pause.take_if(|(_, changes)| *changes != seen.pause_changes);
+        // A request to resume may have crossed the `Paused`, and is harmless if it is repeated.
+        self.pause.take_if(|(wants_pause, changes)| *wants_pause && *changes != seen.pause_changes);
     }
 
     /// Takes the leader's receipt for the first `reports` that it was sent, and returns how many of

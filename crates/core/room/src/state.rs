@@ -66,6 +66,8 @@ pub(crate) struct MatchState {
     pub left: SeatSet,
     /// Whether the last seat to go out of play left, and was neither dropped nor removed.
     pub was_last_exit_chosen: bool,
+    /// The last turn that dropped a seat, or started the match.
+    pub last_absence_at: TurnNumber,
     pub lagging: SeatSet,
     pub pause_asked: SeatSet,
     /// The time spent waiting for the match to start.
@@ -103,6 +105,7 @@ impl MatchState {
             dropped: SeatSet::EMPTY,
             left: SeatSet::EMPTY,
             was_last_exit_chosen: false,
+            last_absence_at: 0,
             lagging: SeatSet::EMPTY,
             pause_asked: SeatSet::EMPTY,
             waited_ms: 0,
@@ -209,6 +212,7 @@ impl MatchState {
                 (self.phase, self.playing) = (Phase::Playing, present);
                 self.dropped = self.dropped - present;
                 self.input_bytes = [0; SEATS];
+                self.last_absence_at = self.turns;
                 self.was_last_exit_chosen = false;
                 // Play in a recorded log counts only for the seats that left it, which cannot come.
                 self.played = present | (self.played & self.left);
@@ -231,6 +235,7 @@ impl MatchState {
             Event::Dropped { seat } => {
                 self.playing.remove(seat);
                 self.dropped.insert(seat);
+                self.last_absence_at = self.turns;
                 self.was_last_exit_chosen = false;
             }
             Event::Lagging { seats } => self.lagging = seats,

@@ -1,5 +1,6 @@
 //! The seed of a new match, when its creator leaves it out.
 
+use crate::{Error, Result};
 use serde_json::Value;
 
 /// JavaScript holds whole numbers of up to this many bits exactly, so no JSON reader rounds a seed
@@ -17,8 +18,12 @@ pub enum Seed {
 
 impl Seed {
     /// Looks at the body of a create, since a parsed spec cannot tell a missing seed from 0.
-    pub fn of_request(body: &Value) -> Seed {
-        if body.pointer("/spec/seed").is_some() { Seed::Given } else { Seed::Random }
+    pub fn of_request(body: &Value) -> Result<Seed> {
+        // Serde takes a list for a struct, and the seed in one would go unseen.
+        if body.is_array() || body["spec"].is_array() {
+            return Err(Error::bad_request("the body and its `spec` must be objects"));
+        }
+        Ok(if body.pointer("/spec/seed").is_some() { Seed::Given } else { Seed::Random })
     }
 
     /// Each retry of a create draws another seed. That is harmless: they all name the same match,

@@ -192,6 +192,17 @@ fn a_pause_that_was_granted_is_not_requested_again() {
 }
 
 #[test]
+fn a_request_to_resume_that_crossed_the_pause_goes_to_the_next_leader() {
+    let (mut rig, player) = playing();
+    rig.acts(player, Action::WantPause(true));
+    rig.acts(player, Action::WantPause(false));
+    rig.save(|turn| turn.event(Event::Paused));
+    rig.elect(1);
+    rig.wait_ms(20);
+    assert_eq!(rig.hosts[1].actions(), [Action::WantPause(false)]);
+}
+
+#[test]
 fn a_deposed_leader_is_not_believed() {
     let (mut rig, player) = playing();
     let old_feed = rig.hosts[0].feed.unwrap();

@@ -82,14 +82,18 @@ fn seconds(count: u32) -> Duration {
 }
 
 impl Lifecycle {
-    pub fn new(state: &MatchState, now: Time) -> Lifecycle {
+    pub fn new(spec: &MatchSpec, state: &MatchState, now: Time) -> Lifecycle {
+        // The failover may have cut `REJOIN_DELAY` short, and holds up the others' answer too.
+        let is_answer_due = state.phase == Phase::Playing
+            && spec.period() * (state.turns - state.last_absence_at)
+                <= REJOIN_DELAY + spec.period();
         let grace = |span| if state.attendance.connected.is_empty() { now } else { now + span };
         Lifecycle {
             attendance: state.attendance,
             attached: SeatSet::EMPTY,
             goodbyes: Goodbyes::default(),
             away_since: [now; SEATS],
-            may_join_at: [now; SEATS],
+            may_join_at: [if is_answer_due { now + RECONNECT_GRACE } else { now }; SEATS],
             settled_at: grace(RECONNECT_GRACE),
             abandoned_from: grace(RECOVERY_GRACE),
             since: now,
@@ -245,6 +249,9 @@ impl Lifecycle {
             }
             self.abandoned_from = self.abandoned_from.max(now + RECOVERY_GRACE);
             self.settled_at = now + RECONNECT_GRACE;
+            for at in self.may_join_at.iter_mut().filter(|at| **at + gap > now) {
+                *at = self.settled_at;
+            }
         }
     }
 

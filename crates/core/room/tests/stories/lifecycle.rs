@@ -77,6 +77,26 @@ fn a_dropped_seat_joins_only_once_its_new_connection_is_ready() {
 }
 
 #[test]
+fn neither_a_failover_nor_a_stall_lets_a_dropped_seat_in_ahead_of_its_rivals_answer() {
+    let faults: [fn(&mut Table); 2] = [Table::fail_over, |table| table.stall(2)];
+    for fault in faults {
+        let mut table = prompt(MatchSpec { drop_after_s: 10, ..spec(2) });
+        table.vanish(1);
+        while table.room.status().seats[1].presence != Presence::Dropped {
+            table.run(1);
+        }
+        fault(&mut table);
+        table.join(1);
+        table.run(20);
+        table.join(0);
+        table.act(0, Action::Leave);
+        table.run(1);
+        assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }));
+        assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+    }
+}
+
+#[test]
 fn a_failover_shows_in_no_turn() {
     let mut table = prompt(MatchSpec { drop_after_s: 1, abandon_after_s: 1, ..spec(3) });
     table.run(100);

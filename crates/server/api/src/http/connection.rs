@@ -36,6 +36,9 @@ const LINGER_TIME: Duration = Duration::from_secs(10);
 
 const STREAMS_MAX: u32 = 1024;
 
+/// The feed's cursor is what makes a request's head long.
+const HEAD_BYTES_MAX: u32 = 64 << 10;
+
 /// The most that is read from a caller that is not a node, before the others have their turn.
 /// Decoding that many bytes of headers costs about as much as a handshake.
 const RATION: usize = 4096;
@@ -208,9 +211,9 @@ async fn serve_http(
         .http1()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
-        .max_buf_size(64 << 10);
+        .max_buf_size(HEAD_BYTES_MAX as usize);
     builder.http2().timer(TokioTimer::new()).keep_alive_interval(IDLE_TIMEOUT);
-    builder.http2().max_concurrent_streams(STREAMS_MAX);
+    builder.http2().max_concurrent_streams(STREAMS_MAX).max_header_list_size(HEAD_BYTES_MAX);
     // A node cancels the calls of every request whose caller hangs up, and that must not close the link.
     // Without TLS, a node is not yet known for one.
     if caller.is_peer() || !node.tls {

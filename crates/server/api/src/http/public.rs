@@ -146,7 +146,7 @@ async fn create(
     IdempotencyKey(key): IdempotencyKey,
     body: JsonText,
 ) -> Result<impl IntoResponse> {
-    let (request, seed) = (body.parse()?, Seed::of_request(&body.parse()?));
+    let (request, seed) = (body.parse()?, Seed::of_request(&body.parse()?)?);
     node.create(key.as_deref(), request, seed, None).await.map(created)
 }
 

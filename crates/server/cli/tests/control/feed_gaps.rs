@@ -135,3 +135,34 @@ fn a_batch_that_has_expired_is_not_waited_for_after_the_cells_time_has_been_behi
     until("the feed answers", || catch_up(&lab, String::new()));
     lab.await_members(1, 3);
 }
+
+/// Asks over HTTP/2 with a cursor that is as long as after this many runs of hosts.
+fn assert_cursor_is_taken(streams: u64) {
+    use base64::Engine;
+    let lab = Lab::new(false).with_cell("");
+    let (positions, mut bytes) = ((0..streams).map(|n| (u64::MAX - n, 1u64)), Vec::new());
+    ironfield_protocol::frame::put_value(
+        &mut bytes,
+        &std::collections::BTreeMap::from_iter(positions),
+    );
+    let cursor = base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(bytes);
+    let http = reqwest::blocking::Client::builder().http2_prior_knowledge().build().unwrap();
+    let ask = || http.get(format!("{}/v1/feed?cursor={cursor}", lab.url(1)));
+    let status = until("an answer", || {
+        let status = ask().bearer_auth(&lab.api(1).key).send().map(|it| it.status().as_u16()).ok();
+        (status != Some(503)).then_some(status)
+    });
+    assert_eq!(status, Some(200), "the cursor is too long");
+}
+
+#[test]
+fn the_feed_takes_its_cursor_after_thousands_of_restarts() {
+    assert_cursor_is_taken(4000);
+}
+
+/// A known bug: see `journal/bug-the-feed-refuses-a-long-cursor.md`.
+#[test]
+#[should_panic(expected = "the cursor is too long")]
+fn the_feed_takes_its_cursor_however_many_restarts_there_were() {
+    assert_cursor_is_taken(5000);
+}
