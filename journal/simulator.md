@@ -396,7 +396,11 @@ outside the known issues. Every failure was traced.
 | 41077262 of `plain,losses,forget` | Hosts took each other for superseded. | [They tell each other](bug-two-superseded-hosts-never-heard-each-other.md). |
 | 41029467 of `plain,losses,forget` | Blank hosts founded a new cell after the loss of the rest had been accepted. | The simulated operator empties the disks of the former cell. |
 | About 30, with damage | A client was rightly told that its turns are lost, which the checks did not know of. | They ask the disks whether that is true. |
-| 41012254 `--officials`, 41056546 of `damage,gray` | A group invited a host that had lost its disk unnoticed, and a second disk was then harmed. It stopped, as it must. | None. The simulator took the first disk for repaired. |
+| 41012254 `--officials`, 41056546 of `damage,gray` | A group invited a host that had lost its disk unnoticed, and a second disk was then harmed. It stopped, as it must. | The simulator took the first disk for repaired. It now waits until all hosts know its incarnation, and beside a blank disk no other loses a summary. |
 | 41032210 of `plain,losses,forget` | An accepted loss apparently took the end of a recorded match's loading, which is given up only after ten minutes. | None. The run is shorter than that. |
 | 41022015 `--churn` | Two seats were dropped in an outage of 4 s. The third came back first and left, which ended the match. | The check accepts a match that its last seat in play has left. |
+| 88102120 of `restarts,forget,losses` | An unwitnessed backup stood beside a wiped disk, which is a known issue. It was the second restore, and a witness knew only the first to be old. | The check follows a disk through later restores. |
 | 77100224 of `restarts,forget,losses` | A host kept a damaged segment of an abandoned era. | [It is deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md). |
+
+Two excuses have since been narrowed. A 404 for a group that no disk has is excused by an accepted loss only if that host was one of the group's members. A client
+may be told that turns are lost only if no member can read that match's own block of a segment.

@@ -33,6 +33,8 @@ pub struct DiskState {
     /// The incarnation that a start would inherit, if the disk is proven.
     pub proven: Option<Incarnation>,
     pub register: Register,
+    /// The last incarnation that was told that it had forgotten something.
+    pub owned_up: Incarnation,
     pub has_proposal: bool,
     /// Each log, as far as it is intact.
     pub intact_logs: BTreeMap<GroupId, Log>,
@@ -48,6 +50,7 @@ impl From<Restored> for DiskState {
         DiskState {
             proven: found.is_proven().then(|| notes.incarnation()),
             register: notes.register().clone(),
+            owned_up: notes.owned_up(),
             has_proposal: notes.proposal().is_some(),
             took_part: groups.keys().copied().filter(|&id| notes.has_taken_part(id)).collect(),
             intact_logs: groups

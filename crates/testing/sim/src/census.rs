@@ -7,7 +7,7 @@
 use crate::machine::{Machine, machine_of, node};
 use ironfield_core_host::SegmentId;
 use ironfield_core_host::inspect::{DiskState, Incarnation, Log, Members, Position};
-use ironfield_protocol::{GroupId, NodeId};
+use ironfield_protocol::{GroupId, MatchId, NodeId};
 use std::collections::BTreeMap;
 
 /// The state of every host's disk at one moment, as a start would find it.
@@ -68,6 +68,14 @@ impl<'a> Census<'a> {
         self.groups.values().any(|members| members.contains(node(at)) && others(members))
     }
 
+    /// Whether the working hosts agree on this machine's incarnation. Until they do, a new group may
+    /// invite one that its disk has forgotten.
+    pub fn is_known(&self, at: usize) -> bool {
+        let latest = |disk: &DiskState| disk.register.incarnations.of(node(at));
+        let mut disks = self.disks.iter().zip(self.hosts).filter(|(_, host)| !host.is_lost());
+        self.hosts[at].is_lost() || disks.all(|(disk, _)| latest(disk) == latest(&self.disks[at]))
+    }
+
     /// Whether some group still counts on a machine that is lost.
     pub fn counts_on_a_lost_host(&self) -> bool {
         self.memberships().any(|(_, host)| self.hosts[machine_of(host)].is_lost())
@@ -100,13 +108,13 @@ impl<'a> Census<'a> {
         })
     }
 
-    /// Whether the group needs a segment that none of its working members has whole.
-    pub fn has_lost_a_segment(&self, group: GroupId) -> bool {
+    /// Whether the room's group needs a segment from which none of its working members can read that room.
+    pub fn has_lost_turns(&self, room: MatchId) -> bool {
+        let group = room.group();
         let members = self.memberships().filter(|it| it.0 == group).map(|it| it.1);
         let members: Vec<_> = members.filter(|&it| !self.hosts[machine_of(it)].is_lost()).collect();
         let logs = members.iter().filter_map(|&host| self.log(group, host));
-        let is_on =
-            |host, number| self.hosts[machine_of(host)].disk.has_whole(SegmentId { group, number });
+        let is_on = |host, number| self.hosts[machine_of(host)].disk.has_sound(room, number);
         logs.flat_map(|log| log.checkpoint.segments.keys())
             .any(|&number| !members.iter().any(|&host| is_on(host, number)))
     }

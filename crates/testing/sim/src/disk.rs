@@ -247,6 +247,12 @@ impl Disk {
         self.files.segments.get(&id).is_some_and(|segment| !is_damaged(segment))
     }
 
+    /// Whether the segment is here, and has no damage in whatever it holds of this room.
+    pub fn has_sound(&self, room: MatchId, number: SegmentNumber) -> bool {
+        let is_sound = |(block, flaws): &(Block, Flaws)| block.room != room || *flaws == 0;
+        self.segment(room.group(), number).is_some_and(|segment| segment.iter().all(is_sound))
+    }
+
     pub fn damaged_segments(&self) -> impl Iterator<Item = SegmentId> {
         self.files.segments.iter().filter(|(_, segment)| is_damaged(segment)).map(|(&id, _)| id)
     }

@@ -81,7 +81,10 @@ pub struct Losses {
 pub struct Rollback {
     pub machine: usize,
     pub past: Past,
-    pub forgotten: Vec<Incarnation>,
+    /// What the host had saved.
+    pub saved: Past,
+    /// The disk's own record of having forgotten, which changes once the host is told that it is old.
+    pub owned_up: Incarnation,
 }
 
 /// What one process has heard of the other hosts' ages. The simulator keeps this apart from the
@@ -141,9 +144,7 @@ impl Sim<'_> {
         while let Some(room) = self.world.oracle.said_to_be_lost.pop() {
             let census = Census::take(&self.machines[..self.world.scenario.hosts]);
             let is_true = self.world.scenario.may_lose_data()
-                && self.matchmakers[room]
-                    .id
-                    .is_some_and(|id| census.has_lost_a_segment(id.group()));
+                && self.matchmakers[room].id.is_some_and(|id| census.has_lost_turns(id));
             self.world.oracle.expect(
                 "P3",
                 is_true,
@@ -259,10 +260,12 @@ pub fn has_an_unwitnessed_rollback(machines: &[Machine], world: &World) -> bool 
     let running = machines.iter().filter(|it| it.is_running_host(world));
     let witnesses: Vec<_> =
         running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
-    world.operator.losses.hidden.iter().any(|Rollback { machine, past, forgotten }| {
+    world.operator.losses.hidden.iter().any(|Rollback { machine, past, saved, .. }| {
+        let forgotten = past.forgotten(saved, Default::default());
         let mut heard = witnesses.iter().filter(|it| world.net.reaches(it.0, *machine));
-        !heard.any(|(_, ages)| {
-            forgotten.iter().any(|&it| ages.of(node(*machine)).age_of(it) > past.age_of(it))
-        })
+        !forgotten.is_empty()
+            && !heard.any(|(_, ages)| {
+                forgotten.iter().any(|&it| ages.of(node(*machine)).age_of(it) > past.age_of(it))
+            })
     })
 }

@@ -24,6 +24,8 @@ pub struct Raft {
     eras: BTreeMap<(GroupId, u64), Era>,
     /// Every group that was founded as the cell's key group.
     pub key_groups: BTreeSet<GroupId>,
+    /// The hosts that any running replica of each group has begun with as members.
+    pub members: BTreeSet<(GroupId, NodeId)>,
     /// The hosts that have had two processes. The superseded one goes on voting and acknowledging, to
     /// peers that must ignore it, so for these hosts only the outcomes are checked.
     pub twins: BTreeSet<NodeId>,
@@ -81,6 +83,9 @@ impl Raft {
         let known_commit = checked.0.insert(group, log.hard_state.commit);
         if known_commit.is_none() && log.checkpoint.key_group {
             self.key_groups.insert(group);
+        }
+        if known_commit.is_none() {
+            self.members.extend(log.possible_members().all().map(|member| (group, member)));
         }
         let has_twin = self.twins.contains(&host);
         let era = self.era(group, log.hard_state.term);
