@@ -162,6 +162,16 @@ impl Host {
         }
         cx.wal.plan_trim();
 
+        // A checkpoint goes on naming a segment for a while after its last room has been released.
+        for id in cx.segments.lost().collect::<Vec<_>>() {
+            if let Some(group) = self.replicas.get(id.group).and_then(Replica::active)
+                && group.compaction.has_written_all()
+                && group.state.is_done_with(id.number)
+            {
+                cx.segments.delete(id.group, &mut cx.out, |number| number == id.number);
+            }
+        }
+
         if cx.now >= self.periodic.next_orphan_sweep && cx.cell.knows_every_group(cx.now) {
             self.periodic.next_orphan_sweep = cx.now + ORPHANS_KEPT_FOR;
             for id in cx.segments.groups().into_iter().filter(|&id| self.replicas.get(id).is_none())

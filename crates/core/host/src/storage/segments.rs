@@ -140,6 +140,11 @@ impl Segments {
         self.missing.len()
     }
 
+    /// The segments that this host has given up hope of, though it goes on asking.
+    pub fn lost(&self) -> impl Iterator<Item = SegmentId> {
+        self.missing.iter().filter(|(_, missing)| missing.is_lost()).map(|(&id, _)| id)
+    }
+
     /// Whether the segment is on this disk, and is not known to be damaged.
     pub fn has(&self, id: SegmentId) -> bool {
         self.present.contains(&id)

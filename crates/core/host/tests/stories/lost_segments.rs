@@ -146,3 +146,20 @@ fn the_order_outlasts_a_restart_though_a_damaged_file_of_the_segment_is_left() {
     cell.run_ms(5000);
     assert!(matches!(report_damage(&mut cell), Err(Refusal::NoEffect(_))));
 }
+
+/// The checkpoint still names the segment, and the next one is a minute away.
+#[test]
+fn a_lost_segment_is_no_longer_sought_once_its_last_match_is_released() {
+    let mut cell = Cell::configured(3, |config| {
+        (config.compact_every, config.linger) = (crate::ms(60_000), crate::ms(1000));
+    });
+    let (id, hosts @ [leader, ..]) = cell.play();
+    while !cell.disks[&leader].segments.contains_key(&first_segment(id)) {
+        cell.run_ms(1000);
+    }
+    cell.call(leader, Call::End(id)).unwrap();
+    cell.run_ms(25_000);
+    assert_eq!(cell.stats(leader).rooms_led, 0);
+    lose(&mut cell, first_segment(id));
+    assert_eq!(hosts.map(|host| cell.stats(host).segments_missing), [0; 3]);
+}
