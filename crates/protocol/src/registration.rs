@@ -3,7 +3,7 @@
 //! These are kept apart from [`MatchSpec`] because every client is sent the spec, and a client that
 //! is already shipped cannot read a spec with more fields. Only servers see what is here.
 
-use crate::MatchSpec;
+use crate::{MatchSpec, SeatSet};
 use serde::{Deserialize, Serialize};
 
 /// The longest id of a player, in bytes of UTF-8.
@@ -19,6 +19,8 @@ pub struct Registration {
     pub players: Vec<String>,
     /// How the match treats players who are not there.
     pub policy: Policy,
+    /// The seats that an official removed from the match whose replay this one goes on from.
+    pub removed: SeatSet,
 }
 
 /// How a match treats players who do not come, do not stay or do not finish.
@@ -26,9 +28,15 @@ pub struct Registration {
 #[serde(default, deny_unknown_fields)]
 pub struct Policy {
     /// Whether the match ends at `start_timeout_s` if a seat is missing, instead of starting.
+    // It gives a league a result that names the no-shows, in place of a match with an empty seat: a
+    // rule, with no gain to measure. Off by default, since a casual match should start with whoever
+    // came. Turn it on for ranked play (journal/season.md).
     pub end_on_no_show: bool,
     /// The total time for which the match pauses to wait for one seat that has lost its connection
     /// or fallen silent. With 0 it never does.
+    // It saves a player's position while it reconnects: a rule, with no gain to measure. Off by
+    // default, since everyone then waits for one slow machine, and a loser can use it to delay the
+    // end. Turn it on for ranked play (journal/season.md, journal/endings.md).
     pub disconnect_pause_s: u32,
     /// How long the match goes on, pauses apart, for seats that play on after others have given an
     /// outcome. `docs/season.md` says how many must have.

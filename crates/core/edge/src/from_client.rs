@@ -150,7 +150,11 @@ impl Edge {
                 ConnState::Admitted(Client { role: Role::Player(_), .. }),
             ) => self.on_outcome(id, outcome),
             (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
-                client.loaded = Some(turn);
+                (client.loaded, client.origin) = (Some(turn), None);
+                Ok(())
+            }
+            (Ok(ClientMessage::WantAdvice), ConnState::Admitted(client)) => {
+                client.advice_heard.get_or_insert(0);
                 Ok(())
             }
             (
@@ -219,7 +223,7 @@ impl Edge {
         if player.outcome.is_none() {
             player.outcome = Some(outcome.into());
             let seat = player.seat;
-            if let Some(route) = route {
+            if let Some(route) = route.filter(|_| !player.unsaved.is_held()) {
                 self.upstream(route).send(&ToHost::Outcome { feed: route.id, seat, outcome });
             }
         }
@@ -282,6 +286,8 @@ impl Edge {
             role,
             cursor: Cursor::Welcome(start),
             loaded: None,
+            advice_heard: None,
+            origin: Some(Box::default()),
             catching_up_since: Some(arrived),
             waiting_since: None,
             asked_to_move_at: None,
@@ -328,10 +334,7 @@ impl Edge {
         {
             return Err((*why, "the match's leader refused this edge"));
         }
-        let holder = feed.and_then(|feed| match ticket.grant {
-            Grant::Seat(seat) => feed.player(seat),
-            Grant::View { serial } => feed.views.get(&serial).copied(),
-        });
+        let holder = feed.and_then(|feed| feed.holder(ticket.grant));
         if let Some(holder) = holder {
             self.disconnect(now, holder, CloseReason::Displaced, "");
         }

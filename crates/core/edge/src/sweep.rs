@@ -104,6 +104,7 @@ impl Edge {
             self.expire(now);
             self.ask_about_leaderless_groups(now);
             self.tell_of_alternatives(now);
+            self.revise_advice(now);
         }
     }
 
@@ -212,6 +213,7 @@ impl Edge {
             None => self.schedule(now, id),
         }
         self.move_off_slow_path(now, id);
+        self.check_origin(now, id)?;
         self.check_progress(now, id)
     }
 
