@@ -924,6 +924,7 @@ No turn forked or was lost, and no answer was wrong. Builds and tests ran beside
 
 - (a) The load tester got no answer for seven replays. The first two hosts of its list were dead for good, and each last attempt went to the first. By reading, it avoids a host
   for 3 s and waits as long for a connection, so it can go back and forth between two dead ones. A living host had ended all seven matches. The record does not show whether one would have served the replays.
+  That is [fixed](bug-callers-went-back-and-forth-between-dead-hosts.md).
 
 The simulator passed 1,500 seeds from 88,000,000. Of 6,000 from 88,100,000 with `--mix restarts,forget,losses`, four failed:
 

@@ -215,13 +215,9 @@ impl Node {
         let view = self.membership.view();
         let mut urls: Vec<_> = view.hosts(cell).into_iter().filter_map(|h| h.api).collect();
         urls.extend(view.record(cell).into_iter().flat_map(|record| record.contacts.clone()));
-        urls.sort_by_cached_key(|url| {
-            (
-                self.membership.liveness().suspects_url(url),
-                rendezvous(&self.info.id.0.to_be_bytes(), url.as_bytes()),
-            )
-        });
+        urls.sort_by_cached_key(|url| rendezvous(&self.info.id.0.to_be_bytes(), url.as_bytes()));
         urls.dedup();
+        self.membership.liveness().put_failed_last(&mut urls);
         urls
     }
 }

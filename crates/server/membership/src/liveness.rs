@@ -13,6 +13,10 @@ use std::time::{Duration, Instant};
 /// How long an address is suspected after a call to it has failed, unless another succeeds.
 const SUSPECT_FOR: Duration = Duration::from_secs(10);
 
+/// How long such an address is tried after the others. A request has time for only a few dead hosts, so
+/// the next must not begin with the same ones, however much later it comes.
+const TRIED_LAST_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+
 /// A running host that has not called for this long cannot reach this node's API.
 /// It is longer than the interval between gossip messages.
 const CALLS_WITHIN: Duration = Duration::from_secs(8);
@@ -58,7 +62,7 @@ impl Liveness {
         if answered {
             failed_at.remove(url);
         } else {
-            failed_at.retain(|_, at| at.elapsed() < SUSPECT_FOR);
+            failed_at.retain(|_, at| at.elapsed() < TRIED_LAST_FOR);
             failed_at.insert(url.into(), Instant::now());
         }
     }
@@ -66,6 +70,12 @@ impl Liveness {
     /// Whether the latest call to `url` failed, and was recent.
     pub fn suspects_url(&self, url: &str) -> bool {
         lock(&self.failed_at).get(url).is_some_and(|at| at.elapsed() < SUSPECT_FOR)
+    }
+
+    /// Moves the URLs whose latest call failed to the end, and the latest to fail to the very end.
+    pub fn put_failed_last(&self, urls: &mut [String]) {
+        let failed_at = lock(&self.failed_at);
+        urls.sort_by_key(|url| failed_at.get(url).copied());
     }
 
     /// Like [`Liveness::suspects_url`], for a node's advertised API.
@@ -142,6 +152,16 @@ impl Liveness {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hosts_that_failed_are_tried_last_even_when_they_are_no_longer_suspected() {
+        let liveness = Liveness::default();
+        lock(&liveness.failed_at).insert("b".into(), Instant::now() - SUSPECT_FOR);
+        liveness.on_call("a", false);
+        let mut urls = ["a", "b", "c", "d"].map(String::from);
+        liveness.put_failed_last(&mut urls);
+        assert_eq!(urls, ["c", "d", "b", "a"]);
+    }
 
     #[test]
     fn a_reply_that_was_overtaken_by_gossip_does_not_undo_it() {

@@ -1,7 +1,7 @@
 //! A blocking client of the cluster's HTTP API.
 //!
-//! Each call makes one attempt at one host. A host that does not answer is avoided for a while, so
-//! that the caller's next attempt goes to another. The calls that a spectator waits for are hedged:
+//! Each call makes one attempt at one host. A host that has failed is asked last until it answers
+//! again, so the caller's attempts go round all the others first. The calls that a spectator waits for are hedged:
 //! they ask a second host after a short wait, as a real matchmaker would.
 
 use crate::clock;
@@ -26,7 +26,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a hedged call waits for the first host before it asks a second one too.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
-/// How long a host is avoided after it failed to answer.
+/// How long a host is avoided after it failed to answer, or was slow to.
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
 /// The addresses and credentials with which to call a cluster's API.
@@ -63,6 +63,8 @@ struct Host {
     url: String,
     cell: OnceLock<CellId>,
     avoid_until_ns: AtomicU64,
+    /// When its last call failed, or zero if that was answered.
+    failed_at_ns: AtomicU64,
 }
 
 impl Host {
@@ -102,6 +104,7 @@ impl Api {
             url: url.clone(),
             cell: OnceLock::new(),
             avoid_until_ns: AtomicU64::new(0),
+            failed_at_ns: AtomicU64::new(0),
         };
         let hosts: Arc<[Host]> = access.urls.iter().map(host).collect();
         Ok(Api { http, key: access.key.as_str().into(), among: 0..hosts.len(), first: 0, hosts })
@@ -240,7 +243,10 @@ impl Api {
         let request = self.http.request(method, format!("{}{path}", host.url));
         let answer = fill(request.bearer_auth(&self.key).timeout(CALL_TIMEOUT)).send();
         let answer = answer.and_then(|answer| Ok((answer.status(), answer.bytes()?)));
-        if !answer.as_ref().is_ok_and(|(status, _)| !status.is_server_error()) {
+        let is_answered = answer.as_ref().is_ok_and(|(status, _)| !status.is_server_error());
+        let failed_at_ns = if is_answered { 0 } else { clock::now().as_nanos() };
+        host.failed_at_ns.store(failed_at_ns, Ordering::Relaxed);
+        if !is_answered {
             host.avoid();
         }
         match answer? {
@@ -249,14 +255,16 @@ impl Api {
         }
     }
 
-    /// Returns the index of the first host that is not being avoided or, if all are, of the one that
-    /// failed longest ago.
+    /// Returns the index of the first host that is not being avoided and has not failed or, if there
+    /// is none, of the one that did so longest ago.
     fn choose(&self, now: Time) -> usize {
         let in_order = self.among.clone().cycle().skip(self.first).take(self.among.len());
-        let free_at = |&host: &usize| {
-            self.hosts[host].avoid_until_ns.load(Ordering::Relaxed).max(now.as_nanos())
+        let rank = |&host: &usize| {
+            let Host { avoid_until_ns, failed_at_ns, .. } = &self.hosts[host];
+            let free_at = avoid_until_ns.load(Ordering::Relaxed).max(now.as_nanos());
+            (free_at, failed_at_ns.load(Ordering::Relaxed))
         };
-        in_order.min_by_key(free_at).expect("`among` is never empty")
+        in_order.min_by_key(rank).expect("`among` is never empty")
     }
 }
 
@@ -274,5 +282,19 @@ pub fn retry_for<T>(
             }
             outcome => return outcome,
         }
+    }
+}
+
+#[test]
+fn a_living_host_is_found_however_long_the_dead_ones_take_to_fail() {
+    let keys_dir = tempfile::tempdir().unwrap();
+    let keys = ironfield_server_net::Keys::generate(keys_dir.path(), &[]).unwrap();
+    let trust_pem = std::fs::read_to_string(keys_dir.path().join("trust.pem")).unwrap();
+    // Nothing listens at this port, so every call fails.
+    let urls = vec!["https://127.0.0.1:1".to_owned(); 3];
+    let api = Api::new(&Access { urls, key: keys.api_key(), trust_pem }).unwrap();
+    for next in [1, 2, 0] {
+        assert!(api.only((next + 2) % 3).ready().is_err());
+        assert_eq!(api.choose(clock::now() + TRANSFER_TIMEOUT), next);
     }
 }
