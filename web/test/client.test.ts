@@ -526,3 +526,65 @@ test("only the first attempt goes to an edge that is said to be down, if another
     ["a", "b", "f"],
   );
 });
+
+test("edges that are said to be down have their turn in an outage", (t) => {
+  const { client, dialed, log, newest, wait } = scripted(t);
+  const edges = [..."abcdef"].map((websocket, at) => ({ node: at + 1, websocket }));
+  client.renew({ match_id: "", seat: 0, ticket: "T", edges });
+  dialed[0]!.open().welcome().turns(log.add()).advice(false, 3).reset();
+  for (let count = 0; count < 10; count++) {
+    wait(800);
+    newest().reset();
+  }
+  assert.ok(
+    dialed.some(({ url }) => url === "c"),
+    "it was never tried",
+  );
+});
+
+test("a move that no edge accepts is given up while the old one serves", (t) => {
+  const { dialed, log, wait } = scripted(t);
+  const old = dialed[0]!.open().welcome();
+  // It lists edge b, with only a WebSocket address.
+  old.say(new Writer().u32(8).u32(1).u32(2).u8(0).u8(0).u8(1).string("b").u8(0));
+  for (let count = 0; count < 600; count++) {
+    wait(100);
+    old.turns(log.add());
+    for (const edge of dialed.slice(1)) if (!edge.closed) edge.reset();
+  }
+  assert.ok(!old.closed && dialed.length > 1 && dialed.length < 50, `${dialed.length} dials`);
+});
+
+test("a client with no standby is no later because its edge has just been slow", (t) => {
+  const { dialed, log, wait } = scripted(t);
+  const edge = dialed[0]!.open().welcome().turns(log.add());
+  wait(360);
+  edge.turns(log.add());
+  wait(800);
+  assert.equal(dialed.length, 2);
+});
+
+test("no edge is waited for so long that a failover would be late", (t) => {
+  const { dialed, log, wait } = scripted(t);
+  const edge = dialed[0]!.open();
+  wait(300);
+  edge.welcome().turns(log.add()).advice(true);
+  wait(620);
+  assert.equal(dialed.length, 1);
+  // On a path this long, it is time to race once a turn is 500 ms late.
+  wait(160);
+  assert.equal(dialed.length, 2);
+});
+
+test("a player whose snapshot has skipped its `left` is told", (t) => {
+  const { client, log, newest, play } = scripted(t);
+  const links = Array.from({ length: 40 }, () => (log.add(), log.link));
+  const state = counting.save({ turns: 11n });
+  const edge = newest().open().welcome({ head: 40 });
+  edge.snapshot(claimOf(10, 11n, state), links[10]!, state).turns(...log.turns.slice(11));
+  assert.ok(edge.heard().includes(framed({ kind: "want_departure" })[0]!), "it did not ask");
+  edge.say(new Writer().u32(12).u32(40));
+  assert.throws(() => client.send(Uint8Array.of(1)), new SendError("over"));
+  client.leave();
+  assert.deepEqual(play("ended"), [{ kind: "ended" }]);
+});

@@ -261,3 +261,23 @@ test("an input does not overtake a report by way of the standby", (t) => {
   const report: ClientMessage = { kind: "report", turn, hash: BigInt(turn + 1) };
   assert.deepEqual(tagged(standby.heard(), ACTION).slice(-2), framed(report, input(stuck)));
 });
+
+test("a player that has just fled to its standby waits for that edge if it is slow too", (t) => {
+  const { live, log, play, standby, wait } = withStandby(t);
+  wait(600);
+  standby.welcome({ head: log.turns.length });
+  live(standby, 1);
+  wait(260);
+  live(standby, 1);
+  wait(950);
+  assert.deepEqual(play("interrupted"), []);
+});
+
+test("a page's own stall does not make it take its edge for slow", (t) => {
+  const { live, primary, standby, stallPage, wait } = withStandby(t);
+  stallPage(1000);
+  primary.alive();
+  live(primary, 10);
+  wait(800);
+  assert.equal(tagged(standby.heard(), HELLO).length, 1);
+});

@@ -156,6 +156,8 @@ export function scripted(t: TestContext, seat: number | null = 0, options: Optio
     wait(ms: number) {
       for (const until = now + ms; now < until; t.mock.timers.tick(1)) now += 1;
     },
+    /** Lets time pass with no timer running. */
+    stallPage: (ms: number) => void (now += ms),
     /** Plays what has arrived, and returns the notices of these kinds. */
     play(...kinds: Notice["kind"][]): Notice[] {
       runner.advance();

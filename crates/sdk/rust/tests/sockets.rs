@@ -239,3 +239,32 @@ fn the_default_is_udp_and_a_join_waits_for_it_before_it_dials_tls() {
     tls.set_nonblocking(false).unwrap();
     tls.accept().unwrap();
 }
+
+/// The first edge begins its half of the TLS handshake just before a second would be dialled.
+#[test]
+fn a_busy_edge_that_has_begun_to_answer_over_tls_is_not_raced() {
+    for transport in [Transport::Tls, Transport::WebSocket] {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let edge = |(node, listener): (u32, &TcpListener)| {
+            let address = listener.local_addr().unwrap();
+            let (tls, websocket) = (Some(address.to_string()), Some(format!("wss://{address}")));
+            EdgeAddress { node: NodeId(node), tls, websocket, ..EdgeAddress::default() }
+        };
+        let pass = Pass { edges: (1..).zip(&listeners).map(edge).collect(), ..pass(String::new()) };
+        let poll = Poll::new().unwrap();
+        let mut dialer = Dialer::new(poll.registry(), transport, some_trust()).unwrap();
+        let mut session = Session::new(Time::ZERO, pass, Config::default());
+        let mut sockets = Sockets::new(Token(0));
+        sockets.drive(Time::ZERO, &mut session, &mut dialer);
+        let mut pair =
+            Pair { session, sockets, dialer, poll, edge: listeners[0].accept().unwrap().0 };
+        pair.take_events();
+        assert!(pair.edge.read(&mut [0; 4096]).unwrap() > 0);
+
+        pair.edge.write_all(&[22]).unwrap();
+        pair.await_events().iter().for_each(|event| pair.sockets.on_event(event));
+        let (answered, ms) = (Time::ZERO + Duration::from_millis(800), Duration::from_millis);
+        pair.sockets.drive(answered, &mut pair.session, &mut pair.dialer);
+        assert_eq!(pair.session.deadline(), answered + ms(1000), "{transport:?}");
+    }
+}
