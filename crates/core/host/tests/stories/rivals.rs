@@ -187,6 +187,126 @@ fn an_order_on_a_fast_clock_does_not_prevail_though_all_were_down_until_its_date
     meet_two_days_later([0, DAY_S, DAY_S, 0]);
 }
 
+/// Host 2 was in the first side's era, and is in the second's now. That shows which came later.
+#[test]
+fn an_order_does_not_prevail_if_most_of_its_voters_have_since_gone_on_in_a_lower_era() {
+    for is_damaged in [false, true] {
+        let (mut cell, [a, b, c, _]) = (Cell::new(3), ALL);
+        cell.unix_s = NOW_S;
+        let (id, _) = cell.play();
+        let backup = cell.disks[&b].clone();
+        cell.stop(c);
+        cell.unix_s = NOW_S + 60;
+        cell.run_ms(1000);
+        cell.call(a, Call::AcceptLoss(c)).unwrap();
+        cell.start(b);
+        cell.run_ms(5000);
+        cell.stop_watching();
+        cell.stop(a);
+        if is_damaged {
+            cell.lose_from_turn(a, cell.turns.len() - 2);
+        }
+
+        cell.unix_s = NOW_S;
+        cell.disks.insert(b, backup);
+        [b, c].into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(1000);
+        cell.call(c, Call::AcceptLoss(a)).unwrap();
+        cell.run_ms(5000);
+        [b, c].into_iter().for_each(|host| cell.stop(host));
+        let before = cell.disks[&c].clone();
+        cell.unix_s = NOW_S + 600;
+        [a, b, c].into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(10_000);
+        assert!(has_all(&cell.disks[&c], &before), "turns are lost");
+        assert_eq!(view(&mut cell, a, id).unwrap().rival, Some(a));
+
+        cell.disks.insert(a, Disk::default());
+        cell.start(a);
+        cell.run_ms(6000);
+        // Two disks have now forgotten something.
+        cell.call(c, Call::AcceptDamage(id.group())).unwrap();
+        cell.run_ms(10_000);
+        assert_eq!(cell.raft_leaders(id).len(), 1);
+        assert!(has_all(&cell.disks[&c], &before));
+    }
+}
+
+/// The first side's voters have forgotten their era, and only its learner still has that log.
+#[test]
+fn voters_follow_a_learner_whose_rival_log_an_operator_has_chosen() {
+    let (mut cell, [a, b, c, spare]) = (Cell::new(3), ALL);
+    cell.unix_s = NOW_S;
+    let (id, _) = cell.play();
+    cell.stop_watching();
+    cell.disks.insert(spare, Disk::default());
+    cell.stop(c);
+    ALL.into_iter().filter(|&host| host != c).for_each(|host| cell.start(host));
+    cell.unix_s = NOW_S.saturating_add_signed(DAY_S);
+    cell.run_ms(1000);
+    let backups = [a, b].map(|host| (host, cell.disks[&host].clone()));
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    let is_learner = |view: GroupView| view.learners == [spare] && view.leader.is_some();
+    assert!((0..5000).any(|_| view(&mut cell, spare, id).is_some_and(is_learner)));
+    cell.run_ms(50);
+    cell.stop(spare);
+
+    cell.unix_s = NOW_S;
+    cell.disks.extend(backups);
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(1000);
+    [c, spare].into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(5000);
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+
+    cell.start(spare);
+    cell.run_ms(5000);
+    assert_eq!(view(&mut cell, spare, id).unwrap().rival, Some(spare));
+    let chosen = view(&mut cell, spare, id).unwrap().term;
+    for _ in 0..2 {
+        [a, b, spare]
+            .into_iter()
+            .for_each(|host| _ = cell.call(host, Call::AcceptDamage(id.group())));
+        cell.run_ms(8000);
+    }
+    let views: Vec<_> = [a, b, spare].iter().flat_map(|&host| view(&mut cell, host, id)).collect();
+    assert!(views.iter().all(|it| it.leader.is_some() && it.term > chosen), "{views:?}");
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+}
+
+/// The fifth host has heard of the first side's era, of which no log is left.
+#[test]
+fn a_host_that_remembers_an_abandoned_era_plays_on_in_a_lower_one() {
+    let mut cell = Cell::new(5);
+    cell.unix_s = NOW_S;
+    let (id, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    cell.stop(c);
+    cell.unix_s = NOW_S + 60;
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    cell.start(b);
+    cell.run_ms(5000);
+    let first_side = cell.possible_members(a, id);
+    first_side.iter().for_each(|&host| cell.stop(host));
+
+    cell.unix_s = NOW_S;
+    cell.start(c);
+    cell.run_ms(1000);
+    first_side.iter().for_each(|&host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.call(c, Call::GiveUp { host: c, given_up: false }).unwrap();
+    cell.run_ms(6000);
+    _ = cell.call(c, Call::AcceptDamage(id.group()));
+    cell.run_ms(10_000);
+    let term = view(&mut cell, c, id).unwrap().term;
+    for _ in 0..5000 {
+        let view = view(&mut cell, c, id).unwrap();
+        assert!(view.leader.is_some() && view.term == term, "{view:?}");
+    }
+    let fifth = cell.possible_members(c, id).into_iter().find(|&host| host != c).unwrap();
+    assert!((0..5000).all(|_| view(&mut cell, fifth, id).unwrap().leader.is_some()));
+}
+
 /// Each order supersedes the hosts that it names, so each side drops what the other says.
 #[test]
 fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {
