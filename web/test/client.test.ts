@@ -588,3 +588,14 @@ test("a player whose snapshot has skipped its `left` is told", (t) => {
   client.leave();
   assert.deepEqual(play("ended"), [{ kind: "ended" }]);
 });
+
+for (const isResumed of [false, true]) {
+  test(`an old flag is ${isResumed ? "dropped if" : "told unless"} the match starts again`, (t) => {
+    const { log, newest, play } = scripted(t);
+    const edge = newest().open().welcome({ head: 2 });
+    edge.turns(log.add(), log.add(items.diverged(0, [1n, 2n])));
+    const told = play("out_of_sync");
+    edge.turns(isResumed ? log.add(items.started) : log.add());
+    assert.equal([...told, ...play("out_of_sync")].length, isResumed ? 0 : 1);
+  });
+}

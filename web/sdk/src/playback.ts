@@ -64,6 +64,11 @@ export class Playback {
   finalHash: bigint | null = null;
   /** A desync that the game has not been told about yet. */
   desync: Desync | null = null;
+  /**
+   * The first desync in the turns below `goal`. It is kept until a later turn has been played, since
+   * a `started` would show it to be about the players of a recorded log.
+   */
+  private oldDesync: Desync | null = null;
   lagging: number[] = [];
   /** Whether the queue is so long that further turns should wait on the server. */
   isFull = false;
@@ -127,7 +132,12 @@ export class Playback {
     for (const item of turn.items) {
       if (item.kind !== "input") this.observe(turn.number, item, seat, worthSaving);
     }
+    if (turn.number >= this.goal) this.releaseOldDesync();
     return { kind: "play", turn };
+  }
+
+  private releaseOldDesync(): void {
+    [this.desync, this.oldDesync] = [this.desync ?? this.oldDesync, null];
   }
 
   remember(turn: number, hash: bigint): void {
@@ -149,9 +159,15 @@ export class Playback {
       this.ending = turn;
     } else if (event.kind === "lagging") {
       this.lagging = [...event.seats];
+    } else if (event.kind === "started") {
+      this.oldDesync = null;
     } else if (event.kind === "diverged") {
       this.compare(event.turn, event.hashes, seat);
+      const canWait = !(this.desync?.discreditsSnapshot && this.snapshotTurn !== null);
+      if (turn < this.goal && canWait)
+        [this.oldDesync, this.desync] = [this.oldDesync ?? this.desync, null];
     } else if (event.kind === "ended") {
+      this.releaseOldDesync();
       this.compare(this.ending ?? turn, event.hashes, seat);
     }
   }

@@ -22,6 +22,7 @@ export function writeSpec(to: Writer): Writer {
 export const items = {
   input: (seat: number, seq: number, payload: number[]) =>
     new Writer().u32(0).u8(seat).u32(seq).bytes(Uint8Array.from(payload)).finish(),
+  started: Uint8Array.of(1, 0, 3),
   snapshotDue: Uint8Array.of(1, 8),
   left: (seat: number) => Uint8Array.of(1, 2, seat),
   paused: Uint8Array.of(1, 6),

@@ -99,6 +99,8 @@ impl Room {
         self.add_turn(bytes).map_err(|_| PreloadError::Malformed(self.state.turns))?;
         // The starts and pauses in the log are history. They must not start this match.
         self.state.phase = Phase::Loading;
+        // Its flags are about other players.
+        self.divergences.clear();
         Ok(())
     }
 

@@ -71,6 +71,9 @@ pub(crate) struct Playback {
     pub final_hash: Option<StateHash>,
     /// A desync that the owner has not been told of yet.
     pub desync: Option<Desync>,
+    /// The first desync in the turns below `goal`. It is kept until a later turn has been played, since
+    /// a `Started` would show it to be about the players of a recorded log.
+    old_desync: Option<Desync>,
     pub lagging: SeatSet,
     hashes: VecDeque<(TurnNumber, StateHash)>,
 }
@@ -162,6 +165,9 @@ impl Playback {
                 self.observe(number, event, seat, worth_saving);
             }
         }
+        if self.old_desync.is_some() && number >= self.goal {
+            self.desync = self.desync.take().or(self.old_desync.take());
+        }
         Some(Request::Play(turn))
     }
 
@@ -174,8 +180,20 @@ impl Playback {
                 self.ending = Some(turn);
             }
             Event::Lagging { seats } => self.lagging = seats,
-            Event::Diverged(flag) => self.compare(flag.turn, &flag.hashes, seat),
-            Event::Ended { hashes } => self.compare(self.ending.unwrap_or(turn), &hashes, seat),
+            Event::Started { .. } => self.old_desync = None,
+            Event::Diverged(flag) => {
+                self.compare(flag.turn, &flag.hashes, seat);
+                let has_snapshot = self.snapshot_turn().is_some();
+                let can_wait = |it: &mut Desync| !(it.discredits_snapshot && has_snapshot);
+                if turn < self.goal {
+                    let desync = self.desync.take_if(can_wait);
+                    self.old_desync = self.old_desync.take().or(desync);
+                }
+            }
+            Event::Ended { hashes } => {
+                self.desync = self.desync.take().or(self.old_desync.take());
+                self.compare(self.ending.unwrap_or(turn), &hashes, seat);
+            }
             _ => {}
         }
     }

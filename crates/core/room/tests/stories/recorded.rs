@@ -86,3 +86,15 @@ fn a_log_is_refused_if_an_event_names_a_seat_that_the_match_lacks() {
         assert_eq!(Room::new(spec(3), true).preload(&turn), Err(PreloadError::NoSuchSeat(0)));
     }
 }
+
+#[test]
+fn the_flags_of_a_recorded_log_are_not_the_new_matchs() {
+    let hashes = vec![(Seat(0), TRUE.into()), (Seat(1), 666.into())];
+    let mut turn = Vec::new();
+    let mut writer = TurnWriter::new(&mut turn, 0);
+    writer.event(Event::Diverged(Divergence { turn: 0, minority: SeatSet::EMPTY, hashes }));
+    writer.finish(Link::genesis(&spec(2)));
+    let mut room = Room::new(spec(2), true);
+    room.preload(&turn).unwrap();
+    assert_eq!(room.status().divergences, []);
+}

@@ -240,3 +240,24 @@ fn every_hello_is_followed_by_a_promise_to_name_snapshots() {
         assert_eq!(conn.all_messages()[1..=AFTER_HELLO.len()], AFTER_HELLO);
     }
 }
+
+#[test]
+fn a_joiner_is_told_of_an_old_flag_unless_it_was_raised_before_the_match_started_again() {
+    for is_resumed in [false, true] {
+        let mut rig = Rig::new(Some(SEAT));
+        (0..11).for_each(|_| _ = rig.close(&[], &[]));
+        let hashes = vec![(Seat(0), 1.into()), (SEAT, rig.world_after(10).hash())];
+        rig.close(
+            &[],
+            &[Event::Diverged(Divergence { turn: 10, minority: SeatSet::EMPTY, hashes })],
+        );
+        rig.welcome(0);
+        for turn in rig.log.clone() {
+            rig.say(0, ServerMessage::Turn(&turn));
+        }
+        assert!(rig.notices.contains(&Notice::CaughtUp));
+        let started = [Event::Started { present: SeatSet::all(2) }];
+        rig.turn(0, &[], &started[..usize::from(is_resumed)]);
+        assert_eq!(rig.notices.contains(&Notice::OutOfSync { turn: 10 }), !is_resumed);
+    }
+}
