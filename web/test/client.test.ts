@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { Failure, SendError } from "../sdk/src/index.js";
 import type { ClientMessage, Start } from "../sdk/src/messages.js";
 import { claimOf, pack } from "../sdk/src/packing.js";
+import { WINDOW_INPUTS } from "../sdk/src/limits.js";
 import { Writer } from "../sdk/src/postcard.js";
 import {
   AFTER_HELLO,
@@ -599,3 +600,17 @@ for (const isResumed of [false, true]) {
     assert.equal([...told, ...play("out_of_sync")].length, isResumed ? 0 : 1);
   });
 }
+
+test("an outcome is early until the inputs before it have been sent", (t) => {
+  const { client, log, newest } = scripted(t);
+  const edge = newest().open().welcome();
+  const [payload, outcome] = [Uint8Array.of(7), Uint8Array.of(1)];
+  for (let count = 0; count <= WINDOW_INPUTS; count++) client.send(payload);
+  edge.heard();
+  client.finishWith(outcome);
+  client.send(payload);
+  assert.deepEqual(edge.heard(), framed({ kind: "early_outcome", outcome }));
+  edge.turns(log.add(items.input(0, 1, [7])));
+  const last = { kind: "input", seq: WINDOW_INPUTS + 1, payload } as const;
+  assert.deepEqual(edge.heard(), framed(last, { kind: "outcome", outcome }));
+});

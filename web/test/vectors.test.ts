@@ -43,7 +43,7 @@ function variant(json: any, names: Record<string, string> = {}): any {
 
 function clientMessage(json: any): ClientMessage {
   if (json.Act) return variant(json.Act, { Vouch: "claim", WantPause: "pause" });
-  if (!json.Hello) return variant(json, { Outcome: "outcome" });
+  if (!json.Hello) return variant(json, { Outcome: "outcome", EarlyOutcome: "outcome" });
   return { ...variant(json), start: variant(json.Hello.start, { Turn: "turn" }) };
 }
 

@@ -72,6 +72,9 @@ pub enum ClientMessage<'a> {
     WantDeparture,
     /// Asks for `Advice`, now if there is any, and whenever it changes.
     WantAdvice,
+    /// An `Outcome` that goes ahead of inputs which do not fit in the window yet. It counts as one, but
+    /// the seat is not done until an `Outcome` or `Finish` has followed those inputs.
+    EarlyOutcome(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// Where a client's stream of turns should begin.

@@ -136,6 +136,8 @@ pub enum ToHost<'a> {
         seat: Seat,
         #[serde(with = "serde_bytes")]
         outcome: &'a [u8],
+        /// Whether the player has yet to send some of the inputs that came before it.
+        is_early: bool,
     },
     /// This edge has players. If all the heartbeats of its node stop, the host says `Suspects`.
     Heartbeat,

@@ -44,6 +44,7 @@ export type ClientMessage =
   | { kind: "standby"; version: number; ticket: string }
   | { kind: "fetch"; from: number; until: number }
   | { kind: "outcome"; outcome: Uint8Array }
+  | { kind: "early_outcome"; outcome: Uint8Array }
   | { kind: "watch"; primary: number }
   | { kind: "return"; version: number; ticket: string }
   | { kind: "loaded"; turn: number }
@@ -144,6 +145,8 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     to.u32(10);
   } else if (message.kind === "want_advice") {
     to.u32(11);
+  } else if (message.kind === "early_outcome") {
+    to.u32(12).bytes(message.outcome);
   } else {
     writeAction(to.u32(1), message);
   }

@@ -48,6 +48,9 @@ export class Outbox {
   /** How many reports the current connection has given a receipt for, once it has been asked to. */
   private receipted: number | null = null;
   private readonly intents = new Map<Intent, { action: ClientMessage; sent: boolean }>();
+  /** The number of the first input that came after the outcome. */
+  private firstAfterOutcome = 0;
+  private hasSentEarlyOutcome = false;
 
   constructor(private readonly notify: Notify) {}
 
@@ -93,6 +96,7 @@ export class Outbox {
   setIntent(action: ClientMessage & { kind: Intent }): void {
     // A game may call `finish` on every frame, and the repeats need not be sent.
     if (action.kind !== "want_pause" && this.intents.has(action.kind)) return;
+    if (action.kind === "outcome") this.firstAfterOutcome = this.nextSeq;
     this.intents.set(action.kind, { action, sent: false });
   }
 
@@ -111,6 +115,7 @@ export class Outbox {
     for (const input of this.inputs) input.state = "unsent";
     [this.reportsSent, this.reportsHedged, this.reportsDue, this.receipted] = [0, 0, 0, null];
     for (const intent of this.intents.values()) intent.sent = false;
+    this.hasSentEarlyOutcome = false;
   }
 
   /** Notes that the connection which carries the inputs has brought `turn`, new or not. */
@@ -172,7 +177,14 @@ export class Outbox {
     if (!sentInput && intents.length === 0) return;
     this.flushReports(send);
     const isHolding = reportsHeld || this.inputs.at(-1)?.state === "unsent";
+    const firstUnsent = this.inputs.find(({ state }) => state === "unsent")?.seq ?? Infinity;
     for (const intent of intents) {
+      // An outcome that waited for the inputs before it could miss the match's end.
+      if (intent.action.kind === "outcome" && firstUnsent < this.firstAfterOutcome) {
+        if (!this.hasSentEarlyOutcome) send({ ...intent.action, kind: "early_outcome" });
+        this.hasSentEarlyOutcome = true;
+        continue;
+      }
       // `finish` and `leave` may end the seat's play, so they must not overtake anything.
       if (isHolding && (intent.action.kind === "finish" || intent.action.kind === "leave"))
         continue;

@@ -110,6 +110,8 @@ pub struct Player {
     /// The player's account of how the game ended. No turn acknowledges it, so it is sent to every
     /// new leader.
     pub outcome: Option<Box<[u8]>>,
+    /// Whether that came in an `EarlyOutcome`, which no `Outcome` has followed yet.
+    pub is_outcome_early: bool,
 }
 
 /// What a client is to be sent next. A client makes progress when its cursor changes.

@@ -146,9 +146,12 @@ impl Edge {
                 Ok(())
             }
             (
-                Ok(ClientMessage::Outcome(outcome)),
+                Ok(
+                    message @ (ClientMessage::Outcome(outcome)
+                    | ClientMessage::EarlyOutcome(outcome)),
+                ),
                 ConnState::Admitted(Client { role: Role::Player(_), .. }),
-            ) => self.on_outcome(id, outcome),
+            ) => self.on_outcome(id, outcome, matches!(message, ClientMessage::EarlyOutcome(_))),
             (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
                 (client.loaded, client.origin) = (Some(turn), None);
                 Ok(())
@@ -175,6 +178,7 @@ impl Edge {
                 Ok(
                     ClientMessage::Act(_)
                     | ClientMessage::Outcome(_)
+                    | ClientMessage::EarlyOutcome(_)
                     | ClientMessage::WantReceipts
                     | ClientMessage::WantDeparture,
                 ),
@@ -213,18 +217,20 @@ impl Edge {
         }
     }
 
-    fn on_outcome(&mut self, id: ConnId, outcome: &[u8]) -> Result<(), Disconnect> {
+    fn on_outcome(&mut self, id: ConnId, outcome: &[u8], is_early: bool) -> Result<(), Disconnect> {
         if outcome.len() > OUTCOME_BYTES_MAX {
             return Err((CloseReason::Malformed, "an outcome is over 1,024 bytes"));
         }
         let client = self.conns.client(id).expect("its bytes are being read");
         let (route, player) = (self.feeds[client.feed].route(), client.role.player());
         let player = player.expect("only players have an outcome");
-        if player.outcome.is_none() {
-            player.outcome = Some(outcome.into());
+        if player.outcome.is_none() || (player.is_outcome_early && !is_early) {
+            let outcome = player.outcome.get_or_insert_with(|| outcome.into());
+            player.is_outcome_early = is_early;
             let seat = player.seat;
             if let Some(route) = route.filter(|_| !player.unsaved.is_held()) {
-                self.upstream(route).send(&ToHost::Outcome { feed: route.id, seat, outcome });
+                let message = ToHost::Outcome { feed: route.id, seat, outcome, is_early };
+                self.upstreams.entry(route.host).and_modify(|upstream| upstream.send(&message));
             }
         }
         Ok(())
@@ -271,6 +277,7 @@ impl Edge {
                     departure: None,
                     wants_departure: false,
                     outcome: None,
+                    is_outcome_early: false,
                 }))
             }
             Grant::View { serial: view } => {

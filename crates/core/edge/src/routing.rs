@@ -177,7 +177,8 @@ impl Edge {
         let (seat, seen, feed) = (player.seat, feed.seen(player.seat), route.id);
         player.unsaved.release(seen, |action| upstream.send(&ToHost::Act { feed, seat, action }));
         if let Some(outcome) = &player.outcome {
-            upstream.send(&ToHost::Outcome { feed, seat, outcome });
+            let is_early = player.is_outcome_early;
+            upstream.send(&ToHost::Outcome { feed, seat, outcome, is_early });
         }
         for action in player.unsaved.goodbyes() {
             upstream.send(&ToHost::Act { feed, seat, action });

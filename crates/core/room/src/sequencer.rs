@@ -228,8 +228,8 @@ impl Sequencer {
     }
 
     /// Takes what a seat says that the outcome was. Only its first counts, so that it cannot change
-    /// its story.
-    pub fn report_outcome(&mut self, seat: Seat, outcome: &[u8]) {
+    /// its story. If it `is_early`, inputs that came before it are still to be sent.
+    pub fn report_outcome(&mut self, seat: Seat, outcome: &[u8], is_early: bool) {
         let state = &self.record.state;
         if !(self.lifecycle.attached() - state.left).contains(seat)
             || state.phase == Phase::Ended
@@ -239,10 +239,13 @@ impl Sequencer {
         }
         let last_input = self.inputs.last_waiting(seat);
         if state.results.outcomes.contains_key(&seat) {
-            return self.lifecycle.repeated_outcome(seat, last_input);
+            if !is_early {
+                self.lifecycle.repeated_outcome(seat, last_input);
+            }
+            return;
         }
         self.record.league_note(LeagueNote::Outcome(seat, Outcome(outcome.to_vec())));
-        self.lifecycle.outcome(seat, last_input);
+        self.lifecycle.outcome(seat, last_input, is_early);
         // The next record may be written before the next tick, and must hold both or neither.
         self.lifecycle.save_attendance(&mut self.record);
     }

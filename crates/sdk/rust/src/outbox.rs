@@ -76,6 +76,9 @@ pub(crate) struct Outbox {
     intents_sent: Intents,
     has_asked_for_departure: bool,
     outcome: Box<[u8]>,
+    /// The number of the first input that came after the outcome.
+    first_after_outcome: InputSeq,
+    has_sent_early_outcome: bool,
 }
 
 impl Outbox {
@@ -97,6 +100,8 @@ impl Outbox {
             intents_sent: Intents::default(),
             has_asked_for_departure: false,
             outcome: Box::default(),
+            first_after_outcome: 0,
+            has_sent_early_outcome: false,
         }
     }
 
@@ -143,7 +148,7 @@ impl Outbox {
     /// Keeps the game's first outcome. A game may give it again on every frame.
     pub fn set_outcome(&mut self, outcome: &[u8]) {
         if !std::mem::replace(&mut self.intents.has_outcome, true) {
-            self.outcome = outcome.into();
+            (self.outcome, self.first_after_outcome) = (outcome.into(), self.next_seq);
         }
     }
 
@@ -157,6 +162,7 @@ impl Outbox {
         (self.inputs_sent, self.bytes_sent, self.retry_at) = (0, 0, Time::NEVER);
         (self.reports_sent, self.reports_hedged, self.reports_due) = (0, 0, now);
         (self.intents_sent, self.has_asked_for_departure) = (Intents::default(), false);
+        self.has_sent_early_outcome = false;
         self.saved_ahead.clear();
     }
 
@@ -331,8 +337,16 @@ impl Outbox {
         if let Some(pause) = intents.pause.filter(|&pause| sent.pause.replace(pause).is_none()) {
             out.act(now, conn, Action::WantPause(pause));
         }
-        if intents.has_outcome && !std::mem::replace(&mut sent.has_outcome, true) {
-            out.send(now, conn, ClientMessage::Outcome(&self.outcome));
+        // An outcome that waited for the inputs before it could miss the match's end.
+        let is_early =
+            self.inputs.get(self.inputs_sent).is_some_and(|it| it.seq < self.first_after_outcome);
+        if intents.has_outcome && !sent.has_outcome {
+            if !is_early {
+                sent.has_outcome = true;
+                out.send(now, conn, ClientMessage::Outcome(&self.outcome));
+            } else if !std::mem::replace(&mut self.has_sent_early_outcome, true) {
+                out.send(now, conn, ClientMessage::EarlyOutcome(&self.outcome));
+            }
         }
         // This is never held back: the inputs of a seat that has left already would hold it for ever.
         if intents.leave && !std::mem::replace(&mut self.has_asked_for_departure, true) {

@@ -77,6 +77,7 @@ fn optional_client_messages() -> Vec<Value> {
         ClientMessage::WantReceipts,
         ClientMessage::WantDeparture,
         ClientMessage::WantAdvice,
+        ClientMessage::EarlyOutcome(&[1, 2, 3]),
     ];
     messages.map(client_vector).into()
 }

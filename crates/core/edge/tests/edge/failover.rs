@@ -322,6 +322,26 @@ fn an_outcome_follows_the_inputs_before_it_to_a_new_leader() {
     assert_eq!(said.collect::<Vec<_>>(), [b"input", b"0 won"]);
 }
 
+#[test]
+fn an_outcome_is_early_at_every_leader_until_the_player_has_repeated_it() {
+    let mut rig = Rig::new();
+    let client = rig.player(0, 0);
+    rig.play(1);
+    rig.says(client, &ClientMessage::EarlyOutcome(b"0 won"));
+    rig.play(30);
+    rig.elect(1);
+    rig.wait_ms(20);
+    (0..2).for_each(|_| rig.says(client, &ClientMessage::Outcome(b"0 won")));
+    rig.wait_ms(20);
+    let said = |host: usize| {
+        Vec::from_iter(rig.hosts[host].received().into_iter().filter_map(|message| match message {
+            ToHost::Outcome { is_early, .. } => Some(is_early),
+            _ => None,
+        }))
+    };
+    assert_eq!([0, 1].map(said), [vec![true], vec![true, false]]);
+}
+
 /// An edge of cell 9 with a spectator of the usual match, which is in cell 0.
 fn foreign_edge() -> (Rig, usize) {
     let mut rig = Rig::with(Settings { cell: CellId(9), ..Settings::default() });

@@ -96,8 +96,10 @@ impl Leading<'_> {
                     return;
                 }
             }
-            ToHost::Outcome { seat, outcome, .. } if subscribers.holder(seat) == Some(feed) => {
-                sequencer.report_outcome(seat, outcome);
+            ToHost::Outcome { seat, outcome, is_early, .. }
+                if subscribers.holder(seat) == Some(feed) =>
+            {
+                sequencer.report_outcome(seat, outcome, is_early);
             }
             ToHost::Forward { seat, generation, .. } if sequencer.is_revoked(seat, generation) => {
                 cov_mark::hit!(leader_ignores_an_input_of_a_revoked_standby);

@@ -89,7 +89,10 @@ fn takes_nothing_in_the_substitutes_name(after_a_failover: bool) {
         let generation = PassGeneration(0);
         cell.tell(leader, &ToHost::Forward { feed: FEED, seat: SEAT, generation, action });
     }
-    cell.tell(leader, &ToHost::Outcome { feed: FEED, seat: SEAT, outcome: b"forged" });
+    cell.tell(
+        leader,
+        &ToHost::Outcome { feed: FEED, seat: SEAT, outcome: b"forged", is_early: false },
+    );
     cell.tell(leader, &ToHost::Detach { feed: FEED, seat: SEAT, conn: 7 });
     for seat in [SEAT, rival] {
         cell.tell(leader, &act(feed, seat, report(&cell, 1)));
@@ -100,7 +103,7 @@ fn takes_nothing_in_the_substitutes_name(after_a_failover: bool) {
     for (seat, hash) in [(SEAT, 666), (rival, 1)] {
         cell.tell(leader, &act(feed, seat, report(&cell, hash)));
     }
-    cell.tell(leader, &ToHost::Outcome { feed, seat: SEAT, outcome: b"honest" });
+    cell.tell(leader, &ToHost::Outcome { feed, seat: SEAT, outcome: b"honest", is_early: false });
     let after = status(&mut cell);
     assert_eq!(after.room.divergences.len(), 1);
     assert_eq!(after.result.unwrap().seats[0].outcome.as_ref().unwrap().0, b"honest");

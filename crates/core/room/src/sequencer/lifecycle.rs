@@ -147,12 +147,16 @@ impl Lifecycle {
         }
     }
 
-    /// Takes a seat's first outcome, which came after its inputs up to `last_input`.
-    pub fn outcome(&mut self, seat: Seat, last_input: Option<InputSeq>) {
-        if last_input.is_some() {
+    /// Takes a seat's first outcome, which came after its inputs up to `last_input`. If it `is_early`,
+    /// the seat owes more, until it says again that the game is over.
+    pub fn outcome(&mut self, seat: Seat, last_input: Option<InputSeq>, is_early: bool) {
+        if last_input.is_some() || is_early {
             self.attendance.owing_inputs.insert(seat);
         }
-        self.hear_out(seat, last_input);
+        if !is_early {
+            self.hear_out(seat, last_input);
+        }
+        self.review_at_next_tick();
     }
 
     /// Takes an outcome that was sent again, after the inputs that its seat still wants.

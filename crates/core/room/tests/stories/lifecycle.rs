@@ -380,3 +380,25 @@ fn an_abandoned_match_ends_by_itself_but_later_after_a_failover() {
         assert_eq!(table.room.status().end_reason, Some(EndReason::Abandoned));
     }
 }
+
+#[test]
+fn an_early_outcome_is_saved_at_once_but_its_seat_is_done_only_when_it_says_so_again() {
+    for says_so_again in [true, false] {
+        let mut table = prompt(spec(2));
+        table.finish_with(0, b"0 won");
+        for _ in 0..2 {
+            table.sequencer.report_outcome(Seat(1), b"0 won", true);
+            table.run(10);
+            assert!(table.room.result().seats[1].outcome.is_some());
+            table.fail_over();
+            table.seat_everyone();
+        }
+        table.act(1, Action::Input { seq: 5000, payload: b"held back" });
+        if says_so_again {
+            table.say_outcome(1, b"0 won");
+        }
+        table.run(if says_so_again { 3 } else { 110 });
+        assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+        assert_eq!(table.inputs().len(), 1);
+    }
+}

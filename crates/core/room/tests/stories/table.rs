@@ -125,7 +125,7 @@ impl Table {
     }
 
     pub fn say_outcome(&mut self, seat: u8, outcome: &[u8]) {
-        self.format.scope(|| self.sequencer.report_outcome(Seat(seat), outcome));
+        self.format.scope(|| self.sequencer.report_outcome(Seat(seat), outcome, false));
     }
 
     pub fn finish_with(&mut self, seat: u8, outcome: &[u8]) {

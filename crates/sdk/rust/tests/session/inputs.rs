@@ -117,3 +117,17 @@ fn an_outcome_is_refused_after_leave_unless_it_only_repeats_one() {
         assert_eq!(rig.session.finish_with(rig.now, b"won"), expected);
     }
 }
+
+#[test]
+fn an_outcome_is_early_until_the_inputs_before_it_have_been_sent() {
+    let mut rig = Rig::playing(1);
+    (0..=WINDOW_INPUTS).for_each(|_| _ = rig.send(b"a"));
+    rig.session.finish_with(rig.now, b"won").unwrap();
+    rig.send(b"later");
+    let said = |rig: &Rig, it| rig.conns[0].messages().iter().filter(|&&said| said == it).count();
+    let both = [ClientMessage::EarlyOutcome(b"won"), ClientMessage::Outcome(b"won")];
+    assert_eq!(both.map(|it| said(&rig, it)), [1, 0]);
+    rig.turn(0, &[(FIRST_SEQ, b"a")], &[]);
+    assert_eq!(both.map(|it| said(&rig, it)), [1, 1]);
+    assert_eq!(rig.conns[0].messages().last(), Some(&both[1]));
+}
