@@ -1,12 +1,15 @@
 //! An archive folder on a file system. Every method may block.
 
 use crate::layout::{self, FEED, Partition, REPLAYS};
-use crate::{Blob, Lookup, Name};
+use crate::stamp::Stamp;
+use crate::store::{FOLDERS, FOREIGN_FOLDER};
+use crate::{Blob, Home, Lookup, Name};
 use ironfield_protocol::{CellId, NodeId};
 use object_store::local::LocalFileSystem;
 use std::fs::{self, DirEntry, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tempfile::NamedTempFile;
 
@@ -16,6 +19,8 @@ pub struct Folder {
     cell: CellId,
     /// This host's own subfolder, for its canary and for files that are half written.
     private: PathBuf,
+    /// The cluster's id and the host's stamp, unless the folder is used by itself.
+    owner: Option<Arc<(String, Stamp)>>,
 }
 
 impl Folder {
@@ -23,11 +28,21 @@ impl Folder {
     pub fn open(root: &Path, cell: CellId, host: NodeId) -> io::Result<Folder> {
         let root = std::path::absolute(root)?;
         let private = root.join(format!("hosts/{cell}/{host}"));
-        Ok(Folder { root, cell, private })
+        Ok(Folder { root, cell, private, owner: None })
+    }
+
+    pub fn settle_in(&mut self, home: &Home) {
+        let stamp = Stamp::new(self.private.with_extension("stamp"), &home.data);
+        self.owner = Some(Arc::new((home.cluster.clone(), stamp)));
+    }
+
+    pub fn stamp(&self) -> Option<&Stamp> {
+        self.owner.as_ref().map(|owner| &owner.1)
     }
 
     /// Deletes the working files of this host's last run.
     pub fn clear_private(&self) -> io::Result<()> {
+        self.ensure_not_foreign()?;
         unless_missing(fs::remove_dir_all(&self.private)).map(drop)
     }
 
@@ -159,17 +174,36 @@ impl Folder {
         Ok(names)
     }
 
-    pub fn has_mark(&self) -> io::Result<bool> {
-        Ok(unless_missing(fs::metadata(self.root.join(layout::mark_path(self.cell))))?.is_some())
+    /// The clusters that have marked the folder for this cell, and whether one of them is another.
+    fn marks(&self) -> io::Result<(Vec<String>, bool)> {
+        let mut marks = self.entries(&layout::marks_path(self.cell))?;
+        marks.retain(|name| name.bytes().all(|it| it.is_ascii_hexdigit()));
+        let is_foreign =
+            self.owner.as_ref().is_some_and(|it| marks.iter().any(|mark| *mark != it.0));
+        Ok((marks, is_foreign))
+    }
+
+    /// A folder that is not the one which this host last wrote to counts as having no mark.
+    pub fn read_mark(&self) -> io::Result<Option<&'static str>> {
+        let (marks, is_foreign) = self.marks()?;
+        if is_foreign {
+            return Ok(Some(FOREIGN_FOLDER));
+        }
+        let is_marked = !marks.is_empty() && self.stamp().map_or(Ok(true), Stamp::is_current)?;
+        Ok(is_marked.then_some(FOLDERS))
+    }
+
+    /// Another cluster may have a host with the same number, and so with the same working files.
+    fn ensure_not_foreign(&self) -> io::Result<()> {
+        if self.marks()?.1 { Err(io::Error::other("it is another cluster's")) } else { Ok(()) }
     }
 
     /// Marks the folder as a part of the cell's archive. The file is empty, so it cannot be damaged.
     pub fn mark(&self) -> io::Result<()> {
-        let path = self.root.join(layout::mark_path(self.cell));
-        let directory = parent_of(&path);
-        create_durably(directory)?;
-        File::create(&path)?.sync_all()?;
-        File::open(directory)?.sync_all()
+        let Some((cluster, stamp)) = self.owner.as_deref() else { return Ok(()) };
+        self.ensure_not_foreign()?;
+        stamp.adopt()?;
+        self.create_empty(&format!("{}/{cluster}", layout::marks_path(self.cell)))
     }
 
     /// A random number that tells this host's folder from any that it has had before. It is drawn when
@@ -189,6 +223,7 @@ impl Folder {
     /// Puts `new` in this host's canary file, and returns what was there. If that is not what the
     /// host wrote last, the folder has been emptied or restored while the host was running.
     pub fn swap_canary(&self, new: u64) -> io::Result<Option<u64>> {
+        self.ensure_not_foreign()?;
         let path = self.private.join("canary");
         let old = unless_missing(fs::read(&path))?.and_then(|bytes| bytes.try_into().ok());
         create_durably(&self.private)?;
@@ -228,7 +263,7 @@ fn parent_of(object: &Path) -> &Path {
     object.parent().expect("an object is in a subfolder")
 }
 
-fn create_durably(directory: &Path) -> io::Result<()> {
+pub fn create_durably(directory: &Path) -> io::Result<()> {
     let Some(parent) = directory.parent().filter(|_| !directory.is_dir()) else { return Ok(()) };
     create_durably(parent)?;
     fs::create_dir_all(directory)?;
@@ -243,7 +278,7 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-fn is_missing(error: &io::Error) -> bool {
+pub fn is_missing(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }
 

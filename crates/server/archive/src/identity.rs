@@ -6,7 +6,8 @@
 //! stores, expires and denies nothing, until that is mended or an operator accepts the move.
 //!
 //! A copy of a bucket has its mark too. So a host that reaches the bucket by an endpoint which it has not
-//! used before leaves a *token* there, and is let in only if a host that has the right bucket sees it.
+//! used before leaves a *token* there, and is let in only if a host that has the right bucket sees it. A
+//! copy of a folder is told apart by its [stamp](crate::stamp), and then counts as an empty one.
 
 mod acceptance;
 mod roster;
@@ -283,6 +284,9 @@ impl Archive {
         };
         if verdict == Verdict::Right && self.may_have_last_copies(cell.me()) {
             self.monitor.begin_round();
+        }
+        if verdict == Verdict::Right {
+            self.store.begin_stamping().await;
         }
         if verdict == Verdict::Unmarked
             || verdict == Verdict::Unfilled && self.may_mark(cell, &members, &hosts, &lost)

@@ -4,7 +4,8 @@
 //! replays/<cell>/<group>/<match>.replay
 //! replays/<cell>/<group>/<match>.json          its last status
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed
-//! cells/<cell>/mark                            what tells this archive from another
+//! cells/<cell>/mark                            in a bucket: what tells it from another
+//! cells/<cell>/marks/<cluster>                 in a folder: whose it is
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
 //! ```
 
@@ -58,6 +59,10 @@ impl Partition {
 
 pub fn mark_path(cell: CellId) -> String {
     format!("cells/{cell}/mark")
+}
+
+pub fn marks_path(cell: CellId) -> String {
+    format!("cells/{cell}/marks")
 }
 
 pub fn tokens_path(cell: CellId) -> String {

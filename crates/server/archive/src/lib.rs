@@ -37,6 +37,7 @@ mod monitor;
 mod pacer;
 mod scrub;
 mod search;
+mod stamp;
 mod store;
 pub mod streaming;
 mod watchdog;
@@ -68,7 +69,7 @@ pub struct Archive {
 impl Archive {
     /// `retention` is how long this host would keep replays. `None` is for ever.
     pub fn new(mut store: Store, home: Home, retention: Option<Duration>) -> Archive {
-        store.reserve_bytes = home.reserve_bytes;
+        store.settle_in(&home);
         let identity = identity::Identity::new(&store, home, retention);
         let (gaps, ingest, monitor, clock) = Default::default();
         Archive { store, identity, gaps, ingest, monitor, clock }

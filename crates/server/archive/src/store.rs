@@ -5,9 +5,10 @@ mod tokens;
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
+use crate::stamp::Stamp;
 use crate::watchdog::Watchdog;
 use crate::{
-    Blob, Checksum, Difference, Lookup, Name, Result, Summary, blocking, checksum, streaming,
+    Blob, Checksum, Difference, Home, Lookup, Name, Result, Summary, blocking, checksum, streaming,
 };
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -51,6 +52,8 @@ pub enum Standing {
 
 /// The place and the mark of every archive that is kept in folders, whatever their paths.
 pub const FOLDERS: &str = "folders";
+/// What is found in place of that mark in another cluster's folder.
+pub const FOREIGN_FOLDER: &str = "foreign";
 
 pub struct Location<'a> {
     /// A folder, or `s3://bucket/prefix`. S3 takes the usual `AWS_*` variables.
@@ -112,6 +115,14 @@ impl Store {
         })
     }
 
+    /// Makes the store a part of a cell. It reads the data directory, and so may block.
+    pub(crate) fn settle_in(&mut self, home: &Home) {
+        self.reserve_bytes = home.reserve_bytes;
+        if let Place::Folder(folder, _) = &mut self.place {
+            folder.settle_in(home);
+        }
+    }
+
     /// Whether the objects are in a folder. Unlike a bucket, a folder may die with this machine.
     pub fn is_folder(&self) -> bool {
         matches!(self.place, Place::Folder(..))
@@ -146,7 +157,7 @@ impl Store {
 
     pub(crate) async fn read_mark(&self) -> Result<Option<String>> {
         let Place::Bucket(Bucket { objects, .. }) = self.reach()? else {
-            return Ok(self.in_folder(Folder::has_mark).await?.then(|| FOLDERS.into()));
+            return Ok(self.in_folder(Folder::read_mark).await?.map(String::from));
         };
         match objects.get(&layout::mark_path(self.cell).into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
@@ -245,7 +256,22 @@ impl Store {
             }
         }
         self.damaged().remove(&name);
+        self.advance_stamp().await;
         Ok(())
+    }
+
+    /// A failure is let pass: the data directory's disk may be full, and archiving is what frees it.
+    async fn advance_stamp(&self) {
+        if self.is_folder() {
+            self.in_folder(|it| it.stamp().map_or(Ok(()), Stamp::advance)).await.ok();
+        }
+    }
+
+    /// Stamps a folder that another host has marked, so that this host would notice a change to any other.
+    pub(crate) async fn begin_stamping(&self) {
+        if matches!(&self.place, Place::Folder(it, _) if it.stamp().is_some_and(Stamp::is_unused)) {
+            self.advance_stamp().await;
+        }
     }
 
     /// Stores a small object in the place of one that a bucket has lost, and whose name it still holds.

@@ -96,6 +96,7 @@ impl Archive {
                 cell.me()
             );
             ensure!(answer.mark != Lookup::Unreadable, "host {host} cannot read its archive");
+            ensure!(!answer.is_in_foreign_folder(), "host {host} is in another cluster's folder");
             all.push(answer);
         }
         Ok(all)

@@ -1,7 +1,7 @@
 //! Whether a host's store is its cell's archive, given what every host that answers has found.
 
 use super::roster::{History, Roster};
-use crate::store::FOLDERS;
+use crate::store::{FOLDERS, FOREIGN_FOLDER};
 use crate::{COPIES_NEEDED, Lookup};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,10 @@ impl Whereabouts {
             })
     }
 
+    pub(super) fn is_in_foreign_folder(&self) -> bool {
+        self.finds(FOLDERS, FOREIGN_FOLDER)
+    }
+
     fn finds(&self, place: &str, mark: &str) -> bool {
         self.place == place && matches!(&self.mark, Lookup::Found(found) if found == mark)
     }
@@ -91,6 +95,11 @@ pub fn judge(
     all: &[&Whereabouts],
     setting: &Setting,
 ) -> (Option<Record>, Verdict) {
+    if own.is_in_foreign_folder() {
+        let why =
+            "finds another cluster's archive in its folder, and needs an empty one or its own";
+        return (own.record.clone(), Verdict::Wrong(why.into()));
+    }
     let records = || all.iter().filter_map(|host| host.record.as_ref());
     let Some(record) = records().max_by_key(|record| record.moves) else {
         return choose(own, all, setting);
@@ -132,10 +141,10 @@ fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verd
         History::Unwitnessed => Verdict::Unwitnessed,
         History::Unsure | History::New(_) => Verdict::Unfilled,
         History::Used if was_right && !is_alone => {
-            Verdict::Wrong("finds its folder empty, and so does another host".into())
+            Verdict::Wrong("finds its folder empty, and so does another host (an earlier copy counts as empty)".into())
         }
         History::Used if was_right && own.may_have_last_copies => {
-            Verdict::Wrong("finds its folder empty, and another host's has been lost".into())
+            Verdict::Wrong("finds its folder empty, and another host's has been lost (an earlier copy counts as empty)".into())
         }
         History::Used if is_alone => Verdict::Unfilled,
         History::Used => Verdict::Wiped,

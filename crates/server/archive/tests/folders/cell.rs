@@ -97,7 +97,7 @@ impl Cell {
             std::fs::create_dir_all(&data).unwrap();
             Archive::new(
                 open_store(root, index),
-                Home { cluster: String::new(), data, reserve_bytes: 0 },
+                Home { cluster: "c1".into(), data, reserve_bytes: 0 },
                 None,
             )
         };

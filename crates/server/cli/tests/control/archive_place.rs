@@ -9,7 +9,7 @@ use ironfield_protocol::api::{Cluster, NodeState};
 use std::process::Command;
 
 /// Restarts a host with this archive, or with its own folder.
-fn restart(lab: &mut Lab, host: u32, archive: Option<&str>) {
+pub fn restart(lab: &mut Lab, host: u32, archive: Option<&str>) {
     lab.kill(host);
     let arguments = &mut lab.server(host).arguments;
     arguments.retain(|argument| !argument.starts_with("--archive="));
@@ -18,7 +18,7 @@ fn restart(lab: &mut Lab, host: u32, archive: Option<&str>) {
 }
 
 #[track_caller]
-fn assert_nothing_is_denied(lab: &Lab, host: u32, id: MatchId) {
+pub fn assert_nothing_is_denied(lab: &Lab, host: u32, id: MatchId) {
     for route in [format!("GET /v1/matches/{id}"), "GET /v1/feed".into()] {
         assert_eq!(lab.api(host).call(&route).status, 503, "{route}");
     }

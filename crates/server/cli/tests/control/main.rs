@@ -21,6 +21,7 @@ mod late_commands;
 mod matchmaker;
 mod openapi;
 mod operator;
+mod other_folders;
 mod passes;
 mod player;
 mod removal;

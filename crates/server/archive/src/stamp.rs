@@ -1,0 +1,96 @@
+//! Tells the folder that a host last wrote to from an earlier copy of it, and from any other folder.
+//!
+//! Those have the cell's mark too. So a host counts its writes, in the folder and then in its data
+//! directory. A folder with a lower count than the data directory's may lack what the host has stored.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+pub struct Stamp {
+    in_folder: PathBuf,
+    in_data: PathBuf,
+    /// The last count that the host has put in its folder.
+    count: AtomicU64,
+    /// How often the count has been asked to rise, and how many of those requests it has risen for.
+    asked: AtomicU64,
+    answered: Mutex<u64>,
+}
+
+impl Stamp {
+    /// Reads the data directory, and so may block.
+    pub fn new(in_folder: PathBuf, data: &Path) -> Stamp {
+        let in_data = data.join("archive-stamp");
+        let count = File::open(&in_data).ok().and_then(|file| read(&file).ok()?).unwrap_or(0);
+        Stamp { in_folder, in_data, count: count.into(), asked: 0.into(), answered: 0.into() }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.count.load(SeqCst) == 0
+    }
+
+    /// Whether the folder has the last count. One that is damaged is no evidence against it.
+    pub fn is_current(&self) -> io::Result<bool> {
+        let count = self.count.load(SeqCst);
+        match File::open(&self.in_folder) {
+            Ok(file) => Ok(read(&file)?.is_none_or(|found| found >= count)),
+            Err(error) if crate::folder::is_missing(&error) => Ok(count == 0),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Counts a write, unless the folder is out of date. Writes that finish together share the syncs.
+    pub fn advance(&self) -> io::Result<()> {
+        let request = self.asked.fetch_add(1, SeqCst) + 1;
+        let mut answered = self.answered.lock().expect("no holder panics");
+        let asked = self.asked.load(SeqCst);
+        if *answered < request && self.is_current()? {
+            self.raise()?;
+            *answered = asked;
+        }
+        Ok(())
+    }
+
+    /// Makes the folder the current one, whatever it has.
+    pub fn adopt(&self) -> io::Result<()> {
+        let _alone = self.answered.lock().expect("no holder panics");
+        self.raise()
+    }
+
+    fn raise(&self) -> io::Result<()> {
+        let file = open(&self.in_folder)?;
+        let count = read(&file)?.unwrap_or(0).max(self.count.load(SeqCst)).saturating_add(1);
+        write(&file, count)?;
+        self.count.store(count, SeqCst);
+        write(&open(&self.in_data)?, count)
+    }
+}
+
+/// Opens a count's file, and creates it durably if there is none.
+fn open(path: &Path) -> io::Result<File> {
+    let (is_new, directory) = (!fs::exists(path)?, path.parent().expect("it is in a folder"));
+    crate::folder::create_durably(directory)?;
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    if is_new {
+        File::open(directory)?.sync_all()?;
+    }
+    Ok(file)
+}
+
+/// A count is followed by its complement, which shows damage.
+fn read(mut file: &File) -> io::Result<Option<u64>> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let half = |half: Option<&[u8; 8]>| half.copied().map(u64::from_le_bytes);
+    let check = half(bytes.get(8..).and_then(<[u8]>::first_chunk));
+    Ok(half(bytes.first_chunk()).filter(|&count| check == Some(!count)))
+}
+
+/// It is overwritten in place, which works on a full disk too.
+fn write(file: &File, count: u64) -> io::Result<()> {
+    file.write_all_at([count, !count].map(u64::to_le_bytes).as_flattened(), 0)?;
+    file.sync_data()
+}

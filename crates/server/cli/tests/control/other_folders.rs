@@ -1,0 +1,75 @@
+//! A folder that has a mark is not always the one that its host had.
+
+use crate::archive::{HASTY, replay};
+use crate::archive_faults::{archive_a_match, folder, objects};
+use crate::archive_place::{assert_nothing_is_denied, restart};
+use crate::lab::{Lab, text, until};
+use ironfield_loadtest::cluster::disk;
+use ironfield_protocol::api::Cluster;
+
+/// Waits until health has this problem or none, and returns whether it has.
+fn health_says(lab: &Lab, words: &str) -> bool {
+    until("the hosts have judged their folders", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        let is_said = cell.problems.iter().any(|it| it.contains(words));
+        (is_said || cell.problems.is_empty()).then_some(is_said)
+    })
+}
+
+#[test]
+fn another_clusters_folder_is_neither_copied_nor_accepted() {
+    let theirs = Lab::new(false).with_cell(HASTY);
+    archive_a_match(&theirs, "theirs");
+    theirs.await_members(1, 3);
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    archive_a_match(&lab, "ours");
+    let their_objects = objects(&folder(&theirs, 3));
+    restart(&mut lab, 3, folder(&theirs, 3).to_str());
+    assert!(health_says(&lab, "Host 3 finds another cluster's archive"), "it took the folder");
+    assert!(text(&lab.run(1, "admin accept-archive")).contains("another cluster's"));
+    assert_eq!(objects(&folder(&theirs, 3)), their_objects);
+    assert!(objects(&folder(&lab, 1)).keys().all(|it| !their_objects.contains_key(it)));
+    theirs.await_members(1, 3);
+    restart(&mut lab, 3, None);
+    lab.await_members(1, 3);
+}
+
+#[test]
+fn an_earlier_copy_of_the_shared_folder_is_not_the_archive() {
+    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --archive=shared"));
+    archive_a_match(&lab, "before the copy");
+    lab.await_members(1, 3);
+    disk::copy(&lab.path("shared"), &lab.path("copy")).unwrap();
+    let id = archive_a_match(&lab, "since the copy");
+    (1..=3).for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| restart(&mut lab, host, Some("copy")));
+    assert!(health_says(&lab, "admin accept-archive` is run"), "they took the copy");
+    until("host 1 is ready", || lab.api(1).try_get::<serde_json::Value>("/v1/matches"));
+    assert_nothing_is_denied(&lab, 1, id);
+
+    // A copy that is made while they are stopped needs no order.
+    (1..=3).for_each(|host| lab.kill(host));
+    disk::copy(&lab.path("shared"), &lab.path("whole")).unwrap();
+    (1..=3).for_each(|host| restart(&mut lab, host, Some("whole")));
+    lab.await_members(1, 3);
+    replay(&lab.api(1), id);
+}
+
+#[test]
+fn hosts_do_not_leave_their_folders_for_a_shared_one_that_lacks_their_objects() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    restart(&mut lab, 1, Some("shared"));
+    lab.await_members(1, 3);
+    let id = crate::wiped_hosts::archive_without_host_1(&mut lab);
+    [2, 3].into_iter().for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| restart(&mut lab, host, Some("shared")));
+    assert!(health_says(&lab, "Host 2 finds its folder empty"), "they took it");
+    assert_nothing_is_denied(&lab, 1, id);
+
+    let mut copy = std::process::Command::new("cp");
+    copy.arg("-an").args(["replays", "feed"].map(|it| folder(&lab, 2).join(it)));
+    assert!(copy.arg(lab.path("shared")).status().unwrap().success());
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    lab.await_members(1, 3);
+    replay(&lab.api(3), id);
+}
