@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// The version of the client protocol, which a client names in its `Hello`.
 pub const VERSION: u8 = 1;
 
+/// The turn in a `Loaded` that only says that this client will name any snapshot which it has or gets.
+pub const NO_SNAPSHOT: TurnNumber = TurnNumber::MAX;
+
 /// A message from a client to an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientMessage<'a> {
@@ -60,13 +63,15 @@ pub enum ClientMessage<'a> {
     /// Says that the client's world came from a snapshot, and asks for `Withdrawn` if that snapshot
     /// loses its backing, or has lost it.
     Loaded {
-        /// The snapshot's turn.
+        /// The snapshot's turn, or [`NO_SNAPSHOT`].
         turn: TurnNumber,
     },
     /// Asks for a `Receipt` whenever more of this player's reports and vouches are saved.
     WantReceipts,
     /// Asks for a `Departure` once this player's seat has been given up, or if it has been.
     WantDeparture,
+    /// Asks for `Advice`, now if there is any, and whenever it changes.
+    WantAdvice,
 }
 
 /// Where a client's stream of turns should begin.
@@ -214,6 +219,13 @@ pub enum ServerMessage<'a> {
     Departure {
         /// No turn from this one on holds an input of the seat.
         turn: TurnNumber,
+    },
+    /// Helps the client to tell a slow edge from a dead one. It comes only after `WantAdvice`.
+    Advice {
+        /// Whether this edge is short of time, and so may be silent for longer than it has announced.
+        is_congested: bool,
+        /// The nodes of its cell that probably take no clients at present.
+        down: Vec<NodeId>,
     },
 }
 

@@ -119,6 +119,20 @@ fn a_cell_that_keeps_replays_less_long_expires_anothers_only_if_loss_is_accepted
 }
 
 #[test]
+fn an_heir_that_has_changed_since_the_cell_was_closed_is_refused() {
+    let (mut lab, _etcd) = two_cells("--archive archive");
+    close_and_stop(&mut lab);
+    lab.kill(13);
+    lab.server(13).arguments.push("--retention-days=30".into());
+    lab.start(13);
+    until("the order is refused for the retention", || {
+        let output = lab.run(11, "admin retire-cell 2");
+        assert!(!output.status.success(), "the cell was retired");
+        text(&output).contains("less long").then_some(())
+    });
+}
+
+#[test]
 fn an_heir_with_folders_keeps_three_copies_of_what_it_has_inherited() {
     let (mut lab, _etcd) = two_cells("");
     let id = lab.api(11).create("last", json!({ "cell": 2 })).status.id;
