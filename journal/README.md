@@ -162,10 +162,12 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
+| [After thousands of restarts, the feed refuses its own cursor](bug-the-feed-refuses-a-long-cursor.md) | open | a tester |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
+| [A `spec` that was given as a list lost its seed](bug-a-spec-given-as-a-list-lost-its-seed.md) | fixed | a tester |
 | [A broken archive folder kept its host from starting](bug-a-broken-folder-kept-a-host-from-starting.md) | fixed | S13 |
 | [A burst of lies about the past was not flagged within 40 turns](bug-a-burst-of-lies-was-flagged-late.md) | fixed | M13 |
 | [A busy edge held a crowd's turns for 110 ms longer than it may](bug-busy-edge-holds-a-crowds-turns.md) | fixed | B3 |
@@ -182,6 +184,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A dead host was never replaced if the first spare turned out to be slow](bug-slow-spare-was-never-exchanged.md) | fixed | K3, T4 |
 | [A download that its caller had abandoned was still read to its end](bug-abandoned-downloads-were-still-checked.md) | fixed | X7 |
 | [A dropped seat was `Joined` before its game had loaded](bug-a-dropped-seat-joined-before-it-had-loaded.md) | fixed | a tester |
+| [A failover let a dropped seat in ahead of its rival's answer](bug-a-failover-let-a-quitter-back-early.md) | fixed | a tester |
 | [A failover took over 2 s if several edges had died earlier](bug-many-dead-edges-make-a-failover-late.md) | fixed | the simulator |
 | [A few colluding matches took all of a host's room for uploads](bug-colluders-took-all-room-for-uploads.md) | fixed | M8 |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
@@ -210,6 +213,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |
 | [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |
 | [A lost segment was awaited for ever from a host that had left its group](bug-lost-segment-was-awaited-from-a-former-holder.md) | fixed |  |
+| [A lost segment was reported after its last match had been released](bug-a-lost-segment-was-sought-after-its-match.md) | fixed | seed 90026355 of `--damage` |
+| [A match that went on from a replay inherited its divergences](bug-a-resumed-match-inherited-its-flags.md) | fixed | a tester |
 | [A name that DNS did not answer for stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
 | [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
 | [A node that booted with its clock in 1970 never joined](bug-a-node-in-1970-never-joined.md) | fixed | G7 |
@@ -225,6 +230,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A replacement went ahead without the pieces of a segment that it was sent](bug-a-learner-threw-pieces-away.md) | fixed | K8 |
 | [A replay that needed over 30 s to come from the bucket could never be downloaded](bug-a-slow-bucket-gave-no-replay.md) | fixed | S15 |
 | [A replay was called lost while the host that had it was down](bug-replay-was-called-lost-while-its-holder-was-down.md) | fixed |  |
+| [A request to resume was lost in a failover](bug-a-request-to-resume-was-lost-in-a-failover.md) | fixed | a tester |
 | [A retired API key kept its connections, and strangers could then shut the API](bug-a-retired-key-kept-its-connections.md) | fixed | G4 |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
 | [A run on empty volumes left a group stopped after the true ones were back](bug-run-on-empty-volumes-leaves-a-needless-stop.md) | fixed | F11 |
@@ -252,8 +258,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
 | [An order that had been carried out got a 409 because of its own retry](bug-an-order-was-refused-for-its-own-retry.md) | fixed | N6 |
 | [An unmounted folder passed for the archive once another host's loss was out of sight](bug-an-unmounted-folder-outwaits-a-loss.md) | fixed | S10 |
+| [Another cluster's folder passed for the archive](bug-another-clusters-folder-passed-for-the-archive.md) | fixed | a tester |
+| [Any folder with a mark passed for the one that its host had](bug-any-marked-folder-passed-for-the-archive.md) | fixed | a tester |
 | [Any stall of half a second threw a snapshot's download away](bug-a-stall-threw-a-download-away.md) | fixed | C2 |
 | [Behind a NAT that does not reflect, a host's edge could not reach its own host](bug-an-edge-could-not-reach-its-own-host.md) | fixed | D6 |
+| [Callers of the API kept trying the same dead hosts](bug-callers-went-back-and-forth-between-dead-hosts.md) | fixed | `seven`, seed 601 |
 | [Damage to hash reports alone cost a replay, and ended late flags](bug-lost-reports-cost-a-replay.md) | fixed | K7 |
 | [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | fixed | S5 |
 | [Downloads took the room that a host keeps for its matches](bug-downloads-took-the-reserve.md) | fixed | S4 |
