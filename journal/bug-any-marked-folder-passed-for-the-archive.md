@@ -25,5 +25,6 @@ with the others as before.
 
 ## Cost
 
-Two more syncs for each write to a folder, one of them in the data directory. Writes at the same time share them. Two folders that are restored together take
+Two more syncs for each write to a folder, one of them in the data directory. Writes at the same time share them. Six hosts on a busy machine archived
+1,000 matches in 16.9, 16.9 and 18.8 s without them, and in 17.8, 18.2 and 19.3 s with them. Two folders that are restored together take
 `accept-archive`, even if a third has everything. There is a new file in the folder and one in the data directory.

@@ -59,7 +59,7 @@ impl Rpc for AdminCommand {
                 }
                 ensure_stopped(node, id).await?;
                 node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await?;
-                node.host()?.archive.write_off(&[id]).await.map_err(failed)?;
+                node.accept_lost_folder(id).await?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
             AdminCommand::AcceptDamage { group, as_of } => {
@@ -183,8 +183,11 @@ async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     let is_lost = node.own_host(id).is_some()
         && crate::removal::check(node, id).await.map_err(nothing_changed)?;
     node.ensure_same_run(id, run).await?;
-    if node.own_host(id).is_some() {
-        node.host()?.archive.forget(id, is_lost).await.map_err(failed)?;
+    if is_lost {
+        // An `accept-loss` that was cut short has told only the hosts' cores.
+        node.accept_lost_folder(id).await?;
+    } else if node.own_host(id).is_some() {
+        node.host()?.archive.forget(id).await.map_err(failed)?;
     }
     node.membership.update(|view| view.remove(id));
     Ok(())

@@ -120,6 +120,7 @@ impl Identity {
             episode: crate::random(),
             history: History::Unwitnessed,
             may_have_last_copies: false,
+            is_beside_lost_host: false,
             roster: roster.clone(),
         };
         let problem = Some("is checking that its archive is the cell's".into());
@@ -255,10 +256,29 @@ impl Archive {
         answers.into_iter().flatten().collect()
     }
 
+    /// If this host cannot read the bucket, the others' word that they can may be from before an outage.
+    async fn confirm_others_reach_bucket(
+        &self,
+        cell: &impl Cell,
+        hosts: &mut BTreeMap<NodeId, Whereabouts>,
+    ) {
+        if self.store.is_folder() || self.identity.state().own.mark != Lookup::Unreadable {
+            return;
+        }
+        let in_reach = hosts.iter().filter(|(_, it)| it.mark != Lookup::Unreadable);
+        let Some(host) = fastrand::choice(Vec::from_iter(in_reach.map(|it| *it.0))) else { return };
+        let answer = cell.whereabouts(host, Inquiry { afresh: true, ..Inquiry::default() });
+        if !matches!(timeout(ANSWER_TIMEOUT, answer).await, Ok(Ok(it)) if it.mark != Lookup::Unreadable)
+        {
+            hosts.values_mut().for_each(|it| it.mark = Lookup::Unreadable);
+        }
+    }
+
     async fn identify(&self, cell: &impl Cell) {
         // A host may be removed during the round, after the others have answered.
         let members = cell.keepers();
         let (_, mut hosts) = tokio::join!(self.look_at_store(), self.inquire(cell));
+        self.confirm_others_reach_bucket(cell, &mut hosts).await;
         let is_empty = self.identity.state().own.mark == Lookup::Absent;
         let lost = if is_empty { cell.lost().await } else { Vec::new() };
         hosts
@@ -270,9 +290,8 @@ impl Archive {
                 state.roster.hear(cell.me(), host, &answer.roster);
             }
             state.own.history = state.roster.history(cell.me(), cell.keepers());
-            // An order that was cut short may have told the hosts of a loss, and not the roster.
-            state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me())
-                || members.iter().any(|it| lost.contains(&it.id));
+            state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me());
+            state.own.is_beside_lost_host = members.iter().any(|it| lost.contains(&it.id));
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
@@ -352,15 +371,19 @@ impl Archive {
                 return;
             }
             Verdict::Wiped => {
-                let problem = "has lost its archive folder, and so has another host. They may have had \
-                               the only copies of some matches. Bring a disk back, or run \
+                let problem = "has lost its archive folder, beside another host's loss or soon after a move. \
+                               The only copies of some matches may be gone. Bring a disk back, or run \
                                `ironfield admin accept-archive`";
                 (*standing, state.problem) =
                     (Standing::Filling { only_id: None }, Some(problem.into()));
                 return;
             }
             // An outage changes nothing of what was known.
-            Verdict::Unknown if Some(&*standing) == recorded.as_ref() => return,
+            Verdict::Unknown if Some(&*standing) == recorded.as_ref() => {
+                let is_cut_off = is_any_in_reach && !self.store.is_folder();
+                state.problem = is_cut_off.then(|| "cannot read its archive".into());
+                return;
+            }
             // A bucket that is down for all makes no host harder to spare.
             Verdict::Unknown if !is_any_in_reach && !self.store.is_folder() => None,
             Verdict::Unknown => Some("cannot read its archive".into()),

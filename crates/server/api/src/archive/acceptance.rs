@@ -70,6 +70,20 @@ impl Node {
         }
     }
 
+    /// An operator has accepted the loss of this host's disk. That covers what it shared with the one other
+    /// host that is known to be wiped, but not with one that is wiped later.
+    pub(crate) async fn accept_lost_folder(&self, host: NodeId) -> Result<()> {
+        let (archive, mut others) = (&self.host()?.archive, self.own_hosts());
+        others.retain(|other| other.id != host);
+        let others = Vec::from_iter(others.iter().map(|other| other.id));
+        let mut hosts = archive.wiped_among(self, &others).await;
+        if hosts.len() >= COPIES_NEEDED {
+            hosts.clear();
+        }
+        hosts.push(host);
+        archive.write_off(&hosts).await.map_err(failed)
+    }
+
     /// An operator has had these hosts go on without what their disks have lost. If two of them have lost
     /// their folders with those disks, that need not be accepted a second time.
     pub(crate) async fn accept_wiped_folders(&self, hosts: &[NodeId]) -> Result<()> {

@@ -16,8 +16,8 @@ impl Archive {
     }
 
     /// Notes that a host is being removed, so that one which takes its id later is new.
-    pub async fn forget(&self, host: NodeId, is_lost: bool) -> Result<()> {
-        self.begin_lives(&[host], is_lost).await
+    pub async fn forget(&self, host: NodeId) -> Result<()> {
+        self.begin_lives(&[host], false).await
     }
 
     async fn begin_lives(&self, hosts: &[NodeId], are_lost: bool) -> Result<()> {

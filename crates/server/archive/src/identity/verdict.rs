@@ -34,6 +34,8 @@ pub struct Whereabouts {
     pub(super) history: History,
     /// Whether another host's folder has been lost since this one's was last found to be copied.
     pub(super) may_have_last_copies: bool,
+    /// Whether a member's loss has been accepted. An order that was cut short may not have told the roster.
+    pub(super) is_beside_lost_host: bool,
     /// The roster that it has on its disk.
     pub(super) roster: Roster,
 }
@@ -64,8 +66,8 @@ pub enum Verdict {
     Unmarked,
     /// It is an empty folder, and is to be marked once the others have filled it.
     Unfilled,
-    /// The host has lost its folder with its data directory, and another host has lost its folder too.
-    /// It is filled, but not marked until an operator accepts what the two may have lost.
+    /// The host has lost its folder with its data directory, and may have had the last copy of an object.
+    /// It is filled, but not marked until an operator accepts what may have been lost.
     Wiped,
     /// It is an empty folder, and takes nothing until other hosts have recorded it.
     Unwitnessed,
@@ -143,10 +145,10 @@ fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verd
         History::Used if was_right && !is_alone => {
             Verdict::Wrong("finds its folder empty, and so does another host (an earlier copy counts as empty)".into())
         }
-        History::Used if was_right && own.may_have_last_copies => {
+        History::Used if was_right && (own.may_have_last_copies || own.is_beside_lost_host) => {
             Verdict::Wrong("finds its folder empty, and another host's has been lost (an earlier copy counts as empty)".into())
         }
-        History::Used if is_alone => Verdict::Unfilled,
+        History::Used if is_alone && !own.may_have_last_copies => Verdict::Unfilled,
         History::Used => Verdict::Wiped,
     }
 }
@@ -204,6 +206,7 @@ mod tests {
             episode: 0,
             history,
             may_have_last_copies: false,
+            is_beside_lost_host: false,
             roster,
         }
     }

@@ -189,3 +189,16 @@ fn one_hosts_shorter_retention_deletes_nothing() {
         (log.matches("keeps replays for ever").count() >= 15).then_some(())
     });
 }
+
+#[test]
+fn health_fails_while_only_some_hosts_reach_the_bucket() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let lab = lab.with_cell("--archive=s3://bucket");
+    [2, 3].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
+    lab.await_problem(1, "Host 2 cannot read its archive");
+    // A bucket that is down for all makes no host harder to spare.
+    lab.switch(1, "archive_down on");
+    lab.await_members(1, 3);
+}

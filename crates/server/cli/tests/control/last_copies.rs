@@ -2,10 +2,12 @@
 //! sight, whatever becomes of the lost host.
 
 use crate::archive::{HASTY, follow, replay, result_of};
-use crate::archive_faults::folder;
+use crate::archive_faults::{archive_a_match, folder};
+use crate::archive_place::restart;
 use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, text, until};
 use crate::wiped_hosts::{add_host_4, archive_without_host_1, wipe};
+use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::Cluster;
 use std::fs::{remove_dir_all, rename};
@@ -98,4 +100,52 @@ fn a_folder_that_was_copied_after_a_loss_is_filled_again_without_an_order() {
     lab.start(2);
     lab.await_members(1, 3);
     replay(&lab.api(2), id);
+}
+
+/// Starts a host that has been wiped. The feed must not end until an operator has accepted that.
+fn assert_its_loss_takes_an_order(mut lab: Lab, host: u32, other: u32) {
+    lab.start(host);
+    // Beside another folder that has no mark, it would wait in any case.
+    until("the other folder is filled", || {
+        folder(&lab, other).join("cells").exists().then_some(())
+    });
+    lab.kill(host);
+    lab.start(host);
+    until("the host has judged its folder", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        let waits = cell.problems.iter().any(|it| it.contains("has lost its archive folder"));
+        (waits || folder(&lab, host).join("cells").exists()).then_some(())
+    });
+    assert_eq!(catch_up(&lab, String::new()), None, "nobody has accepted that loss");
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    until("the feed answers", || catch_up(&lab, String::new()));
+}
+
+#[test]
+fn the_loss_of_the_one_holder_that_was_left_takes_an_order_of_its_own() {
+    let (mut lab, _) = lose_one_holder_and_unmount_the_other();
+    remove_host_3(&mut lab);
+    wipe(&mut lab, 2);
+    assert_its_loss_takes_an_order(lab, 2, 4);
+}
+
+#[test]
+fn the_one_folder_that_an_archive_was_moved_into_is_missed_until_it_has_been_copied() {
+    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --archive=shared"));
+    let id = archive_a_match(&lab, "older");
+    (1..=3).for_each(|host| lab.kill(host));
+    // The other two have no room for repairs, so the copying does not end.
+    for host in [1, 2] {
+        lab.server(host).arguments.push("--disk-reserve-mib=4000000000".into());
+    }
+    for section in ["replays", "feed"] {
+        disk::copy(&lab.path("shared").join(section), &folder(&lab, 3).join(section)).unwrap();
+    }
+    (1..=3).for_each(|host| restart(&mut lab, host, None));
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    lab.await_problem(1, "no room for more copies");
+    follow(&lab.api(1), &mut String::new(), result_of(id));
+    wipe(&mut lab, 3);
+    assert_eq!(catch_up(&lab, String::new()), None, "host 3 is silent");
+    assert_its_loss_takes_an_order(lab, 3, 2);
 }
