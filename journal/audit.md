@@ -933,3 +933,151 @@ The simulator passed 1,500 seeds from 88,000,000. Of 6,000 from 88,100,000 with 
 | 88102120 | An unwitnessed backup stood beside a wiped disk, which is a known issue. The check did not excuse it, since a second restore had gone forward again. |
 | 88103634 | A host that had been accepted as lost came back with a damaged log, and the group went on from the intact part in that log's old era. The order had given up the rest. |
 | 88104087 | A host that had been accepted as lost came back before an election, and took up its own log in the era that the others had begun with another. |
+
+### Runs that were left out above
+
+Independent reviews made these on builds between d756756 and 89678a9f.
+
+| Scenario | Verdict |
+|---|---|
+| `rotation` with seeds 9200 and 77102, `crowd` with 77101, `far` with 301, and one `cut-edges` | All held |
+| `edge`, in the frozen copy of the check | **Broke** twice before the fix for N8, the claim that was sent down a failing connection. Held once after it |
+| `snapshots`, in the frozen copy | **Broke** Q12, through the deliberate 409 for an order that was overtaken |
+| `edge`, three times, with a trial fix that was dropped | All held |
+
+## The check of the promises, at c03d941d
+
+An independent review repeated [the check](../audit/promises/README.md) with new seeds, and added ten scenarios for faults and promises that it lacked. These are all its runs.
+No turn forked, and none was lost that the script had not destroyed. One new scenario found a wrong answer, and A6 still breaks P8.
+Builds and other tests ran beside the check, and *Load* is as above, so the runs are weak evidence that the time limits hold.
+
+### One whole run, unchanged, three scenarios at a time
+
+It set aside 14 late turns in all.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 701 | 25 to 28 | Held |  |
+| `cells` | 701 | 20 to 56 | Held |  |
+| `crowd` | 701 | 31 to 44 | Held |  |
+| `cut-edges` | 701 | 86 to 115 | Held |  |
+| `edge` | 701 | 25 to 33 | Held |  |
+| `far` | 701 | 60 to 115 | Held |  |
+| `full-disks` | 701 | 49 to 97 | Held |  |
+| `hung-disk` | 701 | 34 to 68 | Held |  |
+| `lasting` | 701 | 26 to 64 | Held |  |
+| `lone-copy` | 701 | 67 to 71 | Held |  |
+| `move-archive` | 701 | 48 to 77 | Held |  |
+| `move-host` | 701 | 48 to 54 | Held |  |
+| `names` | 701 | 49 to 87 | Held |  |
+| `one` | 701 | 26 to 64 | Held |  |
+| `orders` | 701 | 25 to 41 | Held |  |
+| `rack` | 701 | 61 to 71 | Held |  |
+| `read-errors` | 701 | 44 to 71 | Held |  |
+| `reboot` | 701 | 25 to 33 | **Broke** P8 | A6 |
+| `removals` | 701 | 60 to 71 | Held |  |
+| `reports` | 701 | 25 to 41 | Held |  |
+| `retire` | 701 | 77 to 115 | Held |  |
+| `return` | 701 | 31 to 61 | Held |  |
+| `rotation` | 701 | 60 to 87 | Held |  |
+| `seven` | 701 | 19 to 56 | Held |  |
+| `sick` | 701 | 26 to 64 | Held |  |
+| `slow-links` | 701 | 61 to 87 | Held |  |
+| `snapshots` | 701 | 27 to 41 | Held |  |
+| `stale` | 701 | 19 to 33 | Held |  |
+| `stormy-moves` | 701 | 48 to 114 | Held |  |
+| `three` | 701 | 19 to 56 | Held |  |
+| `twins` | 701 | 87 to 106 | Held |  |
+| `two-old` | 701 | 19 to 27 | Held |  |
+| `two-wiped` | 701 | 19 to 27 | Held |  |
+| `unreadable-log` | 701 | 62 to 68 | Held |  |
+| `wrong-disks` | 701 | 70 to 97 | Held |  |
+
+### The random scenarios of the frozen copy
+
+They set no late turn aside.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `cells` | 702 | 48 to 92 | Held |  |
+| `lasting` | 702 | 19 to 41 | Held |  |
+| `one` | 702 | 26 to 64 | Held |  |
+| `seven` | 702 | 60 to 115 | Held |  |
+| `sick` | 702 | 22 to 56 | Held |  |
+| `three` | 702 | 31 to 68 | Held |  |
+
+### The new scenarios
+
+Their scripts changed between these runs, as the notes say. None set a late turn aside. Only `descriptors` has been seen to catch a bug, and only its control was run.
+Nobody else has checked them yet.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `descriptors` | 711 | 20 to 45 | **Broke** P18, Q9 | **New:** hosts with no descriptors call turns lost |
+| `descriptors` | 711 | 90 to 119 | Held | It was the control |
+| `descriptors` | 741 | 21 to 35 | **Broke** P18, Q9 | The same bug |
+| `flaky-bucket` | 721 | 84 to 119 | Held |  |
+| `flaky-bucket` | 731 | 63 to 73 | Held |  |
+| `given-up` | 711 | 30 to 44 | Held |  |
+| `given-up` | 715 | 91 to 151 | Held |  |
+| `given-up` | 716 | 91 to 151 | Held |  |
+| `given-up` | 717 | 91 to 151 | Held |  |
+| `given-up` | 741 | 21 to 35 | **Broke** Q16 | The script (a) |
+| `given-up` | 741 | 42 to 82 | Held |  |
+| `given-up` | 742 | 42 to 82 | Held |  |
+| `given-up` | 743 | 42 to 82 | Held |  |
+| `given-up` | 744 | 42 to 82 | Held |  |
+| `given-up` | 751 | 42 to 55 | Held |  |
+| `given-up` | 752 | 42 to 55 | Held |  |
+| `given-up` | 753 | 42 to 55 | Held |  |
+| `given-up` | 754 | 42 to 55 | Held |  |
+| `lossy` | 711 | 27 to 41 | **Could not run** | The script (b) |
+| `lossy` | 713 | 60 to 115 | Held |  |
+| `lossy` | 731 | 60 to 73 | Held |  |
+| `lossy-host` | 711 | 22 to 45 | Held |  |
+| `lossy-host` | 712 | 37 to 71 | Held |  |
+| `lossy-host` | 713 | 60 to 115 | **Broke** P8 | The script (c) |
+| `lossy-host` | 713 | 49 to 108 | Held |  |
+| `lossy-host` | 714 | 49 to 108 | Held |  |
+| `mixed` | 715 | 91 to 157 | **Broke** Q2 | The script (d) |
+| `mixed` | 716 | 91 to 157 | **Broke** Q2 | The script (d) |
+| `mixed` | 721 | 84 to 119 | Held |  |
+| `mixed` | 722 | 84 to 119 | Held |  |
+| `mixed` | 723 | 84 to 119 | Held |  |
+| `mixed` | 731 | 60 to 73 | Held |  |
+| `mixed` | 741 | 21 to 35 | Held |  |
+| `mixed` | 742 | 21 to 35 | Held |  |
+| `private` | 711 | 21 to 33 | Held |  |
+| `private` | 731 | 66 to 73 | Held |  |
+| `settings` | 713 | 60 to 69 | **Could not run** | It gave a setting that is out of range |
+| `settings` | 714 | 48 to 108 | **Broke** Q1 | The script (e) |
+| `settings` | 715 | 91 to 157 | **Broke** Q1 | The script (e) |
+| `settings` | 721 | 63 to 119 | Held |  |
+| `settings` | 722 | 63 to 119 | Held |  |
+| `transfers` | 711 | 19 to 45 | Held |  |
+| `transfers` | 731 | 31 to 73 | Held |  |
+| `upgrade` | 711 | 21 to 33 | **Could not run** | The script (b) |
+| `upgrade` | 712 | 37 to 71 | Held |  |
+| `upgrade` | 731 | 63 to 73 | Held |  |
+
+- (a) A match was in a group that only the two lost disks knew. Its 503 named the order that would give it up, as the runbook says, but the script never gave that. It now does, and
+  from seed 751 on it makes such groups on purpose. The run with seed 711 had no choice of a bucket.
+- (b) It chose to cut off a service in a cell that had none.
+- (c) Four players waited 2.2 to 2.5 s. The script had put their own edge first in their lists, so each dialled the edge that had just sent it away, against
+  [the protocol](../docs/protocol.md#9-failover). Without that, the longest wait was 1.5 s. Seeds 711 and 712 moved no player to the lossy host, and 711 timed matches and not players.
+- (d) A host that was restarted on a disk which gave EIO said so and exited, until the errors had stopped. The scenario now allows that one exit. These two runs had three hosts.
+- (e) Creates that were retried after their groups had been disbanded got a 503, of which [the runbook](../docs/runbook.md#two-timers) warns. That scenario now retries only those of live matches.
+  The 503's message, "the cell has too few working hosts", is misleading.
+
+The first run of `transfers` also killed every host beneath a download from the gateway. That showed nothing, since the gateway already had the whole file, and it was taken out.
+With the new scenarios in place, `slow-links` held with seed 741. So did `doctor`'s record, and the checker missed none of its alterations. Both ran at a load of 21 to 35.
+
+### Hosts that are out of descriptors call their turns lost
+
+- **Broken:** Q9, Q34, and P18 as the checker judges it. With every disk intact, a status says `turns_lost`, and a replay gets the 409 that the API calls final.
+- **It takes** all three hosts of a group being unable to open a file for some seconds, while a match's old turns are read. The scenario lowers the limit of the running processes.
+  A crowd of idle callers did not do it.
+- **It heals** some seconds after the descriptors are back. Until then `health` offers `accept-damage`. In one trial that order was given, and the replay was still refused 90 s later.
+- **Reproduced** by `audit/promises/run descriptors`, in 2 of 2 runs, and in 2 of 2 on three hosts with one match and no load. Both controls held.
+- **Cause:** the thread that reads segments gives up after 200 ms, and then reports an I/O error as it does a damaged or missing file. So each host tells the others that it lacks the segment.
+- **A fix to try:** take a lack of descriptors or memory as saying nothing about the file, as the archive does.

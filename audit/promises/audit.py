@@ -161,6 +161,8 @@ def record_one(options):
         bucket=bool(scenario.archive) or scenario.cells > 1 and options.seed % 2,
     )
     cell.archive = scenario.archive or cell.archive
+    if scenario.prepare:
+        scenario.prepare(cell, chance)
     cell.start_services()
     if scenario.disks_fail:
         cell.let_disks_fail()
@@ -188,6 +190,7 @@ def record_one(options):
     if cell.load:
         note("load said", violations=re.findall(r"^VIOLATION (.*)", (folder / "league.log").read_text(), re.M))
     unplayed = {room.name for room in backend.rooms.values() if not room.players}
+    unplayed |= backend.written_off
     record.save(folder / "calls.jsonl", record.calls)
     record.save(
         folder / "history.jsonl",

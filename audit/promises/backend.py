@@ -67,6 +67,7 @@ class Backend:
         self.cell, self.seed, self.random = cell, seed, random.Random(f"backend {seed}")
         self.rooms, self.tasks, self.files, self.stopping, self.is_over = {}, set(), {}, False, False
         self.lives, self.readers = [], []
+        self.written_off = set()  # the names of matches whose turns an operator has given up
 
     def spawn(self, work):
         task = asyncio.create_task(work)
@@ -303,8 +304,11 @@ class Room:
         return int(self.id[:4], 16)
 
     def keeps_its_key(self):
-        """docs/api.md: a retry finds its match, "unless the retired cell was the match's own"."""
-        return self.home() not in self.cell.closing
+        """docs/api.md: a retry finds its match, "unless the retired cell was the match's own".
+
+        The runbook warns that it may get a 503 instead if empty groups are disbanded within the hour.
+        """
+        return self.home() not in self.cell.closing and not (self.ending and self.cell.disbands_early)
 
     def creation(self, op="create"):
         key, label = {"Idempotency-Key": self.name}, f"audit {self.name}"

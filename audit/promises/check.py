@@ -63,6 +63,8 @@ TITLES = {
     "Q23": "a match goes on from its replay",
     "Q24": "the Rust SDK over UDP",
     "Q25": "health means that a host can go",
+    "Q27": "an order loses only what is gone",
+    "Q28": "upgrades need no downtime",
     "Q30": "slow links stop nothing",
     "Q32": "a sick host costs only itself",
     "Q34": "a full disk is not a crash",
@@ -73,6 +75,9 @@ TITLES = {
     "Q65": "retiring a cell loses nothing",
     "Q66": "moving the archive loses nothing",
     "Q67": "running nodes need no DNS",
+    "Q89": "etcd admits only the nodes",
+    "Q90": "urgent traffic is marked",
+    "Q91": "slow transfers are cut off",
 }
 TIMING = {"P7": 2000, "P8": 2100, "P10": 250, "P11": 250, "P12": 250, "Q19": 300}  # and what each allows, in ms
 

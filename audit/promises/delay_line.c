@@ -1,6 +1,7 @@
 /* Holds each packet that is routed to the TUN device "far" for a while, and then hands it back to the router.
  *
- * Each line "FROM TO MS" on standard input sets the delay from party FROM, at 10.77.FROM.2, to party TO.
+ * Each line "FROM TO MS LOST SIZE" on standard input sets the delay from party FROM, at 10.77.FROM.2, to party TO.
+ * That path then loses LOST packets in a thousand at random, and every one of over SIZE bytes, unless SIZE is 0.
  * It prints "up" once the device exists. Packets on one path keep their order unless its delay is shortened. */
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -27,7 +28,9 @@ struct packet {
 static struct {
     struct packet *first, *last;
 } due[SLOTS];
-static unsigned delay_ms[256][256];
+static struct path {
+    unsigned ms, lost_per_mille, size_max;
+} paths[256][256];
 
 static uint64_t now_ms(void) {
     struct timespec time;
@@ -36,9 +39,11 @@ static uint64_t now_ms(void) {
 }
 
 static void hold(const uint8_t *bytes, int size) {
+    struct path path = paths[bytes[SOURCE_PARTY]][bytes[DESTINATION_PARTY]];
+    if (random() % 1000 < path.lost_per_mille || (path.size_max && (unsigned)size > path.size_max)) return;
     struct packet *packet = calloc(1, sizeof *packet + size);
     memcpy(packet->bytes, bytes, packet->size = size);
-    int slot = (now_ms() + delay_ms[bytes[SOURCE_PARTY]][bytes[DESTINATION_PARTY]]) % SLOTS;
+    int slot = (now_ms() + path.ms) % SLOTS;
     *(due[slot].first ? &due[slot].last->next : &due[slot].first) = packet;
     due[slot].last = packet;
 }
@@ -52,10 +57,12 @@ static void release(int tun, int slot) {
 
 static void read_setting(void) {
     char line[64];
-    unsigned from, to, ms;
+    unsigned from, to;
+    struct path path;
     if (!fgets(line, sizeof line, stdin)) exit(0);
-    if (sscanf(line, "%u %u %u", &from, &to, &ms) != 3 || from > 255 || to > 255 || ms > DELAY_MS_MAX) exit(2);
-    delay_ms[from][to] = ms;
+    if (sscanf(line, "%u %u %u %u %u", &from, &to, &path.ms, &path.lost_per_mille, &path.size_max) != 5) exit(2);
+    if (from > 255 || to > 255 || path.ms > DELAY_MS_MAX) exit(2);
+    paths[from][to] = path;
 }
 
 int main(void) {

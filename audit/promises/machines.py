@@ -12,7 +12,7 @@ import signal
 import ssl
 import subprocess
 import sys
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
 from itertools import permutations
 from pathlib import Path
@@ -55,7 +55,9 @@ class Cell:
         self.routing, self.cells, self.services = asyncio.Lock(), range(cells), [ETCD] * (cells > 1) + [BUCKET] * bucket
         self.archive = IN_BUCKET if bucket else IN_FOLDERS
         self.cell_count, self.later_cells, self.closing, self.retired = cells, {}, set(), set()
-        self.twins, self.name_of = {}, address
+        self.twins, self.name_of, self.bucket_port = {}, address, 9000
+        self.disbands_early = any(flag.startswith("--disband-after-s") for flag in flags)
+        self.flags_of, self.launcher, self.etcd_scheme, self.etcd_flags = defaultdict(list), [], "http", []
         self.keys, self.memory = folder / "keys", folder / "memory"
         names = [f"--name={address(node)}" for node in range(1, 23)]
         subprocess.run([binary, "keys", "new", self.keys, *names], check=True, capture_output=True)
@@ -105,14 +107,21 @@ class Cell:
             program = Path(subprocess.check_output(["scripts/tool", name], text=True).strip()).resolve()
             (self.memory / name / "bucket").mkdir(parents=True)
             flags = [
-                f"--listen-client-urls=http://{at}:2379",
-                f"--advertise-client-urls=http://{at}:2379",
+                f"--listen-client-urls={self.etcd_scheme}://{at}:2379",
+                f"--advertise-client-urls={self.etcd_scheme}://{at}:2379",
                 f"--data-dir={self.memory}/etcd/data",
+                *self.etcd_flags,
             ]
             flags = (
                 flags
                 if party == ETCD
-                else [f"--host={at}", "--port=9000", "--access-key=id", "--secret-key=secret", self.memory / name]
+                else [
+                    f"--host={at}",
+                    f"--port={self.bucket_port}",
+                    "--access-key=id",
+                    "--secret-key=secret",
+                    self.memory / name,
+                ]
             )
             self.spawn(name, "nsenter", f"--net=/run/netns/n{party}", program, *flags)
 
@@ -175,7 +184,7 @@ class Cell:
         if self.name_of(node) != at:
             flags += [f"--advertise={self.name_of(node)}", f"--advertise-clients={at}"]
         if ETCD in self.services:
-            flags += [f"--etcd=http://{address(ETCD)}:2379", f"--cell={self.cell_of(node)}"]
+            flags += [f"--etcd={self.etcd_scheme}://{address(ETCD)}:2379", f"--cell={self.cell_of(node)}"]
         archive = self.archive if self.archive.startswith("s3://") else self.archive_of(node)
         if not is_host or self.hosts_take_clients:
             flags += [f"--tls={at}:7002", f"--udp={at}:7002", f"--websocket={at}:7003"]
@@ -188,6 +197,7 @@ class Cell:
             node,
             "nsenter",
             f"--net=/run/netns/n{node}",
+            *self.launcher,
             *shim,
             self.binary,
             "host" if is_host else "gateway",
@@ -200,6 +210,7 @@ class Cell:
             f"--api={at}:7000",
             f"--fault-socket={self.memory}/{node}.sock",
             *flags,
+            *self.flags_of[node],
         )
 
     def watch(self):
@@ -331,8 +342,8 @@ class Cell:
         self.delay(permutations(self.nodes, 2), self.SERVERS_ONE_WAY_MS)
         self.delay([path for node in self.nodes for path in ((CLIENTS, node), (node, CLIENTS))], client_lag_ms // 2)
 
-    def delay(self, paths, ms):
-        self.delay_line.stdin.write("".join(f"{a} {b} {ms}\n" for a, b in paths).encode())
+    def delay(self, paths, ms, lost_per_mille=0, size_max=0):
+        self.delay_line.stdin.write("".join(f"{a} {b} {ms} {lost_per_mille} {size_max}\n" for a, b in paths).encode())
 
     async def drop(self, paths, change, port=None):
         """Starts (1) or stops (-1) dropping, in silence, what goes along each (from, to)."""

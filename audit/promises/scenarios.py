@@ -9,16 +9,22 @@ from typing import Callable, NamedTuple
 
 from backend import LONG_MATCHES, Room
 from clients import Client, Colluder, Loyal
+from descriptors import descriptors, limit_descriptors
 from disks import full_disks, hung_disk, lone_copy, read_errors, unreadable_log
-from distance import far, slow_links
-from machines import CLIENTS, HERE, IN_BUCKET, IN_FOLDERS, address
+from distance import far, lossy, lossy_host, slow_links
+from given_up import choose_archive, given_up
+from machines import BUCKET, CLIENTS, HERE, IN_BUCKET, IN_FOLDERS, address
 from mistakes import twins, wrong_disks
+from mixed import mixed
 from moves import move_archive, move_host, retire, stormy_moves
 from names import names
+from private import lock_etcd, private
 from record import expect, note, now, say, write
 from removals import rack, removals
 from reports import end_after, reports
 from rotation import rotation
+from transfers import transfers
+from upgrade import upgrade
 
 # Short timers, so that compaction, archiving and release all happen many times among the faults.
 BRISK = ("--rooms-per-group=12", "--compact-every-s=4", "--linger-s=4")
@@ -28,7 +34,22 @@ VARIED = {
     "--linger-s": (1, 4, 20),
     "--threads": (1, 1, 3),
 }
+RARE = (
+    "--periodic-uploads",
+    "--avoid-leading",
+    "--cohort-seats=0",
+    "--failure-timeout-ms=40",
+    "--edge-memory-mib=16",
+    "--edge-tick-us=100",
+    "--upstream-batch-us=0",
+    "--sync-batch-us=0",
+)
 LONG = {"long": dict(cast=[Client] * 2, preloaded=36_000, snapshot_every_turns=600)}
+
+
+def give_rare_settings(cell, chance):
+    for host in range(1, 20):
+        cell.flags_of[host] = [f"--zone=zone{host % 3}", *chance.sample(RARE, 3)]
 
 
 async def one(nemesis):
@@ -71,6 +92,26 @@ async def lasting(nemesis):
 
 async def three(nemesis):
     await nemesis.waves(150)
+
+
+def put_proxy_before_bucket(cell, _):
+    cell.bucket_port = 9001
+    proxy = sys.executable, "-B", HERE / "flaky_bucket.py", address(BUCKET), cell.memory / "flaky"
+    cell.spawn("proxy", "nsenter", f"--net=/run/netns/n{BUCKET}", *proxy)
+
+
+async def flaky_bucket(nemesis):
+    """Amid overlapping faults, three in ten of the bucket's requests fail, are cut short, or take effect late."""
+    switch, began = nemesis.cell.memory / "flaky", now()
+    for _ in range(3):
+        if not nemesis.is_control:
+            switch.touch()
+        await sleep(10)
+        async with nemesis.storm():
+            await sleep(25)
+        switch.unlink(missing_ok=True)
+        await nemesis.recovery()
+    note("fault", began, until=now(), what="flaky_bucket", nodes=[BUCKET])
 
 
 async def seven(nemesis):
@@ -353,6 +394,7 @@ class Scenario(NamedTuple):
     hosts_change: bool = False  # The background load then calls the gateways' API.
     disks_fail: bool = False  # whether the nodes run with failing_disk.c
     client_lag_ms: int = 0  # the clients' round trip, through delay_line.c
+    prepare: Callable = None  # changes the cell before anything is started
     judged: tuple = ()  # If turns are gone from every disk, the cell may stop for good. Only these promises still apply.
 
 
@@ -397,4 +439,39 @@ SCENARIOS = {
     "names": Scenario(names, 5, 1, 70, by_name=True),
     "wrong-disks": Scenario(wrong_disks, 3, 1, 0),
     "twins": Scenario(twins, 3, 1, 50, hosts_change=True),
+    "lossy": Scenario(lossy, 5, 1, 150, archive=IN_FOLDERS, client_lag_ms=20),
+    "lossy-host": Scenario(lossy_host, 5, 1, 130, client_lag_ms=20),
+    "descriptors": Scenario(descriptors, 3, 1, 130, prepare=limit_descriptors),
+    "upgrade": Scenario(upgrade, 5, 2, 130, archive=IN_FOLDERS),
+    "given-up": Scenario(given_up, 3, 1, 0, archive=IN_FOLDERS, prepare=choose_archive),
+    "transfers": Scenario(transfers, 3, 1, 0, matches={"eight": LONG_MATCHES["eight"]}),
+    "settings": Scenario(
+        three,
+        5,
+        1,
+        0,
+        calm_s=34,
+        flags=(
+            "--rooms-per-group=1",
+            "--compact-every-s=1",
+            "--linger-s=1",
+            "--disband-after-s=3",
+            "--retention-days=3",
+        ),
+        prepare=give_rare_settings,
+    ),
+    "mixed": Scenario(
+        mixed,
+        4,
+        1,
+        0,
+        flags=("--replace-after-s=4",),
+        varied=True,
+        archive=IN_FOLDERS,
+        client_lag_ms=20,
+        disks_fail=True,
+        prepare=limit_descriptors,
+    ),
+    "flaky-bucket": Scenario(flaky_bucket, 3, 1, 0, archive=IN_BUCKET, prepare=put_proxy_before_bucket),
+    "private": Scenario(private, 6, 2, 0, cells=2, prepare=lock_etcd),
 }
