@@ -12,7 +12,8 @@ The new match took only the players' ids from the replay's result.
 
 ## Fix
 
-It also takes the removed seats, if they have left within the turns that it keeps. A replay of version 1 has no result, and cannot say.
+It also takes the removed seats, if they have left within the turns that it keeps, and revokes their passes. A second tester found that our first fix left those valid.
+A replay of version 1 has no result, and cannot say.
 
 ## Test
 

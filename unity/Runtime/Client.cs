@@ -126,8 +126,8 @@ namespace Ironfield
         /// <summary>Whether to play every turn from the start instead of loading a snapshot.</summary>
         // It gives the game every turn, and trusts no other player's snapshot. Off by default,
         // since a late joiner must then play the whole match so far; neither the gain nor that cost
-        // was measured. Turn it on for a recorder, or in a game that cannot load snapshots
-        // (journal/forged-snapshots.md).
+        // was measured. Turn it on for a recorder, or in a game that cannot load snapshots.
+        // journal/snapshots.md has what a join from a snapshot takes.
         public bool FromSeed { get; set; }
 
         /// <summary>

@@ -30,7 +30,7 @@ pub struct Policy {
     /// Whether the match ends at `start_timeout_s` if a seat is missing, instead of starting.
     // It gives a league a result that names the no-shows, in place of a match with an empty seat: a
     // rule, with no gain to measure. Off by default, since a casual match should start with whoever
-    // came. Turn it on for ranked play (journal/season.md).
+    // came. Turn it on for ranked play. journal/endings.md has the rules for no-shows.
     pub end_on_no_show: bool,
     /// The total time for which the match pauses to wait for one seat that has lost its connection
     /// or fallen silent. With 0 it never does.

@@ -17,6 +17,9 @@ pub struct MatchSpec {
     /// The game's own description of the match. The server only passes it on.
     pub setup: String,
     /// How many turns behind the players the spectators are kept.
+    // It keeps a spectator from passing live news to a player: a rule, with no gain to measure. Off
+    // by default, since it only delays a casual audience. Turn it on for ranked matches that are
+    // broadcast. No journal entry weighs it; journal/edge.md describes the edge that applies it.
     pub spectator_delay_turns: u32,
     /// Players report their state hash after each turn whose number is a multiple of this.
     pub hash_every_turns: u32,

@@ -35,8 +35,8 @@ export interface Options {
    */
   // It gives the game every turn, and trusts no other player's snapshot. Off by default, since a
   // late joiner must then play the whole match so far; neither the gain nor that cost was measured.
-  // Turn it on for a recorder, or in a game that cannot load snapshots
-  // (journal/forged-snapshots.md).
+  // Turn it on for a recorder, or in a game that cannot load snapshots. journal/snapshots.md has
+  // what a join from a snapshot takes.
   fromSeed?: boolean;
   /**
    * Whether to keep a second, idle connection to another machine, so that a failover goes

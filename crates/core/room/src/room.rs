@@ -148,7 +148,11 @@ impl Room {
         if self.state.phase == Phase::Loading {
             self.state.phase = Phase::Waiting;
             // The others were removed after the last turn that is kept.
-            self.state.officials.removed = self.state.officials.removed & self.state.left;
+            let officials = &mut self.state.officials;
+            officials.removed = officials.removed & self.state.left;
+            for seat in officials.removed.iter() {
+                officials.revoke_passes_below(seat, PassGeneration(1));
+            }
         }
     }
 

@@ -62,17 +62,18 @@ pub struct IronfieldOptions {
     /// If true, the client plays every turn from the start instead of loading a snapshot.
     // It gives the game every turn, and trusts no other player's snapshot. Off by default, since a
     // late joiner must then play the whole match so far; neither the gain nor that cost was
-    // measured. Turn it on for a recorder, or in a game that cannot load snapshots
-    // (journal/forged-snapshots.md).
+    // measured. Turn it on for a recorder, or in a game that cannot load snapshots.
+    // journal/snapshots.md has what a join from a snapshot takes.
     pub from_seed: bool,
 }
 
 /// A flag for `ironfield_connect_with_flags`: keep no standby. A standby is a second, idle
 /// connection to another machine. Without it a failover takes about a second, and the client never
 /// returns to its first edge.
-// It saves a socket and a ping every 5 s. Off by default, since a silent edge then freezes the
-// player for 1.0 to 1.7 s instead of about 0.3 s, over UDP. Turn it on where sockets are scarce and
-// nobody watches, as in a crowd of bots (journal/standby.md).
+// It saves a socket, about 3% of the bytes and 3 to 10% of the processor time. Off by default,
+// since a silent edge then freezes the player for 1.0 to 1.7 s instead of about 0.3 s, over UDP.
+// Turn it on where sockets are scarce and nobody watches, as in a crowd of bots
+// (journal/standby.md).
 pub const IRONFIELD_NO_STANDBY: u32 = 1;
 
 /// # Safety

@@ -286,8 +286,7 @@ impl Lifecycle {
     /// The seats that are done or have left, or will be so once their inputs are in a turn.
     fn out(&self, state: &MatchState) -> SeatSet {
         let going = SeatSet(u8::MAX) - self.staying(state);
-        let finishing = (self.attendance.finished | self.goodbyes.unheard) & state.played;
-        finishing | state.seats_with_outcomes() | going
+        self.done(state) | (self.goodbyes.unheard & state.played) | going
     }
 
     /// Whether nobody would play on after a pause, which need then hold up their last inputs no
@@ -365,6 +364,7 @@ impl Lifecycle {
                 present = expected & self.attendance.ready;
             }
             record.event(Event::Started { present });
+            self.attendance.ready = present;
             self.abandoned_from = self.abandoned_from.max(now);
         }
         starts

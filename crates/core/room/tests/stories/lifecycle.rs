@@ -97,6 +97,31 @@ fn neither_a_failover_nor_a_stall_lets_a_dropped_seat_in_ahead_of_its_rivals_ans
 }
 
 #[test]
+fn a_seat_that_missed_the_start_joins_only_once_its_new_connection_is_ready() {
+    let mut table = Table::waiting(MatchSpec { start_timeout_s: 5, ..spec(2) });
+    table.seat_everyone();
+    table.vanish(1);
+    table.run(80);
+    table.sequencer.attach(table.now, Seat(1));
+    table.run(20);
+    assert_eq!(table.when(|event| matches!(event, Event::Joined { .. })), []);
+}
+
+#[test]
+fn a_seat_that_owes_inputs_and_plays_on_shuts_nobody_out() {
+    let mut table = prompt(MatchSpec { drop_after_s: 10, seat_bytes_per_s: 1024, ..spec(2) });
+    table.vanish(0);
+    table.run(130);
+    (1..=8).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+    table.say_outcome(1, b"1 won");
+    table.run(1);
+    table.join(1);
+    table.join(0);
+    table.run(2);
+    assert!(story(&table).contains(&Event::Joined { seat: Seat(0) }));
+}
+
+#[test]
 fn a_failover_shows_in_no_turn() {
     let mut table = prompt(MatchSpec { drop_after_s: 1, abandon_after_s: 1, ..spec(3) });
     table.run(100);

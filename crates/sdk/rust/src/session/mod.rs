@@ -44,16 +44,16 @@ pub struct Config {
     /// Whether to play every turn from the start instead of loading a snapshot.
     // It gives the game every turn, and trusts no other player's snapshot. Off by default, since a
     // late joiner must then play the whole match so far; neither the gain nor that cost was
-    // measured. Turn it on for a recorder, or in a game that cannot load snapshots
-    // (journal/forged-snapshots.md).
+    // measured. Turn it on for a recorder, or in a game that cannot load snapshots.
+    // journal/snapshots.md has what a join from a snapshot takes.
     pub from_seed: bool,
     /// Keep a second, idle connection to another machine, so that a failover goes unnoticed.
     /// Without it a failover takes about a second, and the client never returns to its first edge.
     pub standby: bool,
     /// Whether to keep a record for [`Session::next_trace`].
     // It lets the load tester and the simulator check what a client saw. Off by default, since the
-    // record grows until it is read; its cost was not measured. Turn it on only in such a tool
-    // (journal/sdk-packages.md).
+    // record grows until it is read; its cost was not measured. Turn it on only in such a tool.
+    // journal/sdk-packages.md says why games lack the feature.
     #[cfg(feature = "test-hooks")]
     pub trace: bool,
 }

@@ -287,5 +287,6 @@ fn a_seat_that_was_removed_is_no_no_show_in_a_match_that_goes_on_from_the_replay
             (false, is_removed),
             "after {turns} turns"
         );
+        assert_eq!(seats[1].pass_generation.0 > 0, is_removed, "its passes are revoked");
     }
 }
