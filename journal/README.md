@@ -244,6 +244,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A withdrawn `accept-loss` was acted on again](bug-withdrawn-loss-was-acted-on.md) | fixed | R2 |
 | [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
 | [After a failover, an outcome overtook its seat's inputs](bug-an-outcome-overtook-inputs-after-a-failover.md) | fixed | a tester |
+| [After a move into one folder, nobody missed that folder](bug-the-only-folder-of-a-move-was-not-missed.md) | fixed | a tester |
 | [After an accepted loss, some clients that had seen the lost turns reported no fork](bug-some-clients-reported-no-fork.md) | fixed | C11 |
 | [After an order on a fast clock, the earlier of two accepted losses could prevail](bug-fast-clock-lets-an-earlier-order-prevail.md) | fixed | F6 |
 | [After hosts had been replaced, one crash stranded every client of a live match](bug-replaced-hosts-stranded-clients.md) | fixed | C3 |
@@ -337,6 +338,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`drain` counted on hosts that could save no turn](bug-drain-counted-on-hosts-that-could-save-nothing.md) | fixed | a tester |
 | [`drain` was allowed when it stopped or ended matches](bug-a-drain-stopped-matches.md) | fixed | L8 |
 | [`health` passed for a host that could not read its new keys](bug-health-passed-with-unread-keys.md) | fixed | K12 |
+| [`health` passed though only one host could reach the bucket](bug-health-passed-when-one-host-reached-the-bucket.md) | fixed | a tester |
 | [`health` passed when one more host, or one machine, could not go](bug-health-passed-when-no-host-could-go.md) | fixed | L9 |
 | [`leave` never finished for a seat that had already left](bug-leave-never-finishes.md) | fixed | C4 |
 | [`pause?limit_s=2` got a 200, and paused the match for an hour](bug-a-query-was-ignored.md) | fixed | K13 |
