@@ -111,8 +111,8 @@ pub enum ToHost<'a> {
     /// Asks a follower for the turns of a feed that is open at another host. A replica that is not
     /// recovering sends `Relayed` turns, from turn `from`, for [`RELAY_LEASE`]. It does so only if
     /// the turns so far are in memory and together no longer than the largest turn. Any other host
-    /// does not answer.
-    Relay { feed: FeedId, match_id: MatchId, from: TurnNumber },
+    /// does not answer, and nor does one in another era than the feed's.
+    Relay { feed: FeedId, match_id: MatchId, from: TurnNumber, era: u64 },
     /// Asks whether a group has been disbanded. It is answered by `Disbanded` if so, and otherwise
     /// not at all.
     CheckGroup { group: GroupId },
@@ -168,7 +168,15 @@ pub enum ToEdge<'a> {
     /// it comes to lead later.
     Leads { group: GroupId, term: u64 },
     /// The feed is open. The match has `head` saved turns, and `Turn`s follow from number `from`.
-    Opened { feed: FeedId, spec: MatchSpec, head: TurnNumber, from: TurnNumber, ended: bool },
+    /// The group's `era` changes when an operator accepts a loss. Turns of another era may differ.
+    Opened {
+        feed: FeedId,
+        spec: MatchSpec,
+        head: TurnNumber,
+        from: TurnNumber,
+        ended: bool,
+        era: u64,
+    },
     /// The host has closed the feed, or refused to open it.
     Closed { feed: FeedId, why: FeedCloseReason },
     /// The connection now holds the seat.

@@ -84,6 +84,8 @@ pub struct Feed {
     /// Where its first client wants turns to start.
     pub first_wanted: Option<TurnNumber>,
 
+    /// The era of the leader that last opened it, to which all that it knows of the turns belongs.
+    pub era: u64,
     /// How many turns the match is known to have saved.
     pub head: TurnNumber,
     pub ended: bool,
@@ -130,6 +132,7 @@ impl Feed {
             state_since: now,
             spec: None,
             first_wanted,
+            era: 0,
             head: 0,
             ended: false,
             lifted: 0,
@@ -224,6 +227,16 @@ impl Feed {
             let affordable = (LIFTED_COPIES / self.views.len().max(1)) as TurnNumber;
             let turns = affordable.max(self.delay().div_ceil(LIFTING_SWEEPS_MAX));
             self.lifted = self.delay().min(self.lifted + turns);
+        }
+    }
+
+    /// Forgets the turns of any other era, since an operator may have given them up. The clients stay:
+    /// those that have had such turns will see the chain break.
+    pub fn enter_era(&mut self, era: u64) {
+        if std::mem::replace(&mut self.era, era) != era {
+            (self.head, self.ended, self.lifted) = (0, false, 0);
+            self.saved_inputs = [None; SEATS];
+            self.ring.restart_at(0);
         }
     }
 

@@ -101,8 +101,9 @@ impl Edge {
         message: ToEdge,
     ) -> Result<(), Malformed> {
         match message {
-            ToEdge::Opened { spec, head, from, ended, .. } => {
+            ToEdge::Opened { spec, head, from, ended, era, .. } => {
                 spec.check().map_err(|_| Malformed::BadMessage)?;
+                self.feeds[key].enter_era(era);
                 self.on_opened(now, key, route, spec, from..head, ended);
             }
             ToEdge::Closed { why, .. } => self.on_closed(now, key, why),
@@ -133,7 +134,7 @@ impl Edge {
                 // An empty page wakes nobody. The clients that need it request it again at the next
                 // sweep.
                 if !turns.is_empty() {
-                    self.pages.insert(now, self.feeds[key].match_id, from, turns)?;
+                    self.pages.insert(now, &self.feeds[key], from, turns)?;
                     self.counts.pages_received += 1;
                     self.wake_waiters(now, key);
                 }

@@ -1,6 +1,7 @@
 //! The cache of pages. A page is a run of old turns, which is fetched from a host once and shared
 //! by every client that needs it.
 
+use crate::feed::Feed;
 use crate::ring::Ring;
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::{MatchId, Time, TurnNumber};
@@ -15,7 +16,8 @@ const KEPT_FOR: Duration = Duration::from_secs(20);
 /// exceed the cache's budget.
 const PAGE_OVERHEAD_BYTES: usize = 256;
 
-type Key = (MatchId, TurnNumber);
+/// A match, its era, and the page's first turn.
+type Key = (MatchId, u64, TurnNumber);
 
 pub struct Pages {
     pages: BTreeMap<Key, Ring>,
@@ -40,16 +42,17 @@ impl Pages {
     }
 
     /// Returns a page that contains `turn`, if the cache has one.
-    pub fn holding(&self, match_id: MatchId, turn: TurnNumber) -> Option<&Ring> {
+    pub fn holding(&self, feed: &Feed, turn: TurnNumber) -> Option<&Ring> {
         // Pages start anywhere and may overlap, but one that starts at `turn` is always found.
-        let (_, page) = self.pages.range((match_id, 0)..=(match_id, turn)).next_back()?;
+        let key = |turn| (feed.match_id, feed.era, turn);
+        let (_, page) = self.pages.range(key(0)..=key(turn)).next_back()?;
         (turn < page.next()).then_some(page)
     }
 
     pub fn insert(
         &mut self,
         now: Time,
-        match_id: MatchId,
+        feed: &Feed,
         from: TurnNumber,
         turns: &[u8],
     ) -> Result<(), Malformed> {
@@ -61,9 +64,10 @@ impl Pages {
         }
         while self.bytes + cost(&page) > self.bytes_max && self.forget_oldest() {}
         self.bytes += cost(&page);
-        match self.pages.insert((match_id, from), page) {
+        let key = (feed.match_id, feed.era, from);
+        match self.pages.insert(key, page) {
             Some(replaced) => self.bytes -= cost(&replaced),
-            None => self.arrivals.push_back((now, (match_id, from))),
+            None => self.arrivals.push_back((now, key)),
         }
         Ok(())
     }

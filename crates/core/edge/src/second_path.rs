@@ -120,5 +120,10 @@ fn is_silent(now: Time, leader: &Upstream) -> bool {
 /// been open.
 fn relay(feed: &Feed) -> Option<ToHost<'static>> {
     let route = feed.route().filter(|_| feed.spec.is_some() && !feed.ended)?;
-    Some(ToHost::Relay { feed: route.id, match_id: feed.match_id, from: feed.ring.next() })
+    Some(ToHost::Relay {
+        feed: route.id,
+        match_id: feed.match_id,
+        from: feed.ring.next(),
+        era: feed.era,
+    })
 }

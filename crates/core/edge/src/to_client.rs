@@ -220,7 +220,7 @@ impl Writer<'_> {
         if next >= feed.ring.first() {
             return Ok(Cursor::Turn(feed.ring.copy(next, visible, self.out, out_max)));
         }
-        let Some(page) = self.pages.holding(feed.match_id, next) else {
+        let Some(page) = self.pages.holding(feed, next) else {
             return Err(self.fetch(|feed| Fetch::Page { feed, from: next }));
         };
         let start = self.out.len();

@@ -114,8 +114,11 @@ impl Group {
     }
 
     /// Takes an edge's request to be sent a room's saved turns by this replica. See [`relays`].
-    pub fn relay(&mut self, request: RelayRequest, room: MatchId, cx: &mut Context) {
-        if !lost_majority::is_unconfirmed(self.consensus.log()) && self.has_begun_era() {
+    pub fn relay(&mut self, request: RelayRequest, room: MatchId, of_era: u64, cx: &mut Context) {
+        if era(self.consensus.term()) == of_era
+            && !lost_majority::is_unconfirmed(self.consensus.log())
+            && self.has_begun_era()
+        {
             self.relays.grant(request, room, &self.state, cx);
         }
     }

@@ -203,6 +203,30 @@ fn a_request_to_resume_that_crossed_the_pause_goes_to_the_next_leader() {
 }
 
 #[test]
+fn a_client_that_joins_in_a_new_era_gets_no_turn_that_was_given_up() {
+    let mut rig = Rig::new();
+    (1..=30).for_each(|seq| rig.save_input(0, seq));
+    // The edge has the first of these turns in pages, and the rest in its ring.
+    rig.spectator(Start::Turn(0));
+    rig.wait_ms(500);
+    (31..=40).for_each(|seq| rig.save_input(0, seq));
+    rig.hosts[0].feed = None;
+    rig.log.truncate(10);
+    rig.save_empty(25);
+    rig.era = 1;
+    rig.elect(1);
+    rig.wait_ms(20);
+    let newcomer = rig.spectator(Start::Turn(0));
+    rig.play(10);
+    rig.wait_ms(500);
+    let turns = rig.clients[newcomer].pick(|message| match message {
+        ServerMessage::Turn(bytes) => Some(bytes.to_vec()),
+        _ => None,
+    });
+    assert!(turns == rig.log, "it got turns of the old era");
+}
+
+#[test]
 fn a_deposed_leader_is_not_believed() {
     let (mut rig, player) = playing();
     let old_feed = rig.hosts[0].feed.unwrap();

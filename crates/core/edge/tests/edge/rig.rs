@@ -122,6 +122,7 @@ pub struct Rig {
     pub has_every_match: bool,
     /// The clients whose sockets are full after each bulk write.
     pub fills_up: Vec<usize>,
+    pub era: u64,
     leader: usize,
     term: u64,
 }
@@ -150,6 +151,7 @@ impl Rig {
             carrier: SocketKind::Dedicated,
             has_every_match: false,
             fills_up: Vec::new(),
+            era: 0,
             leader: 0,
             term: 0,
         };
@@ -310,7 +312,14 @@ impl Rig {
                 let head = self.log.len() as u32;
                 let ended =
                     self.log.last().is_some_and(|turn| Turn::parse(turn).unwrap().is_last());
-                ToEdge::Opened { feed, spec: self.spec.clone(), head, from: head, ended }
+                ToEdge::Opened {
+                    feed,
+                    spec: self.spec.clone(),
+                    head,
+                    from: head,
+                    ended,
+                    era: self.era,
+                }
             }
             ToHost::Attach { feed, seat, conn, epoch, .. } => {
                 let epoch = epoch.unwrap_or(Epoch { term: self.term, count: conn });

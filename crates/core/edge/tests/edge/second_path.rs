@@ -40,7 +40,7 @@ fn open_sibling(rig: &mut Rig, serial: u64) {
     let feed = FeedId(rig.edge.stats().feeds_opened + 1);
     rig.hello(MatchId::new(CellId(0), GROUP, serial), Grant::View { serial }, Start::Turn(0));
     let (spec, bytes) = (rig.spec.clone(), rig.log[0].clone());
-    rig.host_says(LEADER, &ToEdge::Opened { feed, spec, head: 0, from: 0, ended: false });
+    rig.host_says(LEADER, &ToEdge::Opened { feed, spec, head: 0, from: 0, ended: false, era: 0 });
     rig.host_says(LEADER, &ToEdge::Turn { feed, bytes: &bytes });
 }
 
@@ -132,7 +132,7 @@ fn old_turns_do_not_show_that_a_match_is_running() {
     rig.player(0, 0);
     let (feed, spec, bytes) = (FeedId(1), rig.spec.clone(), rig.log[0].clone());
     rig.hosts[LEADER].silent = true;
-    rig.host_says(LEADER, &ToEdge::Opened { feed, spec, head: 1, from: 0, ended: false });
+    rig.host_says(LEADER, &ToEdge::Opened { feed, spec, head: 1, from: 0, ended: false, era: 0 });
     rig.host_says(LEADER, &ToEdge::Turn { feed, bytes: &bytes });
     rig.wait_ms(500);
     assert_eq!(rig.edge.stats().relays_sought, 0);

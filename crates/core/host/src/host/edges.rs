@@ -90,9 +90,9 @@ impl Host {
                     cx.out.edge(edge, &ToEdge::Disbanded { group });
                 }
             }
-            Ok(ToHost::Relay { feed, match_id: room, from }) => {
+            Ok(ToHost::Relay { feed, match_id: room, from, era }) => {
                 if let Some(Replica::Active(group)) = self.replicas.wake(room.group()) {
-                    group.relay(RelayRequest { edge, feed, from }, room, cx);
+                    group.relay(RelayRequest { edge, feed, from }, room, era, cx);
                 }
             }
             Ok(ToHost::Open { .. }) | Err(_) => {

@@ -6,6 +6,7 @@ use crate::group::history::turns_in_memory;
 use crate::ids::EdgeId;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
+use crate::raft::position::era;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
@@ -69,7 +70,8 @@ impl Leading<'_> {
             .unwrap_or_default();
         let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());
         let from = head - missed.len() as TurnNumber;
-        self.cx.out.edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended });
+        let era = era(self.consensus.term());
+        self.cx.out.edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended, era });
         for seat in SeatSet::all(hosted.room.spec().seats).iter() {
             feed.tell_of_revocation(&hosted.room, seat, self.cx);
         }

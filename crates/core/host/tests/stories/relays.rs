@@ -44,6 +44,15 @@ fn a_follower_keeps_back_a_turn_that_it_does_not_know_to_be_saved() {
 }
 
 #[test]
+fn a_follower_relays_nothing_to_a_feed_of_another_era() {
+    let mut cell = Cell::new(3);
+    let (room, [_, follower, _]) = cell.play();
+    cell.ask_for_relay_in_era(follower, room, 0, 1);
+    cell.run_ms(500);
+    assert_eq!(cell.relayed.len(), 0);
+}
+
+#[test]
 fn a_recovering_replica_relays_nothing() {
     let mut cell = Cell::new(3);
     let (room, [_, follower, _]) = cell.play();

@@ -47,7 +47,12 @@ fn an_accepted_loss_revives_no_archived_match_by_an_old_log_a_new_leader_or_a_la
         let mut views = left.into_iter().flat_map(|host| cell.overview(host).groups);
         assert!(views.any(|view| view.id == live.group() && view.waits_for_archive));
         assert_eq!(answers(&mut cell, left, Call::Inspect(archived)), []);
-        left.into_iter().for_each(|host| cell.ask_for_relay(host, archived, recent_turn));
+        for host in left {
+            for view in cell.overview(host).groups {
+                let era = view.term / ironfield_core_host::inspect::TERMS_PER_ERA;
+                cell.ask_for_relay_in_era(host, archived, recent_turn, era);
+            }
+        }
         cell.run_ms(10);
         left.into_iter().for_each(|host| cell.start(host));
     }

@@ -92,7 +92,7 @@ impl Leader {
                 let (spec, head) = (MatchSpec::default(), self.log.len() as u32);
                 self.say(
                     connection,
-                    &ToEdge::Opened { feed, spec, head, from: head, ended: false },
+                    &ToEdge::Opened { feed, spec, head, from: head, ended: false, era: 0 },
                 );
             }
             ToHost::Attach { feed, seat, conn, .. } => {
