@@ -614,3 +614,17 @@ test("an outcome is early until the inputs before it have been sent", (t) => {
   const last = { kind: "input", seq: WINDOW_INPUTS + 1, payload } as const;
   assert.deepEqual(edge.heard(), framed(last, { kind: "outcome", outcome }));
 });
+
+for (const isGranted of [false, true]) {
+  test(`a pause vote is ${isGranted ? "dropped if" : "sent again unless"} a missed turn granted it`, (t) => {
+    const { client, log, newest, wait } = scripted(t);
+    const first = newest().open().welcome().turns(log.add());
+    client.wantPause(true);
+    first.reset();
+    wait(20);
+    const second = newest().open().welcome({ head: 2 });
+    second.turns(isGranted ? log.add(items.paused) : log.add());
+    const [vote] = framed({ kind: "want_pause", pause: true });
+    assert.equal(second.heard().includes(vote!), !isGranted);
+  });
+}

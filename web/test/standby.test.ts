@@ -281,3 +281,11 @@ test("a page's own stall does not make it take its edge for slow", (t) => {
   wait(800);
   assert.equal(tagged(standby.heard(), HELLO).length, 1);
 });
+
+test("a start ends the pause in which a recorded log stopped", (t) => {
+  const { log, primary, standby, turn, wait } = withStandby(t);
+  turn(primary, items.paused);
+  turn(primary, items.started);
+  wait(300);
+  assert.deepEqual(standby.heard(), fetches(log.turns.length, [0, 3]));
+});

@@ -48,6 +48,8 @@ export class Outbox {
   /** How many reports the current connection has given a receipt for, once it has been asked to. */
   private receipted: number | null = null;
   private readonly intents = new Map<Intent, { action: ClientMessage; sent: boolean }>();
+  /** Once the pause vote has been sent, the first turn that can have granted it. */
+  pauseVoteFrom: number | null = null;
   /** The number of the first input that came after the outcome. */
   private firstAfterOutcome = 0;
   private hasSentEarlyOutcome = false;
@@ -96,6 +98,7 @@ export class Outbox {
   setIntent(action: ClientMessage & { kind: Intent }): void {
     // A game may call `finish` on every frame, and the repeats need not be sent.
     if (action.kind !== "want_pause" && this.intents.has(action.kind)) return;
+    if (action.kind === "want_pause") this.pauseVoteFrom = null;
     if (action.kind === "outcome") this.firstAfterOutcome = this.nextSeq;
     this.intents.set(action.kind, { action, sent: false });
   }
@@ -164,7 +167,8 @@ export class Outbox {
     if (why === "window_full") this.retryAt ??= now + RETRY_REFUSED_MS;
   }
 
-  flush(now: number, send: Send): void {
+  /** Sends what may be sent, by a client that has `received` turns of the `head` that it knows of. */
+  flush(now: number, send: Send, received: number, head: number): void {
     if (this.retryAt !== null && now >= this.retryAt) this.takeBackRefused();
     // Reports that are due go first. A connection that soon breaks might otherwise deliver only the
     // inputs, again and again, and a divergence would be flagged late.
@@ -188,6 +192,11 @@ export class Outbox {
       // `finish` and `leave` may end the seat's play, so they must not overtake anything.
       if (isHolding && (intent.action.kind === "finish" || intent.action.kind === "leave"))
         continue;
+      if (intent.action.kind === "want_pause") {
+        // A vote is not repeated while a missed turn may have granted it.
+        if (this.pauseVoteFrom !== null && received < head) continue;
+        this.pauseVoteFrom ??= Math.max(received, head);
+      }
       send(intent.action);
       intent.sent = true;
     }

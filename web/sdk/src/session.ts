@@ -149,7 +149,7 @@ export class Session {
       this.lastSent = now;
     };
     // An input sent before the stream has begun could land in a turn that a snapshot then skips.
-    if (this.stream.isFlowing) this.outbox.flush(now, send);
+    if (this.stream.isFlowing) this.outbox.flush(now, send, this.stream.received, this.head);
     const standby = this.standby.ready?.connection;
     if (standby && this.hedge.isActive(now)) this.outbox.hedgeInputs((copy) => standby.send(copy));
     this.uploads.flush(now, send);
@@ -366,13 +366,14 @@ export class Session {
 
   private accept(turn: Turn, spec: MatchSpec): void {
     const [now, live] = [performance.now(), turn.number >= this.head];
+    const mayGrant = live || turn.number >= (this.outbox.pauseVoteFrom ?? Infinity);
     let [release, last] = [now, false];
     for (const item of turn.items) {
       if (item.kind === "input" && item.seat === this.seat) this.outbox.settle(turn.number, item);
-      if (live && item.kind === "paused") this.outbox.granted(true);
-      if (live && item.kind === "resumed") this.outbox.granted(false);
+      if (mayGrant && item.kind === "paused") this.outbox.granted(true);
+      if (mayGrant && item.kind === "resumed") this.outbox.granted(false);
       if (item.kind === "paused") this.hedge.isPaused = true;
-      if (item.kind === "resumed") this.hedge.isPaused = false;
+      if (item.kind === "resumed" || item.kind === "started") this.hedge.isPaused = false;
       last ||= item.kind === "ended";
       if (item.kind === "left" && item.seat === this.seat) this.departure = turn.number + 1;
     }

@@ -12,6 +12,7 @@ use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, W
 use ironfield_protocol::turn::Input;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 /// The outbox holds four send windows of inputs: one in flight, and three waiting.
@@ -74,6 +75,8 @@ pub(crate) struct Outbox {
     receipted: Option<u64>,
     pub intents: Intents,
     intents_sent: Intents,
+    /// Once the pause vote has been sent, the first turn that can have granted it.
+    pub pause_vote_from: Option<TurnNumber>,
     has_asked_for_departure: bool,
     outcome: Box<[u8]>,
     /// The number of the first input that came after the outcome.
@@ -98,6 +101,7 @@ impl Outbox {
             receipted: None,
             intents: Intents::default(),
             intents_sent: Intents::default(),
+            pause_vote_from: None,
             has_asked_for_departure: false,
             outcome: Box::default(),
             first_after_outcome: 0,
@@ -153,7 +157,7 @@ impl Outbox {
     }
 
     pub fn set_pause_vote(&mut self, vote: Option<bool>) {
-        (self.intents.pause, self.intents_sent.pause) = (vote, None);
+        (self.intents.pause, self.intents_sent.pause, self.pause_vote_from) = (vote, None, None);
     }
 
     /// Marks everything as unsent, for a new connection.
@@ -238,7 +242,9 @@ impl Outbox {
         if is_window_full { self.retry_at } else { self.reports_due.min(self.retry_at) }
     }
 
-    pub fn flush(&mut self, now: Time, conn: ConnId, out: &mut Output) {
+    /// Sends what may be sent. `missed` holds the turns that the match is known to have and that have
+    /// not arrived yet.
+    pub fn flush(&mut self, now: Time, conn: ConnId, missed: Range<TurnNumber>, out: &mut Output) {
         if now >= self.retry_at {
             self.take_back_refused();
         }
@@ -250,7 +256,7 @@ impl Outbox {
         let sent_input = !self.has_too_many_reports() && self.flush_inputs(now, conn, out);
         if sent_input || self.intents != self.intents_sent {
             self.flush_reports(now, conn, out);
-            self.flush_intents(now, conn, out);
+            self.flush_intents(now, conn, missed, out);
         }
     }
 
@@ -328,13 +334,23 @@ impl Outbox {
         self.reports_due = if self.has_too_many_reports() { now } else { Time::NEVER };
     }
 
-    fn flush_intents(&mut self, now: Time, conn: ConnId, out: &mut Output) {
+    fn flush_intents(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        missed: Range<TurnNumber>,
+        out: &mut Output,
+    ) {
         let holds_nothing = self.inputs_sent == self.inputs.len() && !self.has_too_many_reports();
         let (intents, sent) = (self.intents, &mut self.intents_sent);
         if intents.ready && !std::mem::replace(&mut sent.ready, true) {
             out.act(now, conn, Action::Ready);
         }
-        if let Some(pause) = intents.pause.filter(|&pause| sent.pause.replace(pause).is_none()) {
+        // A vote is not repeated while a missed turn may have granted it.
+        if (self.pause_vote_from.is_none() || missed.is_empty())
+            && let Some(pause) = intents.pause.filter(|&pause| sent.pause.replace(pause).is_none())
+        {
+            self.pause_vote_from.get_or_insert(missed.end);
             out.act(now, conn, Action::WantPause(pause));
         }
         // An outcome that waited for the inputs before it could miss the match's end.

@@ -310,7 +310,7 @@ impl Session {
     fn flush(&mut self, now: Time) {
         self.route.has_standby = self.seat.and(self.standby.ready()).is_some();
         if let Some(conn) = self.acting_conn() {
-            self.outbox.flush(now, conn, &mut self.out);
+            self.outbox.flush(now, conn, self.received_turns()..self.head(), &mut self.out);
         }
         self.hedge_inputs(now);
         let Some(conn) = self.player_conn() else { return };

@@ -326,13 +326,14 @@ impl Session {
 
     /// Returns whether this event makes its turn the client's last.
     fn note_event(&mut self, event: &Event, live: bool) -> bool {
-        if let Event::Paused | Event::Resumed = event {
+        if let Event::Paused | Event::Resumed | Event::Started { .. } = event {
             self.hedge.set_paused(*event == Event::Paused);
         }
+        let follows_vote = self.outbox.pause_vote_from.is_some_and(|it| self.received_turns() > it);
         match (event, self.outbox.intents.pause) {
             // A pause vote that has taken effect is forgotten. If it were resent after a failover,
             // the room would take it for a new vote.
-            (Event::Paused, Some(true)) | (Event::Resumed, Some(false)) if live => {
+            (Event::Paused, Some(true)) | (Event::Resumed, Some(false)) if live || follows_vote => {
                 self.outbox.set_pause_vote(None);
                 false
             }

@@ -334,3 +334,22 @@ fn edges_that_are_said_to_be_down_come_last_but_for_the_first_attempt() {
     rig.wait(4000);
     assert!((2..=5).all(|node| nodes(&rig).contains(&node)));
 }
+
+#[test]
+fn a_pause_vote_is_sent_again_only_if_the_missed_turns_have_not_granted_it() {
+    for is_granted in [true, false] {
+        let mut rig = Rig::playing(5);
+        rig.session.want_pause(rig.now, true);
+        rig.settle();
+        if is_granted {
+            rig.close(&[], &[Event::Paused]);
+        }
+        rig.close(&[], &[Event::Resumed][..usize::from(is_granted)]);
+        rig.hang_up(0);
+        rig.welcome(1);
+        for turn in rig.log.clone().split_off(5) {
+            rig.say(1, ServerMessage::Turn(&turn));
+        }
+        assert_eq!(rig.conns[1].actions().contains(&Action::WantPause(true)), !is_granted);
+    }
+}

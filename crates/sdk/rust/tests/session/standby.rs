@@ -358,3 +358,12 @@ fn a_client_returns_to_its_first_edge_once_that_works_again() {
         assert_eq!(rig.notices, [Notice::Connected { node: NodeId(1), again: true }]);
     }
 }
+
+#[test]
+fn a_start_ends_the_pause_in_which_a_recorded_log_stopped() {
+    let mut rig = with_standby();
+    rig.turn(0, &[], &[Event::Paused]);
+    rig.turn(0, &[], &[Event::Started { present: ironfield_protocol::SeatSet::all(3) }]);
+    rig.wait(300);
+    assert_eq!(fetches(&rig, rig.log.len()), [(0, 3)]);
+}
