@@ -1,6 +1,6 @@
-# A client that sends no `Loaded` was not told of a withdrawal if no hashes differed
+# A client that sends no `Loaded` is not told of a withdrawal if no hashes differ
 
-**State:** fixed. **Found by:** an independent review (K2).
+**State:** open. **Found by:** an independent review (K2).
 
 ## How it showed
 
@@ -9,33 +9,35 @@ Two forgers of three won every vote while the third seat was silent, and an offi
 
 ## Cause
 
-Such a client knows three ways to be told, and none would do.
+Such a client knows three ways to be told, and none will do.
 
 - A `Diverged` must show two different hashes. The room has only one, and a turn's bytes are the same for every client, so an invented
   hash would be a false flag in the replay and in every game. P17 (divergence flagged) forbids that.
 - After a temporary `Bye`, or one that it asks other edges about, it resumes with the world that it has.
-- `Bye Malformed` stops it for good. But an edge did not know where a resumed client came from, so it could stop only some of those that it
-  should, or else every such client.
+- `Bye Malformed` stops it for good, and a player that stops is dropped, and counts as a quitter.
 
 ## Fix
 
-The room remembers it. Before an edge sends a snapshot to a client that has sent no `Loaded`, it tells the leader the pass and the turn. The `Confirm`
-that every joiner waits for anyway then saves that. After a withdrawal, each edge asks the leader about its clients of this kind, wherever they first joined.
-Those who were given that snapshot get `Bye Malformed` 3 s later, unless they have sent `Loaded` or started again by then. A pass that joins afresh is cleared.
+None is possible while such a client must keep working. Take two matches of three seats. In both, seats 0 and 1 vouch for a snapshot while seat 2 is away, the client
+loads it, and an official then revokes their passes. In one the snapshot is true, and in the other it is forged. The server never runs the game, so the two differ only in bytes
+that it cannot judge, and it must send the client the same messages in both. In the first the client must play on, and no flag may be raised. The older protocol has no other
+message that makes a client drop its world and play on. So it keeps its world in the second too.
 
-The SDKs follow each `Hello` with a `Loaded` that names no snapshot, so nothing is saved for them.
+We tried stopping it anyway (423f3bb3). The room saved which pass was sent which snapshot, and after a withdrawal the edges sent just those clients `Bye Malformed`, wherever they
+had resumed. That worked on real processes, through the death of the leader. But a tester showed what the argument predicts: removing one seat of three stopped an honest third
+player, who had rejoined from a true snapshot. One cheat could also stop a rival, or a duel's late spectators, by changing its own hash. A narrower rule would mend that last case,
+but not the first. A spectator that resumed with a new pass was still missed. Those take no forgers at all, so they are worse than this bug, and the change was undone.
 
-We did not keep such clients from all snapshots, since they would then lose P13 (late joiners catch up) in every long match.
+The client could also be kept from every snapshot, by serving them only to clients that announce `Loaded` beforehand. Every older client would then
+play each match from its seed, and so lose P13 (late joiners catch up) in all long matches.
+
+A client that sends `Loaded` is told in every case, as the SDKs and the Python example are. It takes forgers who were
+a majority of the seats in play, against whom P16 (colluders do not win) promises nothing.
 
 ## Test
 
-`a_client_that_sends_no_loaded_is_stopped_though_no_seat_has_disputed_its_snapshot`, in which the client's first edge and its leader die before the removal;
-`a_room_knows_whose_snapshot_is_withdrawn_until_they_start_again`, `a_room_remembers_a_bounded_number_of_origins`,
-`a_client_that_sends_no_loaded_gets_a_snapshot_only_once_the_room_has_saved_that`, `a_client_whose_origin_is_withdrawn_is_stopped_unless_it_sends_loaded_in_time`.
+`a_client_that_sends_no_loaded_is_told_though_no_seat_has_disputed_its_snapshot`, which is expected to fail.
 
 ## Cost
 
-The room cannot tell removed forgers from the honest players of a duel whose pass was reissued. So such a client is stopped then too, where an SDK starts again.
-
-Each snapshot that it is sent costs about 12 bytes of the room's log and state. After 65,536 in one match, further such clients play from the seed.
-Two of them that share a pass count as one. Records, checkpoints and the messages between edges and hosts have new layouts.
+None.

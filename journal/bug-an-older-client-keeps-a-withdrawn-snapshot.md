@@ -15,7 +15,7 @@ hashes, which it kept for the spectator delay and four votes more.
 ## Fix
 
 The room keeps the seats' hashes with each of its last 256 wins, withdrawn or not. A withdrawn one is flagged as soon as two of them
-differ, however much later that is. [If none ever do](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md), there is no flag to raise, and the client is stopped.
+differ, however much later that is. [If none ever do](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md), there is no flag to raise.
 
 ## Test
 

@@ -502,7 +502,7 @@ for (const hasOne of [false, true]) {
   });
 }
 
-test("every hello is followed by a promise to name snapshots", (t) => {
+test("every hello is followed by a request for advice", (t) => {
   assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), AFTER_HELLO);
 });
 

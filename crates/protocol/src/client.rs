@@ -6,9 +6,6 @@ use serde::{Deserialize, Serialize};
 /// The version of the client protocol, which a client names in its `Hello`.
 pub const VERSION: u8 = 1;
 
-/// The turn in a `Loaded` that only says that this client will name any snapshot which it has or gets.
-pub const NO_SNAPSHOT: TurnNumber = TurnNumber::MAX;
-
 /// A message from a client to an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientMessage<'a> {
@@ -63,7 +60,7 @@ pub enum ClientMessage<'a> {
     /// Says that the client's world came from a snapshot, and asks for `Withdrawn` if that snapshot
     /// loses its backing, or has lost it.
     Loaded {
-        /// The snapshot's turn, or [`NO_SNAPSHOT`].
+        /// The snapshot's turn.
         turn: TurnNumber,
     },
     /// Asks for a `Receipt` whenever more of this player's reports and vouches are saved.

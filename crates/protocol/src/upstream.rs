@@ -10,7 +10,6 @@
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader};
-use crate::ticket::Grant;
 use crate::{
     GroupId, InputSeq, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat, SeatSet,
     TurnNumber,
@@ -146,12 +145,6 @@ pub enum ToHost<'a> {
     /// Some of this edge's recent pings were answered late. It goes with each ping for as long as that
     /// is so, and is answered by `Paths`.
     Late,
-    /// A client that has sent no `Loaded` begins from the snapshot of this turn, or from the seed. That
-    /// is saved by the time that a later `Confirm` is answered, unless `OriginsFull` comes first.
-    Began { feed: FeedId, grant: Grant, snapshot: Option<TurnNumber> },
-    /// Asks whether such a client has been given a snapshot that is withdrawn. It is answered by
-    /// `OriginWithdrawn` if so, and otherwise not at all.
-    CheckOrigin { feed: FeedId, grant: Grant },
 }
 
 /// A message from a host to an edge.
@@ -227,10 +220,6 @@ pub enum ToEdge<'a> {
     /// The answer to `Late`: the nodes of the host's cell whose edges ping it and do not say `Late`,
     /// and those whose edges do.
     Paths { prompt: Vec<NodeId>, late: Vec<NodeId> },
-    /// The room can note no more `Began`s, so clients that have sent no `Loaded` must play from the seed.
-    OriginsFull { feed: FeedId },
-    /// The answer to `CheckOrigin`.
-    OriginWithdrawn { feed: FeedId, grant: Grant },
 }
 
 /// Why a host closed a feed.

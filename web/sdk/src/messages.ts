@@ -5,9 +5,6 @@ import { readSpec, type MatchSpec } from "./spec.js";
 
 export const VERSION = 1;
 
-/** The turn in a `loaded` that only says that this client will name any snapshot that it has. */
-export const NO_SNAPSHOT = 2 ** 32 - 1;
-
 /**
  * Where a client asks to start: at a given turn, or from the newest snapshot before a given turn.
  */

@@ -6,7 +6,7 @@
 // one is welcomed, so a false alarm costs no turn.
 
 import { Connection, type Dial, type Listener } from "./connection.js";
-import { isTemporary, NO_SNAPSHOT, VERSION } from "./messages.js";
+import { isTemporary, VERSION } from "./messages.js";
 import type { EdgeAddress, CloseReason, ServerMessage, Start } from "./messages.js";
 import { Failure, type Notify } from "./notice.js";
 
@@ -361,8 +361,6 @@ export class Route {
     conn.helloSent = conn.heard = performance.now();
     conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS;
     conn.connection.send({ kind: "hello", version: VERSION, ticket, start });
-    // The room then need not remember which snapshot this client is given.
-    conn.connection.send({ kind: "loaded", turn: NO_SNAPSHOT });
     conn.connection.send({ kind: "want_advice" });
   }
 

@@ -3,8 +3,7 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { TestContext } from "node:test";
 import { Client, Runner, type Game, type Notice, type Options } from "../../sdk/src/index.js";
-import { encode, NO_SNAPSHOT } from "../../sdk/src/messages.js";
-import type { ClientMessage, SnapshotClaim } from "../../sdk/src/messages.js";
+import { encode, type ClientMessage, type SnapshotClaim } from "../../sdk/src/messages.js";
 import { pack } from "../../sdk/src/packing.js";
 import { Reader, Writer } from "../../sdk/src/postcard.js";
 import { genesis, nextLink } from "../../sdk/src/turn.js";
@@ -129,7 +128,7 @@ export function framed(...messages: ClientMessage[]): string[] {
 }
 
 /** What follows every `hello`. */
-export const AFTER_HELLO = framed({ kind: "loaded", turn: NO_SNAPSHOT }, { kind: "want_advice" });
+export const AFTER_HELLO = framed({ kind: "want_advice" });
 
 /** Its world is how many turns it has played, which is also its hash. */
 export const counting: Game<{ turns: bigint }> = {

@@ -4,7 +4,6 @@ use crate::capacity::Claim;
 use crate::debts::Account;
 use crate::feed::FeedKey;
 use crate::meter::{Meter, Rates};
-use crate::origins::Origin;
 use crate::scheduler::{Class, Scheduler, Work};
 use crate::standby::Standby;
 use crate::unsaved::Unsaved;
@@ -70,8 +69,6 @@ pub struct Client {
     /// The turn of the snapshot that its world came from, if it has asked to be told should that be
     /// withdrawn.
     pub loaded: Option<TurnNumber>,
-    /// What stands in for that until it sends a `Loaded`.
-    pub origin: Option<Box<Origin>>,
     /// How many changes of the advice it has heard of, if it has asked for advice.
     pub advice_heard: Option<u32>,
     /// Since when it has been behind its match, if it is. The deadline of its bulk writes counts

@@ -9,7 +9,6 @@ use crate::unsaved::FeedProgress;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::limits::SEATS_MAX;
-use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, Urgency};
 use ironfield_protocol::{CellId, GroupId, InputSeq, MatchId, MatchSpec, NodeId};
@@ -168,14 +167,6 @@ impl Feed {
 
     pub fn has_players(&self) -> bool {
         self.players.iter().chain(&self.standbys).any(Option::is_some)
-    }
-
-    /// The connection that is using a pass.
-    pub fn holder(&self, grant: Grant) -> Option<ConnId> {
-        match grant {
-            Grant::Seat(seat) => self.player(seat),
-            Grant::View { serial } => self.views.get(&serial).copied(),
-        }
     }
 
     pub fn has_clients(&self) -> bool {

@@ -153,7 +153,7 @@ impl Edge {
                 ConnState::Admitted(Client { role: Role::Player(_), .. }),
             ) => self.on_outcome(id, outcome, matches!(message, ClientMessage::EarlyOutcome(_))),
             (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
-                (client.loaded, client.origin) = (Some(turn), None);
+                client.loaded = Some(turn);
                 Ok(())
             }
             (Ok(ClientMessage::WantAdvice), ConnState::Admitted(client)) => {
@@ -294,7 +294,6 @@ impl Edge {
             cursor: Cursor::Welcome(start),
             loaded: None,
             advice_heard: None,
-            origin: Some(Box::default()),
             catching_up_since: Some(arrived),
             waiting_since: None,
             asked_to_move_at: None,
@@ -341,7 +340,10 @@ impl Edge {
         {
             return Err((*why, "the match's leader refused this edge"));
         }
-        let holder = feed.and_then(|feed| feed.holder(ticket.grant));
+        let holder = feed.and_then(|feed| match ticket.grant {
+            Grant::Seat(seat) => feed.player(seat),
+            Grant::View { serial } => feed.views.get(&serial).copied(),
+        });
         if let Some(holder) = holder {
             self.disconnect(now, holder, CloseReason::Displaced, "");
         }

@@ -72,8 +72,6 @@ impl Edge {
             | ToEdge::Attached { feed, .. }
             | ToEdge::Displaced { feed, .. }
             | ToEdge::Confirmed { feed }
-            | ToEdge::OriginsFull { feed }
-            | ToEdge::OriginWithdrawn { feed, .. }
             | ToEdge::Receipt { feed, .. }
             | ToEdge::Page { feed, .. }
             | ToEdge::TurnsLost { feed, .. }
@@ -153,8 +151,6 @@ impl Edge {
             ToEdge::SnapshotWithdrawn { withdrawal, .. } => {
                 self.feeds[key].snapshot_lookups.withdraw(withdrawal);
             }
-            ToEdge::OriginsFull { .. } => self.feeds[key].snapshot_lookups.are_origins_full = true,
-            ToEdge::OriginWithdrawn { grant, .. } => self.on_origin_withdrawn(now, key, grant),
             ToEdge::SnapshotPart { name, offset, bytes, .. } => {
                 self.on_snapshot_part(now, key, route, name, offset, bytes);
             }

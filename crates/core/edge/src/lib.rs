@@ -29,7 +29,6 @@ mod from_host;
 mod gate;
 mod interface;
 mod meter;
-mod origins;
 mod pages;
 mod prefetch;
 mod revocation;

@@ -54,9 +54,6 @@ pub struct SnapshotLookups {
     /// When the last `Confirm` that has been answered was sent, and when the unanswered one was.
     confirmed_at: Option<Time>,
     confirming_since: Option<Time>,
-    pub confirms_sent: u32,
-    /// Whether the leader has said `OriginsFull`.
-    pub are_origins_full: bool,
 }
 
 impl SnapshotLookups {
@@ -88,11 +85,9 @@ impl SnapshotLookups {
         self.answers.push(Answer { before, snapshot, at: now });
     }
 
-    /// Whether the edge has heard of every withdrawal from before `since`, and has had the answer to
-    /// a later `Confirm` than the first `earlier`.
-    pub fn is_confirmed(&self, since: Time, earlier: u32) -> bool {
-        let answered = self.confirms_sent - u32::from(self.confirming_since.is_some());
-        self.confirmed_at >= Some(since) && answered > earlier
+    /// Whether the edge has heard of every withdrawal from before `since`.
+    pub fn is_confirmed(&self, since: Time) -> bool {
+        self.confirmed_at >= Some(since)
     }
 
     /// Returns whether the caller must send the leader a `Confirm`.
@@ -101,7 +96,6 @@ impl SnapshotLookups {
             && self.confirmed_at.is_none_or(|at| now - at >= CONFIRM_SPACING);
         if is_due {
             self.confirming_since = Some(now);
-            self.confirms_sent += 1;
         }
         is_due
     }
@@ -121,10 +115,6 @@ impl SnapshotLookups {
             self.withdrawn.pop_front();
         }
         self.withdrawn.push_back(withdrawal);
-    }
-
-    pub fn last_withdrawn(&self) -> Option<TurnNumber> {
-        self.withdrawn.back().map(|it| it.turn)
     }
 
     /// Whether a client in `seat`, or else a spectator, must give up the snapshot of `turn`.

@@ -213,7 +213,6 @@ impl Edge {
             None => self.schedule(now, id),
         }
         self.move_off_slow_path(now, id);
-        self.check_origin(now, id)?;
         self.check_progress(now, id)
     }
 

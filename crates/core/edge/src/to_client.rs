@@ -203,9 +203,6 @@ impl Writer<'_> {
     }
 
     fn turns(&mut self, next: TurnNumber) -> Result<Cursor, Stop> {
-        if next == 0 && self.feed.snapshot_lookups.last_withdrawn().is_some() {
-            self.tell_of_origin(None);
-        }
         let (feed, out_max) = (&*self.feed, self.out_max());
         let visible = feed.visible(self.client.role.urgency());
         if feed.ended && next >= feed.head {
@@ -246,9 +243,6 @@ impl Writer<'_> {
 
     fn snapshot_header(&mut self, before: TurnNumber, since: Time) -> Result<Cursor, Stop> {
         let FeedState::Open(route) = self.feed.state else { return Err(Stop::Waiting) };
-        if self.client.origin.is_some() && self.feed.snapshot_lookups.are_origins_full {
-            return Ok(Cursor::Turn(0));
-        }
         let snapshot = match self.feed.snapshot_lookups.look_up(self.now, before, since) {
             Lookup::Found(Some(snapshot)) => snapshot,
             Lookup::Found(None) => return Ok(Cursor::Turn(0)),
@@ -260,11 +254,8 @@ impl Writer<'_> {
             }
         };
         let StoredSnapshot { header, name } = snapshot;
-        let earlier_confirms = self.tell_of_origin(Some(header.claim.turn)).unwrap_or(0);
         match self.snapshots.want(self.now, snapshot, self.client.role.urgency()) {
-            CacheStatus::Whole
-                if !self.feed.snapshot_lookups.is_confirmed(since, earlier_confirms) =>
-            {
+            CacheStatus::Whole if !self.feed.snapshot_lookups.is_confirmed(since) => {
                 if self.feed.snapshot_lookups.begin_confirming(self.now) {
                     let confirm = ToHost::Confirm { feed: route.id };
                     self.upstreams.entry(route.host).and_modify(|it| it.send_now(&confirm));
@@ -284,18 +275,6 @@ impl Writer<'_> {
             CacheStatus::NoRoom if self.now - since >= NO_ROOM_FOR_MAX => Ok(Cursor::Turn(0)),
             CacheStatus::NoRoom => Err(Stop::Waiting),
         }
-    }
-
-    /// Tells the leader once where a client that has sent no `Loaded` begins. Returns how many
-    /// `Confirm`s went ahead of that.
-    fn tell_of_origin(&mut self, snapshot: Option<TurnNumber>) -> Option<u32> {
-        let (origin, route) = self.client.origin.as_mut().zip(self.feed.route())?;
-        if origin.told.is_none_or(|(feed, told, _)| (feed, told) != (route.id, snapshot)) {
-            origin.told = Some((route.id, snapshot, self.feed.snapshot_lookups.confirms_sent));
-            let began = ToHost::Began { feed: route.id, grant: self.client.role.grant(), snapshot };
-            self.upstreams.entry(route.host).and_modify(|upstream| upstream.send(&began));
-        }
-        origin.told.map(|(.., confirms)| confirms)
     }
 
     fn chunk(

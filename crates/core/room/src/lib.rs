@@ -14,7 +14,6 @@
 
 mod endings;
 mod officials;
-mod origins;
 mod record;
 mod report_log;
 mod results;

@@ -11,7 +11,6 @@ use crate::state::Attendance;
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::frame::Malformed;
-use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::{
     InputSeq, Outcome, PassGeneration, Seat, SeatSet, StateHash, TurnNumber, frame,
 };
@@ -36,8 +35,6 @@ pub(crate) enum Note {
     League(LeagueNote),
     /// A new connection of this seat is told to number its inputs from here.
     FirstSeq(Seat, InputSeq),
-    /// A client that has sent no `Loaded` begins from the snapshot of this turn, or from the seed.
-    Began(Grant, Option<TurnNumber>),
 }
 
 /// A fact about a match's result, or about what its officials have done.

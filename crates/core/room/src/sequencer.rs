@@ -20,7 +20,6 @@ mod uploads;
 pub use report_scan::{ReportScan, ScanResult};
 
 use crate::record::{LeagueNote, Note};
-use crate::state::MatchState;
 use crate::{Room, SEATS, snapshot_vote};
 use divergence::DivergenceDetector;
 use inputs::Inputs;
@@ -28,7 +27,6 @@ use ironfield_prefetch::Depth;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
-use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::upstream::{StoredSnapshot, Withdrawal};
 use ironfield_protocol::{
@@ -391,33 +389,6 @@ impl Sequencer {
     /// The last snapshots that were withdrawn, of which a new feed must be told.
     pub fn withdrawn_snapshots(&self) -> impl Iterator<Item = Withdrawal> {
         self.record.state.snapshot_votes.withdrawals.after(0)
-    }
-
-    /// Notes that a client which has sent no `Loaded` begins from a snapshot, or from the seed. Send it
-    /// the snapshot only once the next record is saved, and not at all if this returns `false`.
-    pub fn note_origin(&mut self, grant: Grant, snapshot: Option<TurnNumber>) -> bool {
-        let MatchState { origins, snapshot_votes, phase, .. } = &self.record.state;
-        // A match that has ended gets no more records, and withdraws nothing more.
-        if *phase == Phase::Ended {
-            return true;
-        }
-        let is_new = snapshot.is_some_and(|turn| !origins.has(grant, turn));
-        if is_new && origins.is_full() {
-            return false;
-        }
-        if is_new || origins.withdrawn(grant, &snapshot_votes.withdrawals).next().is_some() {
-            self.record.note(Note::Began(grant, snapshot));
-        }
-        true
-    }
-
-    /// Whether such a client may have a world from a withdrawn snapshot that its own seat does not back.
-    pub fn is_origin_withdrawn(&self, grant: Grant) -> bool {
-        let MatchState { origins, snapshot_votes, phase, .. } = &self.record.state;
-        let is_own =
-            |it: Withdrawal| matches!(grant, Grant::Seat(seat) if it.backers.contains(seat));
-        // No new start is noted once the match has ended, and the last turn shows the final hashes.
-        *phase != Phase::Ended && !origins.withdrawn(grant, &snapshot_votes.withdrawals).all(is_own)
     }
 
     /// Takes the next withdrawal that the edges have not been told of. It need not be saved, so a

@@ -3,7 +3,6 @@
 //! The state follows from the saved records alone, so it is the same on every replica.
 
 use crate::officials::Officials;
-use crate::origins::Origins;
 use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
 use crate::snapshot_vote::SnapshotVotes;
@@ -86,7 +85,6 @@ pub(crate) struct MatchState {
     pub policy: Policy,
     pub officials: Officials,
     pub results: Results,
-    pub origins: Origins,
 }
 
 impl MatchState {
@@ -118,7 +116,6 @@ impl MatchState {
             policy: Policy::default(),
             officials: Officials::default(),
             results: Results::default(),
-            origins: Origins::default(),
         }
     }
 
@@ -138,9 +135,6 @@ impl MatchState {
             Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
             Note::Reported(ReportEntry::Flagged { .. }) | Note::Uncompared(_) => {}
             Note::League(note) => self.league_note(note),
-            Note::Began(grant, snapshot) => {
-                self.origins.began(grant, snapshot, &self.snapshot_votes.withdrawals)
-            }
             Note::FirstSeq(seat, seq) => {
                 if let Some(first) = self.first_seq.get_mut(seat.index()) {
                     *first = Some(seq);

@@ -9,7 +9,7 @@ use crate::Notice;
 use crate::output::{ConnId, Effect, Output};
 use crate::standby;
 use crate::trace::Trace;
-use ironfield_protocol::client::{ClientMessage, CloseReason, NO_SNAPSHOT, Start, VERSION};
+use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::ops::Range;
 use std::time::Duration;
@@ -613,8 +613,6 @@ impl Route {
             attempt.id,
             ClientMessage::Hello { version: VERSION, ticket, start: attempt.start },
         );
-        // The room then need not remember which snapshot this client is given.
-        out.send(now, attempt.id, ClientMessage::Loaded { turn: NO_SNAPSHOT });
         out.send(now, attempt.id, ClientMessage::WantAdvice);
         self.has_tried_one = true;
         self.attempts.push(attempt);

@@ -339,7 +339,6 @@ impl Rig {
                 ToEdge::SnapshotPart { feed, name, offset, bytes: &bytes }
             }
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
-            ToHost::Began { .. } | ToHost::CheckOrigin { .. } => return,
             ToHost::Outcome { .. } | ToHost::Heartbeat | ToHost::Late => return,
             ToHost::Forward { .. } | ToHost::Relay { .. } | ToHost::CheckGroup { .. } => return,
         };

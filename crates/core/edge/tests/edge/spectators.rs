@@ -46,7 +46,6 @@ fn a_crowd_costs_the_host_what_one_spectator_does() {
         let packed: Vec<u8> = (0..100_000).map(|i| (i % 251) as u8).collect();
         rig.hosts[0].snapshot = Some((600, packed.clone()));
         let viewers: Vec<usize> = (0..crowd).map(|_| rig.spectator(NEWEST)).collect();
-        viewers.iter().for_each(|&it| rig.says(it, &ClientMessage::Loaded { turn: NO_SNAPSHOT }));
         rig.wait_ms(100);
         rig.play(300);
         rig.wait_ms(200);
@@ -152,48 +151,6 @@ fn only_those_who_say_that_they_loaded_a_snapshot_are_told_of_its_withdrawal() {
     let is_notice = |it: &&ServerMessage| **it == ServerMessage::Withdrawn { turn: 600 };
     let told = |viewer: usize| rig.clients[viewer].messages().iter().filter(is_notice).count();
     assert_eq!([loaded, other, silent, moved].map(told), [1, 0, 0, 1]);
-}
-
-#[test]
-fn a_client_that_sends_no_loaded_gets_a_snapshot_only_once_the_room_has_saved_that() {
-    for is_full in [false, true] {
-        let mut rig = delayed(1000);
-        rig.hosts[0].snapshot = Some((600, vec![1; 1000]));
-        rig.hosts[0].ignores = Some(|message| matches!(message, ToHost::Confirm { .. }));
-        let viewers = [(); 2].map(|()| rig.spectator(NEWEST));
-        rig.says(viewers[0], &ClientMessage::Loaded { turn: NO_SNAPSHOT });
-        rig.wait_ms(100);
-        let feed = rig.hosts[0].feed.unwrap();
-        let began = ToHost::Began { feed, grant: Grant::View { serial: 1 }, snapshot: Some(600) };
-        let mut sent = rig.hosts[0].received();
-        sent.retain(|it| matches!(it, ToHost::Began { .. } | ToHost::Confirm { .. }));
-        assert_eq!(sent, [began, ToHost::Confirm { feed }]);
-        if is_full {
-            rig.host_says(0, &ToEdge::OriginsFull { feed });
-        }
-        rig.host_says(0, &ToEdge::Confirmed { feed });
-        rig.wait_ms(500);
-        let first_turns = viewers.map(|it| rig.clients[it].turns()[0]);
-        assert_eq!(first_turns, [601, if is_full { 0 } else { 601 }]);
-    }
-}
-
-#[test]
-fn a_client_whose_origin_is_withdrawn_is_stopped_unless_it_sends_loaded_in_time() {
-    let mut rig = delayed(1000);
-    let viewers = [(); 3].map(|()| rig.spectator(Start::Turn(900)));
-    rig.play(2);
-    withdraw(&mut rig, 600);
-    rig.play(5);
-    assert_eq!(rig.hosts[0].count(|it| matches!(it, ToHost::CheckOrigin { .. })), 3);
-    for serial in [0, 1] {
-        let (feed, grant) = (rig.hosts[0].feed.unwrap(), Grant::View { serial });
-        rig.host_says(0, &ToEdge::OriginWithdrawn { feed, grant });
-    }
-    rig.play(20);
-    rig.says(viewers[1], &ClientMessage::Loaded { turn: 600 });
-    rig.play(20);
-    assert_eq!(viewers.map(|it| rig.clients[it].bye()), [Some(CloseReason::Malformed), None, None]);
 }
 
 #[test]

@@ -77,8 +77,6 @@ impl Host {
                 | ToHost::Outcome { feed, .. }
                 | ToHost::Close { feed }
                 | ToHost::Confirm { feed }
-                | ToHost::Began { feed, .. }
-                | ToHost::CheckOrigin { feed, .. }
                 | ToHost::Attach { feed, .. }
                 | ToHost::Detach { feed, .. }
                 | ToHost::Fetch { feed, .. }

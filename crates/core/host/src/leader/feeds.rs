@@ -144,16 +144,6 @@ impl Leading<'_> {
             ToHost::Confirm { .. } => {
                 self.tell_once_confirmed(feed, slot, ToEdge::Confirmed { feed: id });
             }
-            ToHost::Began { grant, snapshot, .. } => {
-                if !sequencer.note_origin(grant, snapshot) {
-                    self.cx.out.edge(edge, &ToEdge::OriginsFull { feed: id });
-                }
-            }
-            ToHost::CheckOrigin { grant, .. } => {
-                if sequencer.is_origin_withdrawn(grant) {
-                    self.cx.out.edge(edge, &ToEdge::OriginWithdrawn { feed: id, grant });
-                }
-            }
             ToHost::FetchSnapshot { name, offset, .. } => {
                 let packed = self.cx.snapshots.get((hosted.id, name));
                 let rest =

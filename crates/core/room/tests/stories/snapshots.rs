@@ -3,7 +3,6 @@ use ironfield_core_room::{Order, Room, Sequencer, UploadPolicy, check_snapshot};
 use ironfield_protocol::client::{Action, SnapshotHeader};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::registration::Policy;
-use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{
     Link, MatchSpec, PackedDigest, PassGeneration, Seat, StateHash, TurnNumber,
@@ -628,36 +627,11 @@ fn a_withdrawn_snapshot_is_flagged_when_a_hash_differs_however_much_later() {
     }
 }
 
-/// P17 (divergence flagged) forbids a flag here, so the edges must stop such a client.
+/// P17 (divergence flagged) forbids a flag here, and such a client understands nothing else.
 #[test]
-fn a_room_knows_whose_snapshot_is_withdrawn_until_they_start_again() {
-    let mut table = Table::playing(spec(3));
-    table.run_through(600);
-    vouch(&mut table, &[0, 1], 666, FORGED);
-    table.run(40);
-    let (view, seat) = (|serial| Grant::View { serial }, |seat| Grant::Seat(Seat(seat)));
-    let passes = [view(0), seat(2), seat(1), view(1)];
-    passes[..3].iter().for_each(|&it| assert!(table.sequencer.note_origin(it, Some(600))));
-    // An attempt that the client has given up may be served as well.
-    table.sequencer.note_origin(view(0), None);
-    table.run(1);
-    table.fail_over();
-    let stopped = |table: &Table| passes.map(|it| table.sequencer.is_origin_withdrawn(it));
-    assert_eq!(stopped(&table), [false; 4]);
-    table.order(Order::Remove(Seat(0), PassGeneration(0))).unwrap();
-    assert_eq!(stopped(&table), [true, true, false, false]);
-    table.sequencer.note_origin(view(0), None);
-    table.run(1);
-    table.fail_over();
-    assert_eq!(stopped(&table), [false, true, false, false]);
-}
-
-#[test]
-fn a_room_remembers_a_bounded_number_of_origins() {
-    let mut table = Table::playing(spec(3));
-    let mut note = |serial| table.sequencer.note_origin(Grant::View { serial }, Some(600));
-    assert_eq!((0..100_000).position(|serial| !note(serial)), Some(1 << 16));
-    assert!(note(0));
+#[should_panic(expected = "no flag tells of the withdrawal")]
+fn a_client_that_sends_no_loaded_is_told_though_no_seat_has_disputed_its_snapshot() {
+    assert!(forged_in_silence().flagged().contains(&1200), "no flag tells of the withdrawal");
 }
 
 #[test]

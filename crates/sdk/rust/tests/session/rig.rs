@@ -4,7 +4,7 @@ use ironfield_client::{Config, ConnId, Effect, Notice, Request, Session, Trace};
 use ironfield_demo_game::{World, setup};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{
-    Action, ClientMessage, CloseReason, NO_SNAPSHOT, ServerMessage, Start, Welcome,
+    Action, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
 };
 use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
@@ -23,8 +23,7 @@ pub struct Conn {
 }
 
 /// What follows every `Hello`.
-pub const AFTER_HELLO: [ClientMessage; 2] =
-    [ClientMessage::Loaded { turn: NO_SNAPSHOT }, ClientMessage::WantAdvice];
+pub const AFTER_HELLO: [ClientMessage; 1] = [ClientMessage::WantAdvice];
 
 impl Conn {
     /// What the client has sent, but for `AFTER_HELLO`.

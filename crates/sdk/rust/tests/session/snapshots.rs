@@ -233,7 +233,7 @@ fn every_player_outside_a_majority_is_told_even_if_there_is_none_or_the_flag_is_
 }
 
 #[test]
-fn every_hello_is_followed_by_a_promise_to_name_snapshots() {
+fn every_hello_is_followed_by_a_request_for_advice() {
     let mut rig = Rig::playing(3);
     rig.wait(600);
     for conn in &rig.conns[..2] {

@@ -6,13 +6,10 @@ use crate::season::order;
 use ironfield_client::{Client, Notice, Options, Request, claim};
 use ironfield_demo_game::World;
 use ironfield_protocol::api::{Created, MatchStatus, Pass, Passes, Reissued};
-use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start, VERSION};
 use ironfield_protocol::replay::{Codec, Header, Replay};
-use ironfield_protocol::turn::{Turn, TurnWriter};
-use ironfield_protocol::{MatchSpec, TurnNumber, frame};
+use ironfield_protocol::turn::TurnWriter;
+use ironfield_protocol::{MatchSpec, TurnNumber};
 use serde_json::json;
-use std::io::{Read, Write};
-use std::net::TcpStream;
 
 /// The turn of the vote. The match is made from a log that stops just before it, so that the next
 /// vote, whose snapshot would hide a forgery, is two minutes away.
@@ -173,77 +170,4 @@ fn spectators_who_join_during_an_attack_on_snapshots_reach_the_players_hash() {
             threads.spawn(move || withstand(attack, crowd));
         }
     });
-}
-
-/// One connection of a spectator that knows nothing of `Loaded`.
-struct OlderClient {
-    socket: TcpStream,
-    unread: Vec<u8>,
-    has_snapshot: bool,
-    next: TurnNumber,
-    bye: Option<CloseReason>,
-}
-
-impl OlderClient {
-    fn join(pass: &Pass, node: u32, start: Start) -> OlderClient {
-        let edge = pass.edges.iter().find(|edge| edge.node.0 == node).unwrap();
-        let mut socket = TcpStream::connect(edge.tcp.as_ref().unwrap()).unwrap();
-        let (mut hello, ticket) = (Vec::new(), &pass.ticket);
-        frame::put(&mut hello, &ClientMessage::Hello { version: VERSION, ticket, start });
-        socket.write_all(&hello).unwrap();
-        socket.set_nonblocking(true).unwrap();
-        OlderClient { socket, unread: Vec::new(), has_snapshot: false, next: 0, bye: None }
-    }
-
-    fn read(&mut self) -> &OlderClient {
-        _ = self.socket.read_to_end(&mut self.unread);
-        let mut rest = &self.unread[..];
-        while let Some(body) = frame::take(&mut rest, usize::MAX).unwrap() {
-            match frame::decode(body).unwrap() {
-                ServerMessage::Snapshot(_) => self.has_snapshot = true,
-                ServerMessage::Turn(bytes) => self.next = Turn::parse(bytes).unwrap().number() + 1,
-                ServerMessage::Bye { why, .. } => self.bye = Some(why),
-                _ => {}
-            }
-        }
-        self.unread = rest.to_vec();
-        self
-    }
-}
-
-/// The third seat never speaks of the vote's turn, so no flag can be raised.
-#[test]
-fn a_client_that_sends_no_loaded_is_stopped_though_no_seat_has_disputed_its_snapshot() {
-    let mut lab = Lab::new(false).with_cell("");
-    let spec = MatchSpec { seats: 3, snapshot_every_turns: VOTE_TURN, ..MatchSpec::default() };
-    let created: Created =
-        lab.api(1).send("POST /v1/matches/from-replay", None, log_before_the_vote(spec)).json();
-    let id = created.status.id;
-    let Passes { passes } = order(&lab.api(1), id, "passes", json!({ "spectators": 2 }));
-    let mut all: Vec<_> = created.passes.iter().map(Member::join).collect();
-    play_until("the vote opens", &mut all, |all| all.iter().all(|it| it.to_vouch_for.is_some()));
-    all[..2].iter_mut().for_each(|cheat| cheat.forge(Attack::Expelled));
-    play_until("it closes", &mut all, |all| all[2].client.played_turns() > VOTE_TURN + 35);
-
-    let first = lab.api(1).status_once(id, |it| it.leader.is_some()).leader.unwrap().0;
-    let (second, newest) = (first % 3 + 1, Start::Snapshot { before: TurnNumber::MAX });
-    let mut misled = OlderClient::join(&passes[0], first, newest);
-    play_until("the forgery is served", &mut all, |_| misled.read().next > 0);
-    assert!(misled.has_snapshot);
-    // Only the room's log can now say where that client came from.
-    lab.kill(first);
-    let _: MatchStatus = order(&lab.api(second), id, "seats/0/remove", json!({}));
-    let join = |pass: usize, start| OlderClient::join(&passes[pass], second, start);
-    let [mut misled, mut from_seed] = [0, 1].map(|pass| join(pass, Start::Turn(misled.next)));
-    play_until("the misled one is stopped", &mut all, |_| misled.read().bye.is_some());
-    assert_eq!(misled.bye, Some(CloseReason::Malformed));
-
-    let mut afresh = join(0, newest);
-    play_until("it has joined afresh", &mut all, |_| afresh.read().next > misled.next);
-    assert!(!afresh.has_snapshot);
-    let (mut resumed, later) = (join(0, Start::Turn(afresh.next)), afresh.next + 45);
-    play_until("both play on", &mut all, |_| {
-        resumed.read().next.min(from_seed.read().next) > later
-    });
-    assert_eq!((resumed.bye, from_seed.bye), (None, None));
 }
