@@ -13,7 +13,7 @@ use std::time::Duration;
 const CONGESTED_FOR: Duration = Duration::from_secs(2);
 
 /// How long a node that a host suspects counts as down. By then gossip has shown whether it is.
-const SUSPECTED_FOR: Duration = Duration::from_secs(10);
+const SUSPECTED_FOR: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Advice {

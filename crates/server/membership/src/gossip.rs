@@ -74,6 +74,8 @@ pub struct GossipReply {
     entries: Vec<Entry>,
     cells: Vec<CellRecord>,
     load: Option<Load>,
+    /// If the caller is a gateway, the gateways that serve. It has no other way to know.
+    serving_gateways: Vec<NodeId>,
 }
 
 /// The outcome of [`Membership::introduce`].
@@ -119,6 +121,14 @@ impl Membership {
         if !gossip.is_diverted {
             self.liveness().on_called(gossip.from.id);
         }
+        let members = if gossip.from.peer_address.is_none() {
+            self.members(node.status())
+        } else {
+            Vec::new()
+        };
+        let gateways = members.iter().filter(|it| it.info.peer_address.is_none());
+        let serving_gateways =
+            gateways.filter(|it| it.status.serving).map(|it| it.info.id).collect();
         let view = self.view();
         let agrees = view.digest() == gossip.digest;
         GossipReply {
@@ -128,6 +138,7 @@ impl Membership {
             load: Some(node.load()),
             entries: if agrees { Vec::new() } else { view.entries().cloned().collect() },
             cells: view.records.values().filter(|_| !agrees).cloned().collect(),
+            serving_gateways,
         }
     }
 
@@ -173,11 +184,12 @@ impl Membership {
 
     /// Sends one gossip message, takes in the reply, and returns the peer's id.
     async fn exchange(&self, node: &impl LocalNode, peer: NodeInfo, gossip: Gossip) -> NodeId {
-        let sent_at = Instant::now();
+        let (sent_at, mut serving_gateways) = (Instant::now(), Vec::new());
         let said = match self.send_to(node, &peer, &gossip).await {
             Ok(reply) => {
                 self.update(|view| view.merge_all(reply.entries) | view.merge_records(reply.cells));
                 self.versions().advance_to(reply.format_in_use);
+                serving_gateways = reply.serving_gateways;
                 Some((reply.status, reply.load))
             }
             Err(error) => {
@@ -188,6 +200,7 @@ impl Membership {
             }
         };
         self.liveness().on_reply(peer.id, sent_at, said);
+        self.liveness().on_hearsay(peer.id, serving_gateways);
         peer.id
     }
 

@@ -136,8 +136,15 @@ impl Membership {
 
     /// The members of this node's cell, each with its latest status. `own` is this node's status.
     pub fn members(&self, own: Status) -> Vec<Member> {
+        let me = self.me();
+        let hosts = self.view().hosts(me.cell);
         let with_status = |info: NodeInfo| {
-            let status = if info.id == self.me().id { own } else { self.liveness().status(&info) };
+            let status = match (me.peer_address.as_ref(), info.peer_address.as_ref()) {
+                _ if info.id == me.id => own,
+                // Gateways never call each other.
+                (None, None) => self.liveness().hearsay(&hosts, info.id),
+                _ => self.liveness().status(&info),
+            };
             Member { info, status }
         };
         self.view().members().into_iter().map(with_status).collect()

@@ -49,6 +49,8 @@ pub struct Liveness {
 struct Heard {
     status: Status,
     load: Option<Arc<Load>>,
+    /// The gateways that it said serve, if it is a host and has answered this gateway's last message.
+    serving_gateways: Vec<NodeId>,
     /// When the node's own latest gossip message arrived.
     gossip_at: Option<Instant>,
     /// Since when it has been seen to run, and has not called this node's advertised address.
@@ -87,6 +89,20 @@ impl Liveness {
     pub(crate) fn status(&self, node: &NodeInfo) -> Status {
         let said = lock(&self.statuses).get(&node.id).map(|heard| heard.status).unwrap_or_default();
         Status { serving: said.serving && !self.suspects(node), ..said }
+    }
+
+    pub(crate) fn on_hearsay(&self, host: NodeId, serving_gateways: Vec<NodeId>) {
+        lock(&self.statuses).entry(host).or_default().serving_gateways = serving_gateways;
+    }
+
+    /// The status of another gateway, which serves if any of `hosts` says so.
+    pub(crate) fn hearsay(&self, hosts: &[NodeInfo], gateway: NodeId) -> Status {
+        let statuses = lock(&self.statuses);
+        let mut heard = hosts.iter().filter_map(|host| statuses.get(&host.id));
+        Status {
+            serving: heard.any(|it| it.serving_gateways.contains(&gateway)),
+            ..Status::default()
+        }
     }
 
     pub(crate) fn load(&self, node: NodeId) -> Option<Arc<Load>> {

@@ -372,7 +372,7 @@ fn only_those_who_ask_for_advice_hear_of_congestion_and_of_edges_that_are_down()
     rig.edge.set_other_edges(rig.now, vec![other(7, false), other(8, true)]);
     rig.host_says(0, &ToEdge::Suspects { node: NodeId(8) });
     rig.edge.note_short_of_time(rig.now);
-    rig.play(110);
+    rig.play(160);
     let advice = |viewer: usize| {
         rig.clients[viewer].pick(|message| match message {
             ServerMessage::Advice { is_congested, down } => Some((is_congested, down.len())),

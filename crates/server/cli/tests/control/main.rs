@@ -3,6 +3,7 @@
 
 mod addresses;
 mod admission;
+mod advice;
 mod archive;
 mod archive_faults;
 mod archive_place;
