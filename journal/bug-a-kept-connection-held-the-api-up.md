@@ -13,8 +13,8 @@ Only connections with no key were read a little at a time.
 ## Fix
 
 Every caller that is not a node is. A kept connection only gives the others their turn, and does not rest.
-One that is uploading a replay has a longer turn: with an equal one, a second review saw 8 MB take 140 s beside such a flood. It now takes 40 s there,
-and 1 s at a quiet node, since all callers share one thread.
+One that is uploading a replay has a longer turn: with an equal one, a second review saw 8 MB take 140 s beside such a flood. That still left 40 s,
+which [another fix](bug-a-flood-of-headers-slowed-an-upload.md) has mended.
 
 ## Test
 

@@ -4,6 +4,7 @@
 //! lasts for only a few seconds, and makes way for newer ones.
 
 use super::key_shares::Slot;
+use super::pace::Pace;
 use super::streams::Streams;
 use super::unkept::Unkept;
 use crate::Node;
@@ -13,6 +14,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use ironfield_server_net::keys::KeyName;
 use ironfield_server_net::{Faults, Keys, Traffic};
+use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
@@ -64,6 +66,8 @@ pub struct Caller {
     uploads: Arc<()>,
     /// How many bytes have been read since a request with a key was last in progress.
     read_without_key: AtomicUsize,
+    /// Set when a kept connection has read its ration, until it has waited for its turn.
+    has_had_ration: AtomicBool,
 }
 
 impl Caller {
@@ -75,6 +79,7 @@ impl Caller {
             requests: Arc::default(),
             uploads: Arc::default(),
             read_without_key: 0.into(),
+            has_had_ration: false.into(),
         }
     }
 
@@ -89,8 +94,42 @@ impl Caller {
         self.uploads.clone()
     }
 
+    fn is_uploading(&self) -> bool {
+        Arc::strong_count(&self.uploads) > 1
+    }
+
     fn kept_ration(&self) -> usize {
-        if Arc::strong_count(&self.uploads) > 1 { UPLOAD_RATION } else { KEPT_RATION }
+        if self.is_uploading() { UPLOAD_RATION } else { KEPT_RATION }
+    }
+
+    /// Runs the connection. After each ration it waits for its key's turn, so that a round of the thread is
+    /// no longer for a key with many connections than for a key with a few.
+    async fn take_turns<T>(&self, connection: impl Future<Output = T>) -> T {
+        let mut connection = pin!(connection);
+        loop {
+            let turn = poll_fn(|cx| {
+                let polled = match self.reading_pace() {
+                    Some(pace) => pace.charge(|| connection.as_mut().poll(cx)),
+                    None => connection.as_mut().poll(cx),
+                };
+                match polled {
+                    Poll::Pending if self.has_had_ration.swap(false, Relaxed) => Poll::Ready(None),
+                    polled => polled.map(Some),
+                }
+            });
+            if let Some(outcome) = turn.await {
+                return outcome;
+            }
+            tokio::task::yield_now().await;
+            if let Some(pace) = self.reading_pace() {
+                pace.await_turn().await;
+            }
+        }
+    }
+
+    fn reading_pace(&self) -> Option<Arc<Pace>> {
+        let slot = self.slot.lock().unwrap();
+        slot.as_ref().filter(|_| !self.is_uploading()).map(|(_, slot)| slot.reading_pace())
     }
 
     pub(super) fn is_being_served(&self) -> bool {
@@ -149,9 +188,10 @@ pub async fn serve(node: Arc<Node>, listener: TcpListener, tls: bool) {
         };
         let caller = Arc::new(Caller::new(from.ip().to_canonical()));
         let connection = connect(node.clone(), router.clone(), caller.clone(), tcp, tls);
+        let paced = caller.clone();
         let task = tokio::spawn(async move {
             let _slot = slot;
-            connection.await
+            paced.take_turns(connection).await
         });
         let is_full = slots.available_permits() == 0;
         if let Some(victim) = unkept.add(&caller, task.abort_handle(), is_full) {
@@ -272,6 +312,7 @@ impl AsyncRead for FaultySocket {
         let is_kept = socket.caller.is_kept();
         if socket.ration == 0 && is_kept {
             socket.ration = socket.caller.kept_ration();
+            socket.caller.has_had_ration.store(true, Relaxed);
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -326,36 +367,5 @@ impl AsyncWrite for FaultySocket {
     }
 }
 
-#[tokio::test]
-async fn a_kept_connection_gives_the_others_their_turn_too() {
-    use super::key_shares::{KeyShares, Resource};
-    use futures_util::FutureExt;
-
-    let dir = tempfile::tempdir().unwrap();
-    let key = Keys::generate(dir.path(), &[]).unwrap().api_key_names()[0];
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    io::Write::write_all(&mut client, &[0; 4 * RATION]).unwrap();
-    let (tcp, from) = listener.accept().await.unwrap();
-    tcp.readable().await.unwrap();
-    let caller = Arc::new(Caller::new(from.ip()));
-    assert!(caller.keep(key, || KeyShares::default().try_take(key, Resource::Connection)));
-    let faults = Faults::none();
-    let mut socket =
-        FaultySocket { tcp, faults, caller, cut: None, linger: None, ration: RATION, rest: None };
-    let mut bytes = [0; 4 * RATION];
-    let mut read = ReadBuf::new(&mut bytes);
-    let mut take_turn = |socket: &mut FaultySocket| {
-        let before = read.filled().len();
-        while read.remaining() > 0
-            && std::future::poll_fn(|cx| Pin::new(&mut *socket).poll_read(cx, &mut read))
-                .now_or_never()
-                .is_some()
-        {}
-        read.filled().len() - before
-    };
-    assert_eq!(take_turn(&mut socket), RATION);
-    let _upload = socket.caller.begin_upload();
-    assert_eq!(take_turn(&mut socket), KEPT_RATION);
-    assert_eq!(take_turn(&mut socket), 3 * RATION - KEPT_RATION);
-}
+#[cfg(test)]
+mod tests;

@@ -58,21 +58,33 @@ impl Resource {
 }
 
 /// One key's share: a semaphore for each [`Resource`], and its part of the thread's time.
-struct Allowance([Arc<Semaphore>; Resource::ALL.len()], Pace);
+struct Allowance {
+    slots: [Arc<Semaphore>; Resource::ALL.len()],
+    requests: Pace,
+    reading: Arc<Pace>,
+}
 
 impl Default for Allowance {
     fn default() -> Allowance {
-        Allowance(
-            Resource::ALL.map(|it| Arc::new(Semaphore::new(it.max_for_one_key()))),
-            Pace::default(),
-        )
+        Allowance {
+            slots: Resource::ALL.map(|it| Arc::new(Semaphore::new(it.max_for_one_key()))),
+            requests: Pace::default(),
+            reading: Arc::default(),
+        }
     }
 }
 
 /// One unit of a resource, which is given back when this is dropped.
 pub struct Slot {
     _permit: OwnedSemaphorePermit,
-    _share: Share<KeyName, Allowance>,
+    share: Share<KeyName, Allowance>,
+}
+
+impl Slot {
+    /// The pace at which its key's connections are read.
+    pub fn reading_pace(&self) -> Arc<Pace> {
+        self.share.reading.clone()
+    }
 }
 
 #[derive(Default)]
@@ -81,22 +93,22 @@ pub struct KeyShares(Shares<KeyName, Allowance>);
 impl KeyShares {
     /// Runs a request at the key's pace.
     pub async fn pace<T>(&self, key: KeyName, request: impl Future<Output = T>) -> T {
-        self.0.of(key).1.run(request).await
+        self.0.of(key).requests.run(request).await
     }
 
     /// Takes a slot if the key has one free.
     pub fn try_take(&self, key: KeyName, resource: Resource) -> Option<Slot> {
         let share = self.0.of(key);
-        let permit = share.0[resource as usize].clone().try_acquire_owned().ok()?;
-        Some(Slot { _permit: permit, _share: share })
+        let permit = share.slots[resource as usize].clone().try_acquire_owned().ok()?;
+        Some(Slot { _permit: permit, share })
     }
 
     /// Waits a while for one of the key's slots to be free.
     pub async fn take(&self, key: KeyName, resource: Resource) -> Result<Slot> {
         let share = self.0.of(key);
-        let permit = share.0[resource as usize].clone().acquire_owned();
+        let permit = share.slots[resource as usize].clone().acquire_owned();
         match tokio::time::timeout(QUEUE_TIMEOUT, permit).await {
-            Ok(Ok(permit)) => Ok(Slot { _permit: permit, _share: share }),
+            Ok(Ok(permit)) => Ok(Slot { _permit: permit, share }),
             _ => Err(Error::overloaded("this key has too many such requests in hand at this node")),
         }
     }

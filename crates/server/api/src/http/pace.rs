@@ -2,7 +2,8 @@
 //!
 //! That thread runs its tasks in rounds, and each step of a request, or of a call between nodes, waits
 //! for one round. With hundreds of a key's requests in each, a round takes seconds on a busy machine.
-//! So once a key has had its slice of a round, its further requests wait here.
+//! So once a key has had its slice of a round, its further requests wait here. So do its
+//! connections, whose headers cost time before there is any request.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -29,18 +30,24 @@ impl Default for Pace {
 
 impl Pace {
     pub async fn run<T>(&self, request: impl Future<Output = T>) -> T {
+        self.await_turn().await;
+        let mut request = pin!(request);
+        poll_fn(|cx| self.charge(|| request.as_mut().poll(cx))).await
+    }
+
+    pub async fn await_turn(&self) {
         if self.spent_us.load(Relaxed) >= SLICE_US {
             let _start = self.starts.acquire().await;
             tokio::task::yield_now().await;
             self.spent_us.store(0, Relaxed);
         }
-        let mut request = pin!(request);
-        poll_fn(|cx| {
-            let (began, polled) = (Instant::now(), request.as_mut().poll(cx));
-            self.spent_us.fetch_add(began.elapsed().as_micros() as u64, Relaxed);
-            polled
-        })
-        .await
+    }
+
+    /// Counts the time of `work` against the slice.
+    pub fn charge<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (began, outcome) = (Instant::now(), work());
+        self.spent_us.fetch_add(began.elapsed().as_micros() as u64, Relaxed);
+        outcome
     }
 }
 

@@ -1,0 +1,24 @@
+# A flood of headers from the read-only key slowed another key's upload
+
+**State:** fixed. **Found by:** an independent review (G3).
+
+## How it showed
+
+Beside 70 connections of the read-only key that sent costly headers, a replay of 8 MB took 40 s to upload. With our own flood it took 3.0 s, against 0.06 s at a quiet node.
+
+## Cause
+
+Each connection had a ration in every round of the API's one thread. So a key with 70 of them made each round 70 rations long, and an upload needs 256 rounds.
+
+## Fix
+
+The time that a key's connections take is added up. Once that is over a slice, those that have read a ration wait in line, and four go on in each round. Uploads do not wait.
+Beside our flood the upload now takes 0.1 s.
+
+## Test
+
+`many_connections_of_one_key_leave_short_rounds_for_the_others`.
+
+## Cost
+
+A key that keeps the thread busy has its own connections wait for a round after each KiB, and they read less in each round.
