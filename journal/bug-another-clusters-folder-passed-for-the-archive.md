@@ -13,11 +13,12 @@ A folder's mark was an empty file with a fixed name. Only a bucket's mark named 
 
 ## Fix
 
-The mark's name is the cluster's id. A host that finds another's stores, lists and expires nothing, and leaves the working files there alone. `accept-archive` is refused.
+The mark's name is the cluster's id. A host that finds another's stores, lists and expires nothing, and leaves the working files there alone. `accept-archive` is refused,
+as it now is for another cluster's bucket, which it used to take without a word.
 
 ## Test
 
-`another_clusters_folder_is_neither_copied_nor_accepted`.
+`another_clusters_folder_is_neither_copied_nor_accepted`, `an_archive_is_not_moved_into_another_clusters_bucket`.
 
 ## Cost
 

@@ -29,5 +29,5 @@ and `disks_that_are_replaced_one_after_another_leave_no_doubt`.
 
 ## Cost
 
-In a cell that has had such a loss, a made-up match id gets a 503 and not a 404. Ids of groups that exist or were disbanded are not affected.
+In a cell that has had such a loss, a made-up match id gets a 503 and not a 404, until [an order for the whole cell](bug-doubt-about-unknown-groups-never-ended.md). Ids of groups that exist or were disbanded are not affected.
 The register has about 12 more bytes for each host.

@@ -36,6 +36,7 @@ pub enum AdminCommand {
     ReopenCell { as_of: u64 },
     RetireCell { cell: CellId, accepts_loss: bool, as_of: u64 },
     AcceptArchive(Loss),
+    AcceptUntraced { as_of: u64 },
 }
 
 impl Rpc for AdminCommand {
@@ -73,6 +74,10 @@ impl Rpc for AdminCommand {
                 }
                 tracing::warn!(%group, "an operator has accepted the loss of a group's damaged data");
             }
+            AdminCommand::AcceptUntraced { as_of } => {
+                node.command_hosts(Call::AcceptUntraced, as_of, None).await?;
+                tracing::warn!("an operator has given up every group of which no disk has a trace");
+            }
             AdminCommand::AcceptArchive(loss) => node.accept_archive(loss).await?,
             AdminCommand::Remove(id, run) => remove(node, id, run).await?,
             AdminCommand::CloseCell { as_of } => retirement::close(node, as_of).await?,
@@ -94,6 +99,7 @@ pub enum ReadVersion {
     Cell(CellId),
     /// The generation of the key group that `init` would replace, or 0 if none is lost.
     LostKeyGroup,
+    Untraced,
 }
 
 impl Rpc for ReadVersion {
@@ -109,6 +115,7 @@ impl Rpc for ReadVersion {
             ReadVersion::Host(id) => core.versions.iter().find(|it| it.0 == id).map(|it| it.1),
             ReadVersion::Group(id) => core.groups.iter().find(|it| it.id == id).map(|it| it.term),
             ReadVersion::LostKeyGroup => core.awaits_init.then_some(core.key_generation.into()),
+            ReadVersion::Untraced => Some(core.untraced),
             ReadVersion::Cell(_) => None,
         };
         Ok(evidence.cores().filter_map(version).max().unwrap_or(0))

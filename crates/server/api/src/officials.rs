@@ -83,14 +83,14 @@ impl Node {
     }
 
     pub(crate) async fn end(&self, id: MatchId) -> Result<MatchStatus> {
-        if self.call_cell(id.cell(), &Inspect(id)).await?.room.phase == Phase::Loading {
+        if self.call_cell(self.cell_to_read(id), &Inspect(id)).await?.room.phase == Phase::Loading {
             return Err(Error::bad_request("the match is still loading"));
         }
-        self.call_cell(id.cell(), &End(id)).await
+        self.call_cell(self.cell_to_read(id), &End(id)).await
     }
 
     async fn officiate(&self, id: MatchId, order: Order) -> Result<MatchStatus> {
-        self.call_cell(id.cell(), &Officiate(id, order)).await
+        self.call_cell(self.cell_to_read(id), &Officiate(id, order)).await
     }
 
     /// The count that an order to pause or resume must name: the caller's, or else the present one.
@@ -112,7 +112,7 @@ impl Node {
 
     /// The status of a match that is past the phases in which an order would be too early.
     async fn status_past(&self, id: MatchId, too_early: &[Phase]) -> Result<MatchStatus> {
-        let status = self.call_cell(id.cell(), &Inspect(id)).await?;
+        let status = self.call_cell(self.cell_to_read(id), &Inspect(id)).await?;
         if too_early.contains(&status.room.phase) {
             return Err(Error::conflict(OrderError::NotStarted));
         }

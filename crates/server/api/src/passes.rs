@@ -79,7 +79,7 @@ impl Node {
         if request.seat.is_none() && request.spectators == 0 {
             return Err(Error::bad_request("ask for a `seat`, for `spectators`, or for both"));
         }
-        let status = self.call_cell(id.cell(), &Inspect(id)).await?;
+        let status = self.call_cell(self.cell_to_read(id), &Inspect(id)).await?;
         if status.replicas.is_empty() {
             return Err(Error::conflict("the match has gone to the archive; fetch its replay"));
         }

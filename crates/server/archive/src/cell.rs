@@ -14,6 +14,16 @@ pub trait Cell: Sync {
     /// Whether `host`, which may be this one, is known to have learnt that the cell has been founded.
     fn has_joined(&self, host: NodeId) -> bool;
 
+    /// What tells the cell from an earlier one with its number, once this host has learnt that.
+    fn founding(&self) -> Option<u64> {
+        Some(0)
+    }
+
+    /// Tells the cell that its archive is older than this founding, so that it denies no earlier match.
+    fn note_refounding(&self, _founding: u64) -> impl Future<Output = Result<()>> + Send {
+        std::future::ready(Ok(()))
+    }
+
     /// Every host of the cell, this one included, whether or not it is up.
     fn keepers(&self) -> Vec<Keeper>;
 

@@ -94,6 +94,8 @@ struct State {
     /// How long each host would keep replays, when it last answered.
     retentions: BTreeMap<NodeId, Option<Duration>>,
     problem: Option<String>,
+    /// Whether this process has looked in the archive for an earlier founding of its cell.
+    has_checked_founding: bool,
 }
 
 impl Identity {
@@ -124,7 +126,14 @@ impl Identity {
             roster: roster.clone(),
         };
         let problem = Some("is checking that its archive is the cell's".into());
-        let state = State { own, saved, roster, retentions: BTreeMap::new(), problem };
+        let state = State {
+            own,
+            saved,
+            roster,
+            retentions: BTreeMap::new(),
+            problem,
+            has_checked_founding: false,
+        };
         Identity { home, state: Mutex::new(state), saving: Default::default(), wake: Notify::new() }
     }
 
@@ -284,6 +293,7 @@ impl Archive {
         hosts
             .values()
             .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
+        self.check_founding(cell, &hosts).await;
         let verdict = {
             let mut state = self.identity.state();
             for (&host, answer) in &hosts {
@@ -295,7 +305,10 @@ impl Archive {
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
-            let (record, verdict) = judge(&state.own, &all, &self.setting(cell, &state));
+            let (record, mut verdict) = judge(&state.own, &all, &self.setting(cell, &state));
+            if verdict == Verdict::Right && !state.has_checked_founding {
+                verdict = Verdict::Unknown;
+            }
             state.roster.begin_move(record.as_ref().map_or(0, |record| record.moves));
             state.own.record = record;
             self.heed(&mut state, &verdict, &all);
@@ -316,6 +329,26 @@ impl Archive {
         if let Err(error) = self.save_record().await {
             tracing::warn!(%error, "cannot record which archive the cell uses");
         }
+    }
+
+    /// If all of a cell's disks are wiped, only its archive shows that it is not new. The cell must hear
+    /// that before this host calls anything absent.
+    async fn check_founding(&self, cell: &impl Cell, others: &BTreeMap<NodeId, Whereabouts>) {
+        let is_due = {
+            let state = self.identity.state();
+            let all = Vec::from_iter(others.values().chain([&state.own]));
+            !state.has_checked_founding
+                && judge(&state.own, &all, &self.setting(cell, &state)).1 == Verdict::Right
+        };
+        let Some(founding) = cell.founding().filter(|_| is_due) else { return };
+        let check = async {
+            if self.store.record_founding(founding).await? {
+                cell.note_refounding(founding).await?;
+            }
+            anyhow::Ok(())
+        };
+        let is_done = matches!(timeout(MARK_TIMEOUT, check).await, Ok(Ok(())));
+        self.identity.state().has_checked_founding = is_done;
     }
 
     /// Whether the folder has been filled. What a lost folder had may now be only on a silent host, even

@@ -6,6 +6,7 @@
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed
 //! cells/<cell>/mark                            in a bucket: what tells it from another
 //! cells/<cell>/marks/<cluster>                 in a folder: whose it is
+//! cells/<cell>/foundings/<number>              one for each time that the cell was founded
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
 //! ```
 
@@ -63,6 +64,10 @@ pub fn mark_path(cell: CellId) -> String {
 
 pub fn marks_path(cell: CellId) -> String {
     format!("cells/{cell}/marks")
+}
+
+pub fn foundings_path(cell: CellId) -> String {
+    format!("cells/{cell}/foundings")
 }
 
 pub fn tokens_path(cell: CellId) -> String {

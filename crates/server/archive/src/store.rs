@@ -1,5 +1,6 @@
 //! The objects that one host can reach by itself: its folder, or the cell's bucket.
 
+mod foundings;
 mod tokens;
 
 use crate::bucket::Bucket;
@@ -425,7 +426,11 @@ impl Store {
 
     async fn numbers_in(&self, path: String, suffix: &str) -> Result<Vec<u64>> {
         self.reach_own()?;
-        let names = match &self.place {
+        self.list_numbers(path, suffix).await
+    }
+
+    async fn list_numbers(&self, path: String, suffix: &str) -> Result<Vec<u64>> {
+        let names = match self.reach()? {
             Place::Folder(..) => self.in_folder(move |folder| folder.entries(&path)).await?,
             Place::Bucket(bucket) => {
                 let listed = bucket.objects.list_with_delimiter(Some(&path.into())).await?;

@@ -52,7 +52,13 @@ enum Command {
     AcceptLoss { host: NodeId },
     /// Let a group go on without the data that `health` reports as damaged on every disk. Its
     /// matches lose those turns for good
-    AcceptDamage { group: GroupId },
+    AcceptDamage {
+        #[arg(required_unless_present = "untraced")]
+        group: Option<GroupId>,
+        /// Give up every group of which no disk has a trace, so that unknown matches get a 404 again
+        #[arg(long, conflicts_with = "group")]
+        untraced: bool,
+    },
     /// Go on with the archive as the hosts find it now: in the new place that all are set to use, or
     /// without the batches of the feed that `health` reports as missing. What it lacks is lost
     AcceptArchive,
@@ -98,7 +104,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             .request(Method::POST, &format!("/v1/cells/{number}/retire"))
             .query(&[("accept_loss", accept_loss)]),
         Command::AcceptArchive => client.request(Method::POST, "/v1/cluster/accept-archive"),
-        Command::AcceptDamage { group } => {
+        Command::AcceptDamage { group: None, .. } => {
+            client.request(Method::POST, "/v1/cluster/accept-damage")
+        }
+        Command::AcceptDamage { group: Some(group), .. } => {
             client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))
         }
     };

@@ -90,6 +90,12 @@ pub enum Call {
     /// Gives an official's order about a match. The answer is `Reply::Status`, once the order's
     /// effect is saved.
     Officiate(MatchId, Order),
+    /// Gives up every group of which no disk has a trace. The caller sends this to every host, as of
+    /// [`Overview::untraced`]. The answer is `Reply::Done`.
+    AcceptUntraced,
+    /// Says that the cell had another founding before this one, which has this number. So it may have
+    /// had groups of which no disk has a trace. The answer is `Reply::Done`.
+    NoteRefounding(u64),
 }
 
 /// The answer to a [`Call`] that succeeded.
@@ -139,7 +145,7 @@ pub enum Refusal {
     LogLost(GroupId),
     /// No host knows the group, but it may have been on two disks that forgot together.
     #[error(
-        "no disk has a trace of group {0}, but two disks that were wiped or restored together may have held it; to give its matches up, run `ironfield admin accept-damage {0}`"
+        "no disk has a trace of group {0}, but two disks that were wiped or restored together may have held it; to give its matches up, run `ironfield admin accept-damage {0}`, or `accept-damage --untraced` for all such groups"
     )]
     NoTrace(GroupId),
     #[error(
@@ -183,6 +189,8 @@ pub struct Overview {
     pub groups: Vec<GroupView>,
     /// Segments that this host should have, and of which it has no sound copy.
     pub segments_missing: u32,
+    /// Names the times when groups may have been lost without a trace, less those that are accepted.
+    pub untraced: u64,
 }
 
 /// One host, as another sees it.

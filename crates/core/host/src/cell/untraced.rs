@@ -1,7 +1,8 @@
 //! Whether the cell may have lost a whole group without a trace. This is a part of the cell's register.
 //!
 //! A group may be on two disks only. If both forget it, nothing is left to stand still and ask for an
-//! order. So from then on the cell cannot say of any group that it never existed.
+//! order. So from then on the cell cannot say of any group that it never existed, until an operator has
+//! accepted that.
 
 use ironfield_protocol::GroupId;
 use serde::{Deserialize, Serialize};
@@ -9,19 +10,36 @@ use std::collections::BTreeSet;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Untraced {
-    /// Set for good once two disks have forgotten together.
-    pub is_possible: bool,
+    /// A random number for each time that disks have forgotten together.
+    pub losses: BTreeSet<u64>,
+    /// Those of them that an operator has accepted, whichever groups they took.
+    accepted: BTreeSet<u64>,
     /// The unknown groups whose loss an operator has accepted.
     pub given_up: BTreeSet<GroupId>,
 }
 
 impl Untraced {
     pub fn may_include(&self, group: GroupId) -> bool {
-        self.is_possible && !self.given_up.contains(&group)
+        !self.losses.is_subset(&self.accepted) && !self.given_up.contains(&group)
+    }
+
+    /// A digest of the losses that are not accepted, which is 0 if there are none.
+    pub fn version(&self) -> u64 {
+        self.losses.difference(&self.accepted).fold(0, |digest, loss| digest ^ loss)
+    }
+
+    /// Accepts the losses if they are those that the order was given for, and returns whether it did.
+    pub fn accept(&mut self, as_of: Option<u64>) -> bool {
+        let is_meant = self.version() != 0 && as_of.is_none_or(|it| it == self.version());
+        if is_meant {
+            self.accepted.extend(&self.losses);
+        }
+        is_meant
     }
 
     pub fn merge(&mut self, other: Untraced) {
-        self.is_possible |= other.is_possible;
+        self.losses.extend(other.losses);
+        self.accepted.extend(other.accepted);
         self.given_up.extend(other.given_up);
     }
 }

@@ -34,11 +34,20 @@ impl Host {
                 cx.draining = draining;
                 Ok(Reply::Done)
             }
-            Call::GiveUp { .. } | Call::AcceptLoss(_) | Call::AcceptDamage(_) => {
+            Call::GiveUp { .. }
+            | Call::AcceptLoss(_)
+            | Call::AcceptDamage(_)
+            | Call::AcceptUntraced => {
                 return self.on_order(id, call, None);
             }
             Call::AsOf(version, order) => return self.on_order(id, *order, Some(version)),
             Call::Init => self.init(None),
+            Call::NoteRefounding(founding) => {
+                if cx.cell.register.untraced.losses.insert(founding) {
+                    return self.answer_when_saved(id);
+                }
+                Ok(Reply::Done)
+            }
         };
         self.cx.out.reply(id, reply);
     }

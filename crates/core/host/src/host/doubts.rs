@@ -44,7 +44,7 @@ impl Host {
                 tracing::warn!(
                     "two disks have forgotten together, so a group may be gone without a trace"
                 );
-                self.cx.cell.register.untraced.is_possible = true;
+                self.cx.cell.register.untraced.losses.insert(self.cx.rng.u64(1..));
                 self.save_register();
             }
             self.cx.wal.end_doubt();

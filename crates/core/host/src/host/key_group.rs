@@ -119,8 +119,9 @@ impl Host {
     fn propose_key_group(&mut self) -> bool {
         let Some((id, mut founders)) = self.plan_group() else { return false };
         // Whatever erased the key group may have erased others.
-        self.cx.cell.register.untraced.is_possible |=
-            self.cx.cell.register.founding.is_some() && self.may_have_been_erased();
+        if self.cx.cell.register.founding.is_some() && self.may_have_been_erased() {
+            self.cx.cell.register.untraced.losses.insert(self.cx.rng.u64(1..));
+        }
         let cx = &mut self.cx;
         let register = &cx.cell.register;
         founders.incarnations.merge(register.incarnations.iter());

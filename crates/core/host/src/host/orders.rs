@@ -17,6 +17,12 @@ impl Host {
             Call::GiveUp { host, given_up: false } => self.decide(host, Verdict::InService, as_of),
             Call::AcceptLoss(host) => self.decide(host, Verdict::Lost, as_of),
             Call::AcceptDamage(group) => return self.accept_damage(id, group, as_of),
+            Call::AcceptUntraced => match self.cx.cell.register.untraced.accept(as_of) {
+                true => Ok(()),
+                false => Err(Refusal::NoEffect(
+                    "no group is in doubt, or more have been since this order was given".into(),
+                )),
+            },
             Call::Init => {
                 let reply = self.init(as_of);
                 return self.cx.out.reply(id, reply);

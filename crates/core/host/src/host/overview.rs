@@ -68,6 +68,7 @@ impl Host {
             versions: cx.cell.register.decisions.versions().collect(),
             groups,
             segments_missing,
+            untraced: cx.cell.register.untraced.version(),
         }
     }
 }

@@ -4,7 +4,8 @@ use super::failed;
 use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
-use ironfield_protocol::{CellId, NodeId, NodeInfo};
+use ironfield_core_host::Call;
+use ironfield_protocol::{CellId, FoundingId, NodeId, NodeInfo};
 use ironfield_server_archive::{
     Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, ProbeAnswer, Summary,
     Whereabouts,
@@ -18,6 +19,16 @@ impl Cell for Node {
 
     fn has_joined(&self, host: NodeId) -> bool {
         self.membership.view().entry(host).is_some_and(|entry| entry.founding.is_some())
+    }
+
+    fn founding(&self) -> Option<u64> {
+        let FoundingId(bytes) = self.membership.view().entry(self.info.id)?.founding?;
+        Some(bytes.into_iter().fold(0, |number, byte| number << 8 | u64::from(byte)))
+    }
+
+    async fn note_refounding(&self, founding: u64) -> anyhow::Result<()> {
+        self.host()?.core.call(Call::NoteRefounding(founding)).await?;
+        Ok(())
     }
 
     fn keepers(&self) -> Vec<Keeper> {

@@ -56,6 +56,7 @@ fn sound_cell() -> Evidence {
                 hosts: HOSTS.map(host_view).into(),
                 groups: vec![group],
                 segments_missing: 0,
+                untraced: 0,
             }),
             segments_verified: true,
             is_leaving: false,

@@ -77,6 +77,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/reissue", post(reissue))
         .add(Operator, "/v1/cluster/init", post(init))
         .add(Operator, "/v1/cluster/accept-archive", post(accept_archive))
+        .add(Operator, "/v1/cluster/accept-damage", post(accept_untraced))
         .add(Operator, "/v1/groups/{id}/accept-damage", post(accept_damage))
         .add(Operator, "/v1/cells/{id}/close", post(on_cell(close)))
         .add(Operator, "/v1/cells/{id}/close", delete(on_cell(reopen)))
@@ -102,6 +103,15 @@ async fn accept_archive(
     let cell = cell.or_own(&node);
     let loss = node.call_cell(cell, &ReadLoss).await?;
     node.call_cell(cell, &AdminCommand::AcceptArchive(loss)).await.map(Reply)
+}
+
+async fn accept_untraced(
+    State(node): Shared,
+    Query(cell): Query<InCell>,
+) -> Result<impl IntoResponse> {
+    let cell = cell.or_own(&node);
+    let as_of = node.call_cell(cell, &ReadVersion::Untraced).await?;
+    node.call_cell(cell, &AdminCommand::AcceptUntraced { as_of }).await.map(Reply)
 }
 
 async fn accept_damage(

@@ -96,7 +96,10 @@ impl Archive {
                 cell.me()
             );
             ensure!(answer.mark != Lookup::Unreadable, "host {host} cannot read its archive");
-            ensure!(!answer.is_in_foreign_folder(), "host {host} is in another cluster's folder");
+            ensure!(
+                !answer.is_foreign(&self.identity.home.cluster),
+                "host {host} finds another cluster's archive; to take that over, delete `cells` in it"
+            );
             all.push(answer);
         }
         Ok(all)

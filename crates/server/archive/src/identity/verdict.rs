@@ -50,8 +50,9 @@ impl Whereabouts {
             })
     }
 
-    pub(super) fn is_in_foreign_folder(&self) -> bool {
-        self.finds(FOLDERS, FOREIGN_FOLDER)
+    /// Whether it finds the mark of another cluster.
+    pub(super) fn is_foreign(&self, cluster: &str) -> bool {
+        matches!(&self.mark, Lookup::Found(mark) if mark != FOLDERS && !mark.starts_with(cluster))
     }
 
     fn finds(&self, place: &str, mark: &str) -> bool {
@@ -97,7 +98,7 @@ pub fn judge(
     all: &[&Whereabouts],
     setting: &Setting,
 ) -> (Option<Record>, Verdict) {
-    if own.is_in_foreign_folder() {
+    if own.finds(FOLDERS, FOREIGN_FOLDER) {
         let why =
             "finds another cluster's archive in its folder, and needs an empty one or its own";
         return (own.record.clone(), Verdict::Wrong(why.into()));
@@ -170,7 +171,7 @@ fn choose(own: &Whereabouts, all: &[&Whereabouts], setting: &Setting) -> (Option
         Lookup::Unreadable => return (None, Verdict::Unknown),
         Lookup::Found(mark) => mark.clone(),
     };
-    if place != FOLDERS && !mark.starts_with(setting.cluster) {
+    if own.is_foreign(setting.cluster) {
         return (None, Verdict::Wrong(format!("finds another cluster's archive in {place}")));
     }
     let agreeing = match place == FOLDERS {

@@ -15,7 +15,10 @@ impl Store {
     /// Leaves a token, by which a host of another cell can tell that it sees this very store.
     pub async fn leave_token(&self, token: u64) -> Result<()> {
         ensure!(self.is_in_place().await?, "it is not known to be the cell's archive");
-        let path = self.token_path(token);
+        self.create_empty(self.token_path(token)).await
+    }
+
+    pub(super) async fn create_empty(&self, path: String) -> Result<()> {
         match &self.place {
             Place::Folder(..) => self.in_folder(move |folder| folder.create_empty(&path)).await,
             Place::Bucket(bucket) => {

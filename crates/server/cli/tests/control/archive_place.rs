@@ -202,3 +202,20 @@ fn health_fails_while_only_some_hosts_reach_the_bucket() {
     lab.switch(1, "archive_down on");
     lab.await_members(1, 3);
 }
+
+#[test]
+fn an_archive_is_not_moved_into_another_clusters_bucket() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell("");
+    let theirs = lab.path("s3/bucket/theirs/cells/0");
+    std::fs::create_dir_all(&theirs).unwrap();
+    std::fs::write(theirs.join("mark"), "0123456789abcdef 0000000000000001\n").unwrap();
+    (1..=3).for_each(|host| restart(&mut lab, host, Some("s3://bucket/theirs")));
+    until("the refusal says why", || {
+        let output = lab.run(1, "admin accept-archive");
+        assert!(!output.status.success(), "it would expire their replays");
+        text(&output).contains("another cluster's").then_some(())
+    });
+}

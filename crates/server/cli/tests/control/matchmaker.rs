@@ -70,6 +70,9 @@ fn every_operation_works_over_tls_as_it_is_described() {
     // This one only once the archive has moved, or has lost something.
     api.call("POST /v1/cluster/accept-archive").assert_refused(409, Conflict, "nothing changed");
     api.covered.borrow_mut().insert("acceptArchive".into());
+    // This one only once two disks have forgotten together.
+    api.call("POST /v1/cluster/accept-damage").assert_refused(409, Conflict, "nothing changed");
+    api.covered.borrow_mut().insert("acceptUntraced".into());
     // This one only in a new cell that lacks a host, and the next only with a second cell.
     api.call("POST /v1/cluster/init").assert_refused(409, Conflict, "already founded");
     api.call("POST /v1/cells/0/retire").assert_refused(409, Conflict, "still running");

@@ -85,6 +85,10 @@ fn a_cell_is_retired_only_once_it_has_archived_every_match_and_its_heir_serves_t
         assert_eq!(feed(&lab, &format!("{}&cursor={cursor}", &query[..6])).0, []);
     }
     lab.api(12).call(&format!("GET /v1/matches/{id}/replay")).bytes();
+    // An order about one of its matches is answered as for any that has ended.
+    let order = |(verb, body)| lab.api(12).post(&format!("/v1/matches/{id}/{verb}"), body).status;
+    let orders = [("end", json!({})), ("pause", json!({})), ("passes", json!({ "seat": 0 }))];
+    assert_eq!(orders.map(order), [200, 409, 409]);
 }
 
 #[test]

@@ -81,7 +81,8 @@ fn every_scope_is_tried_on_every_route_and_every_attempt_at_a_change_is_audited(
             outsiders.iter().for_each(|api| assert_eq!(status(api), 401, "{line}"));
             // The cell has been founded already, and its archive is in place, and it says so.
             let is_needless =
-                ["/v1/cluster/init", "/v1/cluster/accept-archive"].contains(&&**pattern);
+                ["/v1/cluster/init", "/v1/cluster/accept-archive", "/v1/cluster/accept-damage"]
+                    .contains(&&**pattern);
             let answers = if is_needless { [409; 2] } else { [200, 400] };
             for (scope, api) in &clients {
                 let (status, allowed) =

@@ -176,3 +176,23 @@ fn new_hosts_that_take_the_ids_of_removed_ones_are_new() {
     let is_marked = |host| folder(&lab, host).join("cells").exists();
     until("both are filled", || [2, 3].into_iter().all(is_marked).then_some(()));
 }
+
+#[test]
+fn a_cell_that_is_founded_again_on_its_archive_denies_no_match_until_that_is_accepted() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let (ended, live) = (archive_a_match(&lab, "ended"), lab.api(1).create_running("live"));
+    assert!(!lab.run(1, "admin accept-damage --untraced").status.success());
+    let status_at = |lab: &Lab, host| lab.api(host).call(&format!("GET /v1/matches/{live}")).status;
+    (1..=3).for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| remove_dir_all(lab.path(&format!("data-{host}"))).unwrap());
+    (1..=3).for_each(|host| lab.start(host));
+    (1..=3).for_each(|host| lab.await_members(host, 3));
+    assert_eq!([1, 2, 3].map(|host| status_at(&lab, host)), [503; 3]);
+    replay(&lab.api(1), ended);
+
+    lab.run_ok(2, "admin accept-damage --untraced");
+    until("all deny it", || (1..=3).all(|host| status_at(&lab, host) == 404).then_some(()));
+    // A host that joins later finds the earlier founding too.
+    crate::removal::grow(&mut lab, &[4]);
+    until("it is still denied", || (status_at(&lab, 4) == 404).then_some(()));
+}
