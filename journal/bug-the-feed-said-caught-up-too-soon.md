@@ -22,5 +22,4 @@ loss of all of them has been accepted.
 ## Cost
 
 With folders and two machines down, a reader that has read all that it can gets 503s, until one is back or the loss
-of both is accepted. An emptied folder counts as down until it is filled, unless its
-host has lost its data directory too and so looks new.
+of both is accepted. An emptied folder counts as down until it is filled.
