@@ -1,6 +1,6 @@
 # A client that sends no `Loaded` is not told of a withdrawal if no hashes differ
 
-**State:** open. **Found by:** an independent review (K2).
+**State:** open, no fix is possible. **Found by:** an independent review (K2).
 
 ## How it showed
 
