@@ -5,19 +5,23 @@
 ## How it showed
 
 The leader died just after a seat was dropped. That seat joined 0.09 s later, so its rival, who answered the drop with `Leave`, became the quitter.
+A second tester got the same by freezing the rival's edge.
 
 ## Cause
 
-Only the old leader knew that the seat could not join for a second. A stall used that second up too.
+Only the old leader knew that the seat could not join for a second. A stall used that second up too, and a client's failover may take two.
 
 ## Fix
 
-The room saves the turn of its last drop or start. A leader that takes over within a second of turns, or stalls in that time, lets nobody join for 3 s.
+The delay is 3 s, and is counted in turns from one that the room has saved. The end of a pause ends it too, since the rival has had time by then.
+
+Our first fix had a leader begin a timer again after each failover or stall. The second tester showed that repeated stalls then kept an honest seat out for good.
 
 ## Test
 
-`neither_a_failover_nor_a_stall_lets_a_dropped_seat_in_ahead_of_its_rivals_answer`.
+`neither_a_failover_nor_a_stall_lets_a_dropped_seat_in_ahead_of_its_rivals_answer`,
+`a_dropped_seat_waits_out_its_rivals_failover_and_no_more_however_often_the_leader_stalls`.
 
 ## Cost
 
-One more number in a room's checkpoint. A seat may join 3 s later after such a failover.
+A seat that comes back just after its drop, or just misses the start, joins up to 2 s later than before. A room's checkpoint has one more number for each seat.

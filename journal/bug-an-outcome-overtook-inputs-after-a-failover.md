@@ -23,7 +23,7 @@ could miss the end, which may come only a second after the rival's outcome. So t
 ## Test
 
 `a_saved_outcome_waits_for_the_inputs_before_it_to_be_sent_again`, `an_outcome_follows_the_inputs_before_it_to_a_new_leader`,
-`a_seat_that_owes_inputs_and_plays_on_shuts_nobody_out`,
+`a_seat_that_owes_inputs_and_plays_on_shuts_nobody_out`, `a_match_ends_in_time_though_most_of_its_outcomes_owe_inputs`,
 `an_early_outcome_is_saved_at_once_but_its_seat_is_done_only_when_it_says_so_again`, `an_outcome_is_early_at_every_leader_until_the_player_has_repeated_it`,
 `an_outcome_is_early_until_the_inputs_before_it_have_been_sent` and its twin in `client.test.ts`.
 

@@ -106,11 +106,12 @@ pub const END_RULES: [EndRule; 10] = [
         applies: |it| it.seats == 2 && !it.with_outcomes.is_empty(),
     },
     EndRule {
-        when: "Two seats are done, and there is an outcome for each seat that plays on, and at least one",
+        when: "Two seats are done or have given an outcome, and there is an outcome for each other seat in play, and at least one",
         wait: EndWait::FinishTimeout,
         reason: EndReason::Finished,
         applies: |it| {
-            it.done.len() >= 2 && it.with_outcomes.len() >= (it.playing - it.done).len().max(1)
+            let over = it.done | it.with_outcomes;
+            over.len() >= 2 && it.with_outcomes.len() >= (it.playing - over).len().max(1)
         },
     },
     EndRule {

@@ -104,7 +104,7 @@ impl Sequencer {
         Sequencer {
             record: RecordBuilder::new(room.state.clone()),
             inputs: Inputs::new(&spec, &room.state),
-            lifecycle: Lifecycle::new(&spec, &room.state, now),
+            lifecycle: Lifecycle::new(&room.state, now),
             detector: DivergenceDetector::new(room),
             reports_received: [0; SEATS],
             owed_receipts: SeatSet::EMPTY,

@@ -65,8 +65,6 @@ pub(crate) struct MatchState {
     pub left: SeatSet,
     /// Whether the last seat to go out of play left, and was neither dropped nor removed.
     pub was_last_exit_chosen: bool,
-    /// The last turn that dropped a seat, or started the match.
-    pub last_absence_at: TurnNumber,
     pub lagging: SeatSet,
     pub pause_asked: SeatSet,
     /// The time spent waiting for the match to start.
@@ -85,6 +83,8 @@ pub(crate) struct MatchState {
     pub policy: Policy,
     pub officials: Officials,
     pub results: Results,
+    /// The turn that last dropped each seat or started without it, unless a pause has ended since.
+    pub absent_at: [Option<TurnNumber>; SEATS],
 }
 
 impl MatchState {
@@ -103,7 +103,6 @@ impl MatchState {
             dropped: SeatSet::EMPTY,
             left: SeatSet::EMPTY,
             was_last_exit_chosen: false,
-            last_absence_at: 0,
             lagging: SeatSet::EMPTY,
             pause_asked: SeatSet::EMPTY,
             waited_ms: 0,
@@ -116,6 +115,7 @@ impl MatchState {
             policy: Policy::default(),
             officials: Officials::default(),
             results: Results::default(),
+            absent_at: [None; SEATS],
         }
     }
 
@@ -206,7 +206,7 @@ impl MatchState {
                 (self.phase, self.playing) = (Phase::Playing, present);
                 self.dropped = self.dropped - present;
                 self.input_bytes = [0; SEATS];
-                self.last_absence_at = self.turns;
+                self.absent_at = [Some(self.turns); SEATS];
                 self.was_last_exit_chosen = false;
                 // Play in a recorded log counts only for the seats that left it, which cannot come.
                 self.played = present | (self.played & self.left);
@@ -229,13 +229,16 @@ impl MatchState {
             Event::Dropped { seat } => {
                 self.playing.remove(seat);
                 self.dropped.insert(seat);
-                self.last_absence_at = self.turns;
+                self.absent_at
+                    .get_mut(seat.index())
+                    .into_iter()
+                    .for_each(|at| *at = Some(self.turns));
                 self.was_last_exit_chosen = false;
             }
             Event::Lagging { seats } => self.lagging = seats,
             Event::PauseAsked { seats } => self.pause_asked = seats,
             Event::Paused => (self.phase, self.pause_asked) = (Phase::Paused, SeatSet::EMPTY),
-            Event::Resumed => self.phase = Phase::Playing,
+            Event::Resumed => (self.phase, self.absent_at) = (Phase::Playing, [None; SEATS]),
             Event::SnapshotDue => self.snapshot_due = true,
             Event::Diverged(ref flag) => self.snapshot_votes.withdrawals.flagged(flag),
             Event::Ending { reason } => {

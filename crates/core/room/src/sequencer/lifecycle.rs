@@ -39,9 +39,9 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// it.
 const IDLE_STEP: Duration = Duration::from_secs(1);
 
-/// How long after a turn has said that a seat is not in play the seat cannot join, besides one period.
-/// The others' answer to that turn then finds it still absent, however it times its return.
-const REJOIN_DELAY: Duration = Duration::from_secs(1);
+/// How many seconds of turns must follow the one that said that a seat is not in play, before it may
+/// join. The others' answer to that turn then finds it still absent, even if that meets a failover.
+const REJOIN_DELAY_S: TurnNumber = 3;
 
 /// A tick that is later than this shows that the leader has stalled.
 const STALL_MIN: Duration = Duration::from_secs(1);
@@ -59,7 +59,6 @@ pub(super) struct Lifecycle {
     attached: SeatSet,
     goodbyes: Goodbyes,
     away_since: [Time; SEATS],
-    may_join_at: [Time; SEATS],
     /// The end of the time in which a seat's absence may be due to a failover or a stall.
     settled_at: Time,
     /// The earliest time from which abandonment is counted.
@@ -82,18 +81,13 @@ fn seconds(count: u32) -> Duration {
 }
 
 impl Lifecycle {
-    pub fn new(spec: &MatchSpec, state: &MatchState, now: Time) -> Lifecycle {
-        // The failover may have cut `REJOIN_DELAY` short, and holds up the others' answer too.
-        let is_answer_due = state.phase == Phase::Playing
-            && spec.period() * (state.turns - state.last_absence_at)
-                <= REJOIN_DELAY + spec.period();
+    pub fn new(state: &MatchState, now: Time) -> Lifecycle {
         let grace = |span| if state.attendance.connected.is_empty() { now } else { now + span };
         Lifecycle {
             attendance: state.attendance,
             attached: SeatSet::EMPTY,
             goodbyes: Goodbyes::default(),
             away_since: [now; SEATS],
-            may_join_at: [if is_answer_due { now + RECONNECT_GRACE } else { now }; SEATS],
             settled_at: grace(RECONNECT_GRACE),
             abandoned_from: grace(RECOVERY_GRACE),
             since: now,
@@ -222,7 +216,7 @@ impl Lifecycle {
         self.next_review = if self.goodbyes.held().is_empty() { now + REVIEW_EVERY } else { now };
         self.attendance.connected = self.attendance.connected - self.away_for(now, RECONNECT_GRACE);
         self.time_the_finish(now, spec, &record.state);
-        let (phase, may_join) = (record.state.phase, !self.is_closing(&record.state));
+        let may_join = !self.is_closing(&record.state);
         let has_turn = match record.state.phase {
             Phase::Waiting => self.start(now, spec, record),
             Phase::Paused => self.resume(now, spec, record),
@@ -231,9 +225,6 @@ impl Lifecycle {
         match record.state.phase {
             Phase::Playing => {
                 self.update_seats(now, spec, sending, may_join, record);
-                if phase == Phase::Waiting {
-                    self.delay_joining(now, spec, SeatSet::all(spec.seats) - record.state.playing);
-                }
                 self.play(now, spec, record);
             }
             Phase::Ending => self.conclude(now, spec, record),
@@ -253,9 +244,6 @@ impl Lifecycle {
             }
             self.abandoned_from = self.abandoned_from.max(now + RECOVERY_GRACE);
             self.settled_at = now + RECONNECT_GRACE;
-            for at in self.may_join_at.iter_mut().filter(|at| **at + gap > now) {
-                *at = self.settled_at;
-            }
         }
     }
 
@@ -452,21 +440,17 @@ impl Lifecycle {
         let joining = coming - playing - left;
         self.is_anyone_shut_out = !may_join && !joining.is_empty();
         for seat in joining.iter() {
-            match may_join && now >= self.may_join_at[seat.index()] {
+            let delay = REJOIN_DELAY_S * TurnNumber::from(spec.turn_hz);
+            let absent_at = record.state.absent_at[seat.index()];
+            match may_join && absent_at.is_none_or(|at| record.state.turns - at > delay) {
                 true => record.event(Event::Joined { seat }),
                 false => self.next_review = now,
             }
         }
-        self.delay_joining(now, spec, gone & playing);
         // Its game may come back with everything still to load.
         self.attendance.ready = self.attendance.ready - (gone & playing);
         (gone & playing).iter().for_each(|seat| record.event(Event::Dropped { seat }));
         leaving.iter().for_each(|seat| record.event(Event::Left { seat }));
-    }
-
-    fn delay_joining(&mut self, now: Time, spec: &MatchSpec, seats: SeatSet) {
-        let at = now + REJOIN_DELAY + spec.period();
-        seats.iter().for_each(|seat| self.may_join_at[seat.index()] = at);
     }
 
     fn lagging(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {

@@ -39,9 +39,9 @@ fn the_start_timeout_runs_on_through_a_failover_and_a_latecomer_joins() {
     assert_eq!(table.room.turns(), 0);
     table.run(1);
     table.join(1);
-    table.run(11);
+    table.run(31);
     let started = Event::Started { present: seats(&[0]) };
-    assert_eq!(table.events(), [(0, started), (11, Event::Joined { seat: Seat(1) })]);
+    assert_eq!(table.events(), [(0, started), (31, Event::Joined { seat: Seat(1) })]);
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn an_absent_seat_lags_is_dropped_and_rejoins() {
     assert_eq!(table.room.status().seats[1].presence, Presence::Dropped);
     table.join(1);
     table.report(1, 100, TRUE);
-    table.run(10);
+    table.run(30);
     let (seat, lagging) = (Seat(1), |list| Event::Lagging { seats: seats(list) });
     let expected = [lagging(&[1]), Event::Dropped { seat }, lagging(&[]), Event::Joined { seat }];
     assert_eq!(story(&table), expected);
@@ -94,6 +94,31 @@ fn neither_a_failover_nor_a_stall_lets_a_dropped_seat_in_ahead_of_its_rivals_ans
         assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }));
         assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
     }
+}
+
+#[test]
+fn a_dropped_seat_waits_out_its_rivals_failover_and_no_more_however_often_the_leader_stalls() {
+    let mut table = prompt(MatchSpec { drop_after_s: 10, ..spec(2) });
+    table.vanish(1);
+    while table.room.status().seats[1].presence != Presence::Dropped {
+        table.run(1);
+    }
+    let dropped = table.room.turns() - 1;
+    table.join(1);
+    for _ in 0..10 {
+        table.run(8);
+        table.stall(2);
+    }
+    assert_eq!(table.when(|event| matches!(event, Event::Joined { .. })), [dropped + 31]);
+}
+
+#[test]
+fn a_match_ends_in_time_though_most_of_its_outcomes_owe_inputs() {
+    let mut table = prompt(spec(3));
+    table.finish_with(0, b"0 won");
+    (1..3).for_each(|seat| table.sequencer.report_outcome(Seat(seat), b"0 won", true));
+    table.run(102);
+    assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
 }
 
 #[test]
