@@ -82,14 +82,18 @@ fn seconds(count: u32) -> Duration {
 }
 
 impl Lifecycle {
-    pub fn new(state: &MatchState, now: Time) -> Lifecycle {
+    pub fn new(spec: &MatchSpec, state: &MatchState, now: Time) -> Lifecycle {
+        // The failover may have cut `REJOIN_DELAY` short, and holds up the others' answer too.
+        let is_answer_due = state.phase == Phase::Playing
+            && spec.period() * (state.turns - state.last_absence_at)
+                <= REJOIN_DELAY + spec.period();
         let grace = |span| if state.attendance.connected.is_empty() { now } else { now + span };
         Lifecycle {
             attendance: state.attendance,
             attached: SeatSet::EMPTY,
             goodbyes: Goodbyes::default(),
             away_since: [now; SEATS],
-            may_join_at: [now; SEATS],
+            may_join_at: [if is_answer_due { now + RECONNECT_GRACE } else { now }; SEATS],
             settled_at: grace(RECONNECT_GRACE),
             abandoned_from: grace(RECOVERY_GRACE),
             since: now,
@@ -147,12 +151,16 @@ impl Lifecycle {
         }
     }
 
-    /// Takes a seat's first outcome, which came after its inputs up to `last_input`.
-    pub fn outcome(&mut self, seat: Seat, last_input: Option<InputSeq>) {
-        if last_input.is_some() {
+    /// Takes a seat's first outcome, which came after its inputs up to `last_input`. If it `is_early`,
+    /// the seat owes more, until it says again that the game is over.
+    pub fn outcome(&mut self, seat: Seat, last_input: Option<InputSeq>, is_early: bool) {
+        if last_input.is_some() || is_early {
             self.attendance.owing_inputs.insert(seat);
         }
-        self.hear_out(seat, last_input);
+        if !is_early {
+            self.hear_out(seat, last_input);
+        }
+        self.review_at_next_tick();
     }
 
     /// Takes an outcome that was sent again, after the inputs that its seat still wants.
@@ -245,6 +253,9 @@ impl Lifecycle {
             }
             self.abandoned_from = self.abandoned_from.max(now + RECOVERY_GRACE);
             self.settled_at = now + RECONNECT_GRACE;
+            for at in self.may_join_at.iter_mut().filter(|at| **at + gap > now) {
+                *at = self.settled_at;
+            }
         }
     }
 
@@ -275,8 +286,7 @@ impl Lifecycle {
     /// The seats that are done or have left, or will be so once their inputs are in a turn.
     fn out(&self, state: &MatchState) -> SeatSet {
         let going = SeatSet(u8::MAX) - self.staying(state);
-        let finishing = (self.attendance.finished | self.goodbyes.unheard) & state.played;
-        finishing | state.seats_with_outcomes() | going
+        self.done(state) | (self.goodbyes.unheard & state.played) | going
     }
 
     /// Whether nobody would play on after a pause, which need then hold up their last inputs no
@@ -354,6 +364,7 @@ impl Lifecycle {
                 present = expected & self.attendance.ready;
             }
             record.event(Event::Started { present });
+            self.attendance.ready = present;
             self.abandoned_from = self.abandoned_from.max(now);
         }
         starts

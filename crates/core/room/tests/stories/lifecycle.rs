@@ -77,6 +77,51 @@ fn a_dropped_seat_joins_only_once_its_new_connection_is_ready() {
 }
 
 #[test]
+fn neither_a_failover_nor_a_stall_lets_a_dropped_seat_in_ahead_of_its_rivals_answer() {
+    let faults: [fn(&mut Table); 2] = [Table::fail_over, |table| table.stall(2)];
+    for fault in faults {
+        let mut table = prompt(MatchSpec { drop_after_s: 10, ..spec(2) });
+        table.vanish(1);
+        while table.room.status().seats[1].presence != Presence::Dropped {
+            table.run(1);
+        }
+        fault(&mut table);
+        table.join(1);
+        table.run(20);
+        table.join(0);
+        table.act(0, Action::Leave);
+        table.run(1);
+        assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }));
+        assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+    }
+}
+
+#[test]
+fn a_seat_that_missed_the_start_joins_only_once_its_new_connection_is_ready() {
+    let mut table = Table::waiting(MatchSpec { start_timeout_s: 5, ..spec(2) });
+    table.seat_everyone();
+    table.vanish(1);
+    table.run(80);
+    table.sequencer.attach(table.now, Seat(1));
+    table.run(20);
+    assert_eq!(table.when(|event| matches!(event, Event::Joined { .. })), []);
+}
+
+#[test]
+fn a_seat_that_owes_inputs_and_plays_on_shuts_nobody_out() {
+    let mut table = prompt(MatchSpec { drop_after_s: 10, seat_bytes_per_s: 1024, ..spec(2) });
+    table.vanish(0);
+    table.run(130);
+    (1..=8).for_each(|seq| table.act(1, Action::Input { seq, payload: &[0; 1000] }));
+    table.say_outcome(1, b"1 won");
+    table.run(1);
+    table.join(1);
+    table.join(0);
+    table.run(2);
+    assert!(story(&table).contains(&Event::Joined { seat: Seat(0) }));
+}
+
+#[test]
 fn a_failover_shows_in_no_turn() {
     let mut table = prompt(MatchSpec { drop_after_s: 1, abandon_after_s: 1, ..spec(3) });
     table.run(100);
@@ -378,5 +423,27 @@ fn an_abandoned_match_ends_by_itself_but_later_after_a_failover() {
         table.run(8);
         assert!(table.room.is_ended());
         assert_eq!(table.room.status().end_reason, Some(EndReason::Abandoned));
+    }
+}
+
+#[test]
+fn an_early_outcome_is_saved_at_once_but_its_seat_is_done_only_when_it_says_so_again() {
+    for says_so_again in [true, false] {
+        let mut table = prompt(spec(2));
+        table.finish_with(0, b"0 won");
+        for _ in 0..2 {
+            table.sequencer.report_outcome(Seat(1), b"0 won", true);
+            table.run(10);
+            assert!(table.room.result().seats[1].outcome.is_some());
+            table.fail_over();
+            table.seat_everyone();
+        }
+        table.act(1, Action::Input { seq: 5000, payload: b"held back" });
+        if says_so_again {
+            table.say_outcome(1, b"0 won");
+        }
+        table.run(if says_so_again { 3 } else { 110 });
+        assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+        assert_eq!(table.inputs().len(), 1);
     }
 }

@@ -1,7 +1,7 @@
 //! Whether a host's store is its cell's archive, given what every host that answers has found.
 
 use super::roster::{History, Roster};
-use crate::store::FOLDERS;
+use crate::store::{FOLDERS, FOREIGN_FOLDER};
 use crate::{COPIES_NEEDED, Lookup};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ pub struct Whereabouts {
     pub(super) history: History,
     /// Whether another host's folder has been lost since this one's was last found to be copied.
     pub(super) may_have_last_copies: bool,
+    /// Whether a member's loss has been accepted. An order that was cut short may not have told the roster.
+    pub(super) is_beside_lost_host: bool,
     /// The roster that it has on its disk.
     pub(super) roster: Roster,
 }
@@ -48,6 +50,10 @@ impl Whereabouts {
             })
     }
 
+    pub(super) fn is_in_foreign_folder(&self) -> bool {
+        self.finds(FOLDERS, FOREIGN_FOLDER)
+    }
+
     fn finds(&self, place: &str, mark: &str) -> bool {
         self.place == place && matches!(&self.mark, Lookup::Found(found) if found == mark)
     }
@@ -60,8 +66,8 @@ pub enum Verdict {
     Unmarked,
     /// It is an empty folder, and is to be marked once the others have filled it.
     Unfilled,
-    /// The host has lost its folder with its data directory, and another host has lost its folder too.
-    /// It is filled, but not marked until an operator accepts what the two may have lost.
+    /// The host has lost its folder with its data directory, and may have had the last copy of an object.
+    /// It is filled, but not marked until an operator accepts what may have been lost.
     Wiped,
     /// It is an empty folder, and takes nothing until other hosts have recorded it.
     Unwitnessed,
@@ -91,6 +97,11 @@ pub fn judge(
     all: &[&Whereabouts],
     setting: &Setting,
 ) -> (Option<Record>, Verdict) {
+    if own.is_in_foreign_folder() {
+        let why =
+            "finds another cluster's archive in its folder, and needs an empty one or its own";
+        return (own.record.clone(), Verdict::Wrong(why.into()));
+    }
     let records = || all.iter().filter_map(|host| host.record.as_ref());
     let Some(record) = records().max_by_key(|record| record.moves) else {
         return choose(own, all, setting);
@@ -132,12 +143,12 @@ fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verd
         History::Unwitnessed => Verdict::Unwitnessed,
         History::Unsure | History::New(_) => Verdict::Unfilled,
         History::Used if was_right && !is_alone => {
-            Verdict::Wrong("finds its folder empty, and so does another host".into())
+            Verdict::Wrong("finds its folder empty, and so does another host (an earlier copy counts as empty)".into())
         }
-        History::Used if was_right && own.may_have_last_copies => {
-            Verdict::Wrong("finds its folder empty, and another host's has been lost".into())
+        History::Used if was_right && (own.may_have_last_copies || own.is_beside_lost_host) => {
+            Verdict::Wrong("finds its folder empty, and another host's has been lost (an earlier copy counts as empty)".into())
         }
-        History::Used if is_alone => Verdict::Unfilled,
+        History::Used if is_alone && !own.may_have_last_copies => Verdict::Unfilled,
         History::Used => Verdict::Wiped,
     }
 }
@@ -195,6 +206,7 @@ mod tests {
             episode: 0,
             history,
             may_have_last_copies: false,
+            is_beside_lost_host: false,
             roster,
         }
     }
