@@ -45,9 +45,10 @@ visited every state within those bounds, found no fork, and found a state in whi
 | `two-wiped`, `two-behind-their-markers`, `two-witnessed` | 2 disks that forget, 1 turn, 1 election | 68,005 for the first | 0.6 |
 | `damaged-beside-a-backup` | A lost last entry, an unnoticed backup, 1 election | 14,839 | 0.2 |
 | `twin-on-a-copy` | A twin on the same machine, 1 turn, 1 election | 9,160 | 0.1 |
-| `withdrawn-loss` | A host that was accepted as lost returns; 1 wipe, 1 turn, 1 election | 132,192 | 0.9 |
+| `withdrawn-loss` | A host that was accepted as lost returns; 1 wipe, 1 turn, 1 election | 162,090 | 1.2 |
 | `two-accepted-losses` | Two sides have gone on without each other; a power cut, 1 election | 5,935 | 0.1 |
 | `loss-on-a-fast-clock` | The same, and the first order is dated in the future | 4,239 | 0.1 |
+| `later-order-needs-no-era` | The later side is a majority that has forgotten nothing; a power cut, 1 election | 23,761 | 0.2 |
 | `early-return` | A host that was accepted as lost returns before the new era has a leader; 2 elections | 34,086 | 0.3 |
 | `early-return-of-other-voters` | Two such hosts, which are a majority of their own log's voters; 2 elections | 164,798 | 1.4 |
 | `two-old-disks` | Two former members on backups, 1 turn, 1 election | 371 | 0.1 |
@@ -101,6 +102,7 @@ panicked when it rebuilt a path. The walks are a weak net: with a rule taken out
 | An accepted loss supersedes the host's incarnation | `withdrawn-loss` |
 | An era is dated by its order | `two-accepted-losses` |
 | A rival log stops the group | `loss-on-a-fast-clock` |
+| An order that begins no era is written into the log | `later-order-needs-no-era` |
 | A log that differs from those of an era with no entries begins another | `early-return` |
 | It first waits, if that era is about to elect a leader among other voters | `early-return-of-other-voters` |
 | A dropped replica leaves a tombstone; a later tombstone outdates a log | `moved-and-forgotten` |

@@ -228,6 +228,7 @@ impl Group {
                     self.consensus.apply_change(at, change, cx);
                     Outcome::Nothing
                 }
+                Body::LossAccepted(_) => Outcome::Nothing,
                 Body::Command(command) if command.is_empty() => Outcome::Nothing,
                 Body::Command(command) => {
                     bytes += command.len();

@@ -20,6 +20,7 @@ use crate::leader::state::{Leader, Leading, Led, Maintenance, Retirement};
 use crate::leader::subscribers::Subscribers;
 use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
+use crate::raft::position::{date_of_era, era};
 use crate::schedule::cohorts::Load;
 use crate::schedule::pace::{Closings, Pace};
 use crate::wire::PeerMessage;
@@ -59,6 +60,7 @@ impl Leader {
             maintenance: Maintenance::new(cx),
             handover: None,
             serial: 0,
+            loss_logged: date_of_era(era(term)),
             live_rooms: 0,
             turns_per_s: 0,
             uploading: 0,
@@ -181,6 +183,7 @@ impl Leader {
 impl Leading<'_> {
     /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
+        self.log_accepted_loss();
         self.close_turns();
         self.tick_calls();
         self.tick_maintenance(uncompacted_bytes);

@@ -119,6 +119,8 @@ pub struct Recovery {
     approved: Position,
     /// The latest era that the last complete survey showed.
     latest_era: LatestEra,
+    /// The date of an order whose log prevails over that of a higher era, if the survey shows one.
+    prevailing_order: Option<u64>,
     /// The incarnations that answered the last complete survey.
     answered: Incarnations,
     step: Step,
@@ -186,6 +188,7 @@ impl Recovery {
             newcomer: None,
             approved: Position::default(),
             latest_era: LatestEra::default(),
+            prevailing_order: None,
             answered: Incarnations::default(),
             step: Step::asking(cx.now),
             waiting_for: BTreeSet::new(),
@@ -344,7 +347,9 @@ impl Recovery {
         let mut answers = answers.clone();
         let own = answer(self.group, self.log.as_ref(), self.repair.damage(), false, cx);
         answers.insert(cx.me(), own);
-        Some(Survey { me: cx.me(), answers })
+        let mut survey = Survey { me: cx.me(), answers };
+        self.prevailing_order = survey.set_aside_earlier_orders(cx.unix_s);
+        Some(survey)
     }
 
     /// Whether the survey is complete. If it is not, this asks the hosts that have yet to answer.
@@ -418,7 +423,8 @@ impl Recovery {
         // An era that only an earlier survey showed may belong to a rival, which this one does not reach.
         let highest = survey.highest_term();
         self.term = if era(self.term) > era(highest) { highest } else { self.term.max(highest) };
-        let (group, nonce, own) = (self.group, self.copy_nonce, self.log.as_ref());
+        let own = self.log.as_ref().filter(|_| survey.holdings().any(|(host, _)| host == cx.me()));
+        let (group, nonce) = (self.group, self.copy_nonce);
         match self.repair.judge(&Findings { group, nonce, survey, own }, cx) {
             Verdict::Proceed => return true,
             Verdict::ProceedAfterLoss(ordered_at) => {
@@ -567,6 +573,12 @@ impl Recovery {
         } else if !self.latest_era.admits(log.last()) {
             cov_mark::hit!(better_log_began_an_era_of_its_own);
             log.hard_state.term = new_era(log.hard_state.term, 0, cx.rng.u8(..));
+        }
+        if let Some(ordered_at) = self.prevailing_order
+            && log.hard_state.term < new_era(0, ordered_at, 0)
+        {
+            cov_mark::hit!(later_order_prevailed_over_a_higher_era);
+            log.hard_state.term = new_era(log.hard_state.term, ordered_at, cx.rng.u8(..));
         }
         log.hard_state.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();

@@ -46,6 +46,7 @@ pub enum Rule {
     AcceptedLossSupersedes,
     EraIsDatedByItsOrder,
     RivalLogStopsTheGroup,
+    OrderWithNoEraIsLogged,
     BetterLogBeginsAnEra,
     BetterLogAwaitsAnElection,
 }

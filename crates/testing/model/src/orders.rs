@@ -31,6 +31,16 @@ pub fn next_era(term: u8) -> u8 {
     (era(term) + 1) * TERMS_PER_ERA
 }
 
+/// The wall clock at the order of this date, which is that of the first era that it begins.
+pub fn unix_s_of(date: u8) -> u64 {
+    u64::from(date * ERAS_PER_DATE + 1) * ERA_S
+}
+
+/// The first term of that era.
+pub fn first_term_at(unix_s: u64) -> u8 {
+    (unix_s / ERA_S) as u8 * TERMS_PER_ERA
+}
+
 impl State {
     /// What a right clock shows, which is after every era that follows from the orders so far.
     pub fn unix_s(&self) -> u64 {
@@ -94,6 +104,15 @@ impl Spec {
         let mut next = self.accept_loss(state, id, peer)?;
         next.edit(id).disk.orders.date += 4;
         Some(next)
+    }
+
+    /// The entry that this leader must write before a turn, if its log does not show the last order.
+    pub(crate) fn order_to_log(&self, me: &Process) -> Option<Body> {
+        let Orders { verdicts, date } = me.disk.orders;
+        require(verdicts.contains(&Verdict::Lost) && self.keeps(Rule::OrderWithNoEraIsLogged))?;
+        require(me.disk.term < first_term_at(unix_s_of(date)))?;
+        let body = Body::LossAccepted(date);
+        me.disk.log.entries.iter().all(|entry| entry.body != body).then_some(body)
     }
 
     /// The first term of the era that this process would begin after `term`.

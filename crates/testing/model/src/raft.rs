@@ -80,6 +80,8 @@ impl Spec {
         require(proposal == Proposal::Turn || log.entries[log.commit..].iter().all(is_plain))?;
 
         let mut next = state.clone();
+        let order = self.order_to_log(me).filter(|_| proposal == Proposal::Turn);
+        next.edit(id).disk.log.entries.extend(order.map(|body| Entry { term, body }));
         let body = match proposal {
             Proposal::Turn => Body::Turn { author: id },
             Proposal::Invite(peer) => {

@@ -3,7 +3,7 @@
 //! A register learns only what the rules promise that it does. The server's also learns from every
 //! frame and from broadcasts, but those may be lost.
 
-use crate::orders::{era, model_term, next_era, real_term};
+use crate::orders::{era, first_term_at, model_term, next_era, real_term};
 use crate::state::{Disk, Id, Log, Process, Role, State, Tombstone, merge, node};
 use crate::{Rule, Spec, require};
 use ironfield_core_host::inspect::{self, Absence, Answer, Extent, Holding, Position, Survey};
@@ -122,7 +122,8 @@ impl Spec {
         require(source.disk.log.exists() && self.admits(me, source) && self.admits(source, me))?;
         require(source.host == me.host || answers[source.slot()].is_some())?;
         require(answers.iter().any(Option::is_some))?;
-        let survey = self.survey(me, answers);
+        let mut survey = self.survey(me, answers);
+        let prevailing_order = survey.set_aside_earlier_orders(state.unix_s());
         let best = survey.best()?;
         let is_lost = |host: &NodeId| me.disk.orders.is_lost(host.0 as usize);
         let absence =
@@ -154,6 +155,7 @@ impl Spec {
         {
             term = next_era(term);
         }
+        let term = term.max(prevailing_order.map_or(0, first_term_at));
         let mut next = state.clone();
         let me = next.edit(id);
         self.take_part(me, log.clone(), term);

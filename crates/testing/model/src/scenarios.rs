@@ -167,6 +167,15 @@ fn divided(first_order: fn(Id, Id) -> Step) -> Vec<Step> {
     [led(), first.concat(), turns, orders.to_vec(), survey(3, &[2]), elect(2, 3, &[3])].concat()
 }
 
+/// Host 0 has gone on without hosts 1 and 2, beside host 3. Then those two have gone on without them,
+/// and being a majority that has forgotten nothing, have begun no era. Now all reboot.
+fn outlasted() -> Vec<Step> {
+    let first = vec![Fault(0, Reboot), AcceptLoss(0, 1), AcceptLoss(0, 2), Force(0, 3)];
+    let second = vec![AcceptLoss(1, 3), AcceptLoss(1, 0)];
+    [led(), first, survey(3, &[0]), elect(0, 3, &[3]), second, elect(1, 2, &[2]), vec![PowerCut]]
+        .concat()
+}
+
 /// Hosts 1 and 2 have begun an era without the `lost` hosts, which return before it has a leader.
 fn new_era_without(lost: &[Id]) -> Vec<Step> {
     let orders = lost.iter().map(|&host| AcceptLoss(2, host));
@@ -237,6 +246,9 @@ pub fn small() -> Vec<Scenario> {
             .elections(1),
         meeting("two-accepted-losses", AcceptLoss),
         meeting("loss-on-a-fast-clock", AcceptLossEarly),
+        Scenario { roster: 4, ..new("later-order-needs-no-era", &[&outlasted()], &[0, 1, 2]) }
+            .one_survey_at_a_time()
+            .allow(1, &[Campaign(1)]),
         new("early-return", &[ahead, &[wiped(1)], &new_era_without(&[0])], &[0, 1, 2])
             .alone()
             .one_survey_at_a_time()

@@ -1,6 +1,6 @@
 //! The state of one group in a cell: its processes, their disks, and what has been committed.
 
-use crate::orders::{Orders, era, real_term};
+use crate::orders::{Orders, era, real_term, unix_s_of};
 use ironfield_core_host::inspect::{self, Change, Lineage, Members, Position};
 use ironfield_protocol::NodeId;
 use std::sync::Arc;
@@ -47,6 +47,8 @@ pub enum Body {
     Turn {
         author: Id,
     },
+    /// The date of an accepted loss.
+    LossAccepted(u8),
     AddLearner(Id, Incarnation),
     Promote(Id, Register),
     Remove(Id),
@@ -77,6 +79,11 @@ impl Log {
         let mut lineage = Lineage::default();
         for index in 1..=self.entries.len() {
             lineage.extend(self.position(index), index <= self.commit);
+            if let (Body::LossAccepted(date), true) =
+                (self.entries[index - 1].body, index <= self.commit)
+            {
+                lineage.note_order(unix_s_of(date));
+            }
         }
         lineage
     }
@@ -109,7 +116,7 @@ impl Log {
                 Body::Remove(host) if index <= self.commit => {
                     members.apply(at, &Change::Remove(node(host)));
                 }
-                Body::Remove(_) | Body::Turn { .. } => {}
+                Body::Remove(_) | Body::Turn { .. } | Body::LossAccepted(_) => {}
             }
         }
         members

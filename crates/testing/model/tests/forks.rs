@@ -32,6 +32,7 @@ fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
         AcceptedLossSupersedes => "withdrawn-loss",
         EraIsDatedByItsOrder => "two-accepted-losses",
         RivalLogStopsTheGroup => "loss-on-a-fast-clock",
+        OrderWithNoEraIsLogged => "later-order-needs-no-era",
         BetterLogBeginsAnEra => "early-return",
         BetterLogAwaitsAnElection => "early-return-of-other-voters",
         DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",

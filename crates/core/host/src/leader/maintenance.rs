@@ -53,6 +53,15 @@ impl Leading<'_> {
         }
     }
 
+    /// Logs the date of an accepted loss that has begun no era. The lost hosts may have gone on after an
+    /// earlier order, and their era would otherwise replace the turns that follow this one.
+    pub(super) fn log_accepted_loss(&mut self) {
+        let unix_s = self.cx.cell.register.decisions.last_loss_unix_s();
+        if unix_s > self.leader.loss_logged && self.consensus.propose_loss(unix_s) {
+            self.leader.loss_logged = unix_s;
+        }
+    }
+
     fn compact_if_due(&mut self, uncompacted_bytes: usize) {
         let (maintenance, now) = (&mut self.leader.maintenance, self.cx.now);
         let due = now >= maintenance.next_compact || uncompacted_bytes >= COMPACT_BYTES;

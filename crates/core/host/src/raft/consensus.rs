@@ -180,7 +180,7 @@ impl Consensus {
         if let Some(backlog) = &mut self.backlog {
             let size = |entry: &Entry| match &entry.body {
                 Body::Command(command) => size_of::<Entry>() + command.len(),
-                Body::Members(_) => size_of::<Entry>(),
+                Body::Members(_) | Body::LossAccepted(_) => size_of::<Entry>(),
             };
             *backlog += message.entries.iter().map(size).sum::<usize>();
         }
@@ -446,6 +446,11 @@ impl Consensus {
         self.node.propose(Vec::new(), cx.formats.in_use.tagged(command)).ok()?;
         self.last_sent = cx.now;
         Some(self.node.raft.raft_log.last_index())
+    }
+
+    /// Appends the time at which a loss was accepted. Returns whether it could.
+    pub fn propose_loss(&mut self, unix_s: u64) -> bool {
+        self.can_propose() && self.node.propose(unix_s.to_le_bytes().into(), Vec::new()).is_ok()
     }
 
     pub fn can_propose(&self) -> bool {

@@ -19,6 +19,8 @@ pub struct Lineage {
     eras: Vec<u64>,
     /// The latest era in which it is known to have a committed entry.
     committed: u64,
+    /// The date of the latest accepted loss that it has committed with no new era.
+    ordered_at: u64,
     /// The era of its checkpoint, and when that was proposed by the leader's wall clock.
     checkpoint: (u64, u64),
     /// Set for good once its dates have gone backwards, or it has gone on after a dispute. Later dates
@@ -45,9 +47,18 @@ impl Lineage {
         }
     }
 
+    pub fn note_order(&mut self, unix_s: u64) {
+        self.ordered_at = self.ordered_at.max(unix_s);
+    }
+
+    /// The date of the last order that this log has followed.
+    pub fn last_order(&self) -> u64 {
+        self.ordered_at.max(date_of_era(self.newest()))
+    }
+
     /// The lineage of a checkpoint that was proposed at this time, and ends this log.
     pub fn checkpointed(self, unix_s: u64) -> Lineage {
-        let latest = self.checkpoint.1.max(date_of_era(self.newest()));
+        let latest = self.checkpoint.1.max(self.last_order());
         let is_misdated = self.is_misdated || self.is_disputed || is_well_before(unix_s, latest);
         Lineage { checkpoint: (self.newest(), unix_s), is_misdated, is_disputed: false, ..self }
     }
@@ -67,10 +78,24 @@ impl Lineage {
     /// the dates of either cannot be right.
     pub fn is_rival_of(&self, higher: &Lineage, now_unix_s: u64) -> bool {
         let (ordered_at, (era, in_use_at)) = (date_of_era(higher.newest()), self.checkpoint);
-        higher.has_bypassed(self.committed)
-            && ([self, higher].iter().any(|it| it.is_disputed || it.is_misdated)
-                || is_well_before(now_unix_s, ordered_at)
-                || higher.has_bypassed(era) && in_use_at > ordered_at)
+        self.has_a_later_order_than(higher)
+            || higher.has_bypassed(self.committed)
+                && ([self, higher].iter().any(|it| it.is_disputed || it.is_misdated)
+                    || is_well_before(now_unix_s, ordered_at)
+                    || higher.has_bypassed(era) && in_use_at > ordered_at)
+    }
+
+    /// Whether this log replaces that of a higher era, because its order came later and the clocks give no
+    /// sign of being wrong.
+    pub fn prevails_over(&self, higher: &Lineage, now_unix_s: u64) -> bool {
+        self.has_a_later_order_than(higher)
+            && [self, higher].iter().all(|it| !it.is_disputed && !it.is_misdated)
+            && !is_well_before(now_unix_s, self.ordered_at)
+            && higher.checkpoint.1 <= self.ordered_at
+    }
+
+    fn has_a_later_order_than(&self, higher: &Lineage) -> bool {
+        higher.newest() > self.newest() && is_well_before(higher.last_order(), self.ordered_at)
     }
 }
 

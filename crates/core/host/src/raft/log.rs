@@ -34,6 +34,8 @@ pub enum Body {
     /// its term.
     Command(Bytes),
     Members(Change),
+    /// An operator accepted a loss at this time of the wall clock, and the group needed no new era for it.
+    LossAccepted(u64),
 }
 
 /// The group's state just after a `Compact`, when every turn so far is in a segment.
@@ -166,9 +168,12 @@ impl Log {
 
     pub fn lineage_up_to(&self, index: u64) -> Lineage {
         let mut lineage = self.checkpoint.lineage.clone();
-        let positions = self.after(self.checkpoint.at.index).map(|entry| entry.at);
-        for at in positions.take_while(|at| at.index <= index) {
-            lineage.extend(at, at.index <= self.hard_state.commit);
+        for entry in self.after(self.checkpoint.at.index).take_while(|it| it.at.index <= index) {
+            let is_committed = entry.at.index <= self.hard_state.commit;
+            lineage.extend(entry.at, is_committed);
+            if let (Body::LossAccepted(unix_s), true) = (&entry.body, is_committed) {
+                lineage.note_order(*unix_s);
+            }
         }
         lineage
     }
@@ -181,7 +186,7 @@ impl Log {
             match &entry.body {
                 Body::Members(Change::Remove(_)) if entry.at.index > self.hard_state.commit => {}
                 Body::Members(change) => members.apply(entry.at, change),
-                Body::Command(_) => {}
+                Body::Command(_) | Body::LossAccepted(_) => {}
             }
         }
         members
@@ -189,13 +194,17 @@ impl Log {
 }
 
 impl Entry {
-    /// Converts an entry of the `raft` crate. A change of members is carried in that entry's
+    /// Converts an entry of the `raft` crate. Whatever is no command is carried in that entry's
     /// context, in our own encoding.
     pub fn from_raft(entry: &eraftpb::Entry) -> Entry {
         let body = match entry.entry_type {
             EntryType::EntryConfChange => {
                 let change = Format::FIRST.read_tagged(&entry.context).map(|(_, change)| change);
                 Body::Members(change.expect("this process encoded it"))
+            }
+            _ if !entry.context.is_empty() => {
+                let unix_s = entry.context[..].try_into().expect("this process encoded it");
+                Body::LossAccepted(u64::from_le_bytes(unix_s))
             }
             _ => Body::Command(entry.data.clone()),
         };
@@ -207,6 +216,7 @@ impl Entry {
         let mut entry = eraftpb::Entry { term, index, ..Default::default() };
         match &self.body {
             Body::Command(command) => entry.data = command.clone(),
+            Body::LossAccepted(unix_s) => entry.context = unix_s.to_le_bytes().to_vec().into(),
             Body::Members(change) => {
                 entry.entry_type = EntryType::EntryConfChange;
                 entry.context = Format::FIRST.tagged(change).into();

@@ -28,6 +28,16 @@ impl LatestEra {
 }
 
 impl Survey {
+    /// Leaves out the logs of higher eras that give way to a log with a later order. If there were any,
+    /// returns the date of that order, by which a new era must outrank them.
+    pub fn set_aside_earlier_orders(&mut self, now_unix_s: u64) -> Option<u64> {
+        let lineages = self.holdings().map(|(_, held)| &held.lineage);
+        let latest = lineages.max_by_key(|lineage| lineage.last_order())?.clone();
+        let gives_way = |held: &mut Holding| latest.prevails_over(&held.lineage, now_unix_s);
+        let set_aside = self.answers.values_mut().filter_map(|it| it.holding.take_if(gives_way));
+        (set_aside.count() > 0).then(|| latest.last_order())
+    }
+
     pub fn latest_era(&self) -> LatestEra {
         let mut ends = self.in_latest_era().map(|(_, held)| held.last);
         let end = ends.next().filter(|&first| ends.all(|end| end == first));

@@ -307,6 +307,41 @@ fn a_host_that_remembers_an_abandoned_era_plays_on_in_a_lower_one() {
     assert!((0..5000).all(|_| view(&mut cell, fifth, id).unwrap().leader.is_some()));
 }
 
+/// The later side is a majority of the old voters and has forgotten nothing, so it plays before its order.
+#[test]
+fn the_later_order_prevails_though_its_side_could_play_on_without_it() {
+    for (is_restarted, replaces_first) in [(false, false), (true, false), (false, true)] {
+        let mut cell = Cell::new(5);
+        cell.unix_s = NOW_S;
+        let (id, [a, b, c]) = cell.play();
+        cell.stop_watching();
+        let spares: Vec<_> = (1..=5).map(NodeId).filter(|it| ![a, b, c].contains(it)).collect();
+        let (earlier, later) = ([a, spares[0]], [b, c, spares[1]]);
+        let frozen = later.map(|host| (host, cell.set_aside(host)));
+        cell.run_ms(1000);
+        later.into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+        cell.run_ms(5000);
+        assert_eq!(cell.raft_leaders(id).len(), 1);
+
+        earlier.into_iter().for_each(|host| cell.stop(host));
+        for (host, process) in frozen {
+            cell.wake(host, process);
+            if is_restarted {
+                cell.restart(host);
+            }
+        }
+        cell.run_ms(if replaces_first { 40_000 } else { 2000 });
+        assert_eq!(cell.possible_members(b, id).contains(&a), !replaces_first);
+        earlier.into_iter().for_each(|host| drop(cell.call(b, Call::AcceptLoss(host)).unwrap()));
+        cell.run_ms(5000);
+        let before = cell.disks[&b].clone();
+        earlier.into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(15_000);
+        let [leader] = cell.raft_leaders(id)[..] else { panic!("the group has no single leader") };
+        assert!(has_all(&cell.disks[&leader], &before), "turns are lost");
+    }
+}
+
 /// Each order supersedes the hosts that it names, so each side drops what the other says.
 #[test]
 fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {

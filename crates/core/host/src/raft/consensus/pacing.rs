@@ -40,7 +40,7 @@ impl Consensus {
         }
         let bytes = append.entries.iter().map(|entry| match &entry.body {
             Body::Command(command) => command.len(),
-            Body::Members(_) => 0,
+            Body::Members(_) | Body::LossAccepted(_) => 0,
         });
         cx.catch_up.entry(follower).or_default().charge(cx.now, bytes.sum());
     }
