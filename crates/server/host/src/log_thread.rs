@@ -18,6 +18,9 @@ use std::time::{Duration, Instant};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+/// How often the thread makes sure that the log's files are still there.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
 /// A request from the replica thread to the log thread.
 pub enum Order {
     /// Save the next batch. Batches come in the order of their numbers, starting from 1.
@@ -52,6 +55,7 @@ struct LogThread {
     /// The marker of the last of them.
     unsaved_marker: Option<Marker>,
     trim: Option<BatchNumber>,
+    next_look: Instant,
     mailbox: Mailbox,
     alarm: Alarm,
     fsync_seconds: metrics::Histogram,
@@ -82,6 +86,7 @@ pub fn spawn(
         summary: Vec::new(),
         unsaved_marker: None,
         trim: None,
+        next_look: Instant::now() + LOOK_EVERY,
         alarm: Alarm::new(DiskError::Log, mailbox.clone()),
         mailbox,
         fsync_seconds: metrics::histogram!("ironfield_fsync_seconds"),
@@ -95,8 +100,12 @@ impl LogThread {
     fn run(mut self, sync_batch: Duration) {
         crate::priority::hasten();
         let mut not_before = Instant::now();
-        while let Ok(order) = self.orders.recv() {
-            self.take(order);
+        loop {
+            match self.orders.recv_timeout(LOOK_EVERY) {
+                Ok(order) => self.take(order),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
             thread::sleep(not_before.saturating_duration_since(Instant::now()));
             not_before = Instant::now() + sync_batch;
             while let Ok(order) = self.orders.try_recv() {
@@ -133,6 +142,10 @@ impl LogThread {
     }
 
     fn save(&mut self) -> io::Result<()> {
+        if Instant::now() >= self.next_look {
+            self.wal.check_files()?;
+            self.next_look = Instant::now() + LOOK_EVERY;
+        }
         if let Some(format) = self.unsaved_format {
             self.dir.save_format(format)?;
             self.unsaved_format = None;
@@ -214,5 +227,22 @@ mod tests {
         });
         assert!(read.is_ok());
         assert_eq!(saved, [0, 1]);
+    }
+
+    #[test]
+    fn a_log_whose_files_are_gone_counts_as_failing_until_they_are_back() {
+        let root = tempfile::tempdir().unwrap();
+        let dir = Arc::new(DataDir::open(root.path(), NodeId(1), Disk::default()).unwrap());
+        let mut wal = dir.recover().unwrap().replay(|_| {}).unwrap();
+        wal.append(&[[0]]).unwrap();
+        let (mailbox, inbox) = crate::mailbox::for_test();
+        let (_orders, _thread) = spawn(wal, None, dir, Duration::ZERO, mailbox).unwrap();
+
+        let (log, away) = (root.path().join("wal"), root.path().join("away"));
+        for (from, to, is_failing) in [(&log, &away, true), (&away, &log, false)] {
+            std::fs::rename(from, to).unwrap();
+            let message = inbox.recv_timeout(Duration::from_secs(30));
+            assert!(matches!(message, Ok(Message::Disk(DiskError::Log, it)) if it == is_failing));
+        }
     }
 }

@@ -210,6 +210,15 @@ impl DiskFile {
         Ok(self.file.metadata()?.len())
     }
 
+    /// Whether `path` still names this file.
+    pub(crate) fn is_at(&self, path: &Path) -> io::Result<bool> {
+        let own = self.file.metadata()?;
+        match fs::metadata(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            named => named.map(|it| (it.dev(), it.ino()) == (own.dev(), own.ino())),
+        }
+    }
+
     pub(crate) fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.disk.check_space()?;
         let powered = self.disk.powered()?;

@@ -150,6 +150,21 @@ impl Wal {
         Ok(Tail { size: file.size()?, file, salt: name.salt, len: 0 })
     }
 
+    /// Fails if a file with saved batches has been deleted, or the one being written has been replaced.
+    /// Writes and syncs would go on succeeding, and the next start would find none of them.
+    pub fn check_files(&self) -> io::Result<()> {
+        let in_use = self.files.iter().skip(self.spares).filter(|name| name.first < self.next);
+        for name in in_use {
+            let path = name.path(&self.dir);
+            let tail = self.tail.as_ref().filter(|tail| tail.salt == name.salt);
+            if !tail.map_or_else(|| path.try_exists(), |tail| tail.file.is_at(&path))? {
+                let path = path.display();
+                return Err(io::Error::other(format!("{path} is gone; restart this host")));
+            }
+        }
+        Ok(())
+    }
+
     /// Discards the batches below `before`. Only whole files are discarded, so some of those
     /// batches may still be read at the next start.
     pub fn trim(&mut self, before: u64) -> io::Result<()> {
