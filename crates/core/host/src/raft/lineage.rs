@@ -35,8 +35,8 @@ impl Lineage {
     pub fn extend(&mut self, at: Position, is_committed: bool) {
         let era = era(at.term);
         if era > self.newest() {
-            // An era with the date of the last one follows from the same order.
-            if date_of_era(era) > date_of_era(self.newest()) + 1 {
+            // An era with the date of the last order follows from that order, however late it begins.
+            if date_of_era(era) > self.last_order() + 1 {
                 self.is_misdated |= is_well_before(date_of_era(era), self.checkpoint.1);
             }
             self.eras.push(era);

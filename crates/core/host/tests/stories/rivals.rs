@@ -333,12 +333,14 @@ fn the_later_order_prevails_though_its_side_could_play_on_without_it() {
         cell.run_ms(if replaces_first { 40_000 } else { 2000 });
         assert_eq!(cell.possible_members(b, id).contains(&a), !replaces_first);
         earlier.into_iter().for_each(|host| drop(cell.call(b, Call::AcceptLoss(host)).unwrap()));
-        cell.run_ms(5000);
+        cell.run_ms(10_000);
         let before = cell.disks[&b].clone();
         earlier.into_iter().for_each(|host| cell.start(host));
         cell.run_ms(15_000);
         let [leader] = cell.raft_leaders(id)[..] else { panic!("the group has no single leader") };
         assert!(has_all(&cell.disks[&leader], &before), "turns are lost");
+        let views: Vec<_> = (1..=5).flat_map(|host| view(&mut cell, NodeId(host), id)).collect();
+        assert!(views.iter().all(|view| view.leader.is_some()), "{views:?}");
     }
 }
 
