@@ -38,4 +38,4 @@ The model has `early-return` and `early-return-of-other-voters`, which fork with
 ## Cost
 
 An answer to a survey says whether its replica is running, which changes its layout. A replica that was cut off between beginning an era and following its
-peers into theirs vouches for nothing until it has followed, so its group may meanwhile wait for one more host.
+peers into theirs vouches for nothing until it has followed, so its group may meanwhile wait for one more host. If another of its disks is wiped just then, it stops for `accept-damage`.

@@ -5,8 +5,8 @@
 Raft is proven for disks that forget nothing, and for one process to each member. We promise more, and an independent review forked
 matches in three ways that the simulator's seeds had missed. So [`crates/testing/model`](../crates/testing/model) describes one group
 in a cell of six hosts, and Stateright tries every order of its steps. A *fork* is two different entries committed at one index, or a
-leader that lacks an entry which was committed by its term. A replica that has begun another era after an accepted loss, and has no entry of it yet, is
-not held to the entries of other eras, since its log ranks below them.
+leader that lacks an entry which was committed by its term. A replica that has begun another era after an accepted loss, and has no entry of it yet, may
+still hold entries that the order gave up, since its log ranks below that of any era which has replaced them.
 
 We chose Stateright over TLA+ because the model can call the server's own `Survey` and `Members`, so those cannot drift from it, and
 because it runs in `cargo test`. A rule is taken out on the model's side, by changing what the survey is told or what is done with its

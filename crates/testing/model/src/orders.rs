@@ -85,7 +85,8 @@ impl Spec {
         let (lost, mut next) = (state.get(peer)?.slot(), state.clone());
         next.date += 1;
         let held = state.committed.iter().zip(&state.get(id)?.disk.log.entries);
-        next.committed.truncate(held.take_while(|(it, entry)| it.entry == **entry).count());
+        let kept = held.take_while(|(it, entry)| it.entry == **entry).count();
+        next.given_up.extend((kept..).zip(next.committed.drain(kept..).map(|it| it.entry)));
         next.edit(peer).is_written_off = true;
 
         let date = next.date;

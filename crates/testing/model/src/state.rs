@@ -245,6 +245,8 @@ pub struct State {
     pub draws: [i8; HOSTS],
     /// An accepted loss takes out what the survivor lacks.
     pub committed: Vec<Committed>,
+    /// What has been taken out, each entry with its place in the log.
+    pub given_up: Vec<(usize, Entry)>,
     /// How many losses have been accepted, which stands for the wall clock.
     pub date: u8,
     /// How often each of the scenario's allowances has been used.
@@ -273,6 +275,7 @@ impl State {
             backups: Default::default(),
             draws: [0; HOSTS],
             committed: vec![Committed { entry: founding, in_term: 1 }],
+            given_up: Vec::new(),
             date: 0,
             spent: [0; 8],
             has_committed_since_a_fault: false,
@@ -295,10 +298,13 @@ impl State {
             self.committed.iter().enumerate().any(|(index, committed)| {
                 let must_hold = index < disk.log.commit || leads && committed.in_term <= disk.term;
                 // A replica that has begun another era, and has no entry of it, cannot be elected beside
-                // a log with this entry. It will give way.
+                // a log with this entry. It will give way, and may meanwhile hold what an order gave up.
                 let (own, theirs) = (era(disk.term), era(committed.in_term));
                 let last = disk.log.entries.last().map_or(0, |entry| era(entry.term));
-                let is_outranked = own != theirs && last < own.min(theirs);
+                let is_given_up = |&entry: &Entry| self.given_up.contains(&(index, entry));
+                let is_outranked = own != theirs
+                    && last < own.min(theirs)
+                    && disk.log.entries.get(index).is_some_and(is_given_up);
                 must_hold && !is_outranked && disk.log.entries.get(index) != Some(&committed.entry)
             })
         })

@@ -9,6 +9,7 @@ use crate::census::Census;
 use crate::disk::Damage;
 use crate::event_queue::ms;
 use crate::fault::{DRAIN_TIME, Fault, Planned, Target, Undo};
+use crate::losses::Harm;
 use crate::machine::{Machine, machine_of, node};
 use crate::net::MachineState;
 use crate::scenario::{FaultMode, Scenario};
@@ -153,6 +154,10 @@ impl Sim<'_> {
             && !Census::take(hosts).is_founded()
         {
             self.world.oracle.tally.add(tally::CALLS_FOR_INIT, 1);
+            // A cell whose working disks have all been erased asks for the order just as a new one does.
+            self.world.operator.losses.are_keys_given_up |= self.world.scenario.harm
+                == Harm::Anything
+                && self.world.oracle.has_seen_a_key_group();
             self.call_as_operator(at, Call::Init);
             // A founder whose disk is full holds the others up until it is stopped.
             if self.machines[0].lasting_fault == Some(Fault::DiskFull) {

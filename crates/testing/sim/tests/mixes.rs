@@ -81,3 +81,8 @@ fn no_second_disk_forgets_beside_one_that_is_blank_or_has_yet_to_be_heard() {
     play("damage,gray", [41_056_546]);
     run(&Scenario::with_officials(41_012_254)).unwrap();
 }
+
+#[test]
+fn keys_are_given_up_by_an_init_that_comes_during_the_faults() {
+    play("restarts,forget,losses", [340_010_875, 340_011_218]);
+}
