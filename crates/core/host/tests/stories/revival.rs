@@ -68,3 +68,23 @@ fn an_accepted_loss_revives_no_archived_match_by_an_old_log_a_new_leader_or_a_la
     assert_eq!(answers(&mut cell, left, create(forgotten)), [Err(Refusal::Archived)]);
     assert!(matches!(answers(&mut cell, left, create(never_made))[..], [Ok(_)]));
 }
+
+/// A key ages only while the key group runs, so it can outlast the record of its released match.
+#[test]
+fn a_create_that_is_retried_after_its_group_has_forgotten_the_match_does_not_make_it_again() {
+    let mut cell = Cell::configured(3, |config| {
+        (config.compact_every, config.disband_after) = (crate::ms(60_000), crate::ms(86_400_000));
+    });
+    let (id, [leader, ..]) = cell.play();
+    let never_made = allocate(&mut cell);
+    cell.call(leader, Call::End(id)).unwrap();
+    cell.idle_s(7500);
+    assert_eq!(cell.archived, [id].into());
+    let mut retry = |id| {
+        _ = cell.call(leader, create(id));
+        cell.run_ms(100);
+        cell.call(leader, create(id))
+    };
+    assert_eq!(retry(id), Err(Refusal::Archived));
+    assert!(retry(never_made).is_ok());
+}
