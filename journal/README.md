@@ -242,8 +242,10 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A silent bucket held up a replay that its replicas had](bug-a-silent-bucket-held-up-a-replay.md) | fixed | a tester |
 | [A slow link between servers carried turns, but could never be made again](bug-a-slow-link-was-never-made-again.md) | fixed | D7 |
 | [A thief kept a seat after every key was retired and the seat was reissued](bug-a-forged-ticket-outlasted-its-key.md) | fixed | G1 |
+| [A very late retry could create an archived match again](bug-a-late-retry-created-a-match-again.md) | fixed | a tester |
 | [A visible page never freed a match that it had closed](bug-page-keeps-closed-matches.md) | fixed | C8 |
 | [A withdrawn `accept-loss` was acted on again](bug-withdrawn-loss-was-acted-on.md) | fixed | R2 |
+| [A write-ahead log that was deleted under a running host was never noticed](bug-a-vanished-log-was-never-noticed.md) | fixed | a tester |
 | [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
 | [After a failover, an outcome overtook its seat's inputs](bug-an-outcome-overtook-inputs-after-a-failover.md) | fixed | a tester |
 | [After a move into one folder, nobody missed that folder](bug-the-only-folder-of-a-move-was-not-missed.md) | fixed | a tester |
@@ -319,6 +321,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The TypeScript SDK took an outcome that it could never send](bug-typescript-took-an-outcome-too-late.md) | fixed | C10 |
 | [The TypeScript SDK uploaded blocks that the reference LZ4 library refuses](bug-typescript-uploaded-invalid-lz4.md) | fixed | C9 |
 | [The archive could not tell a wiped host from a new one](bug-a-wiped-host-passes-for-a-new-one.md) | fixed | S10, S18 |
+| [The earlier of two orders prevailed if the later side needed no new era](bug-an-order-that-began-no-era-gave-way.md) | fixed | a tester |
 | [The feed said that it had caught up while the holders of its newest results were down](bug-the-feed-said-caught-up-too-soon.md) | fixed | S18 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
 | [The loss of a batch that the bucket still listed could not be accepted](bug-a-listed-batch-could-not-be-given-up.md) | fixed | S8 |
