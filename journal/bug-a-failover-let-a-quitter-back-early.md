@@ -13,14 +13,15 @@ Only the old leader knew that the seat could not join for a second. A stall used
 
 ## Fix
 
-The delay is 3 s, and is counted in turns from one that the room has saved. The end of a pause ends it too, since the rival has had time by then.
+The delay is 3 s, and is counted in turns from one that the room has saved. An official's pause ends it, since that may be for the absent seat's sake.
 
 Our first fix had a leader begin a timer again after each failover or stall. The second tester showed that repeated stalls then kept an honest seat out for good.
+Our second let any pause end the delay, and a third tester got back in by seconding the rival's request for one.
 
 ## Test
 
 `neither_a_failover_nor_a_stall_lets_a_dropped_seat_in_ahead_of_its_rivals_answer`,
-`a_dropped_seat_waits_out_its_rivals_failover_and_no_more_however_often_the_leader_stalls`.
+`a_dropped_seat_waits_out_its_rivals_failover_and_no_more_however_often_the_leader_stalls`, `a_quitter_does_not_get_back_in_by_seconding_a_pause`.
 
 ## Cost
 

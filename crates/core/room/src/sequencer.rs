@@ -128,7 +128,7 @@ impl Sequencer {
             return 0;
         }
         self.detach(now, seat);
-        self.lifecycle.attach(seat);
+        self.lifecycle.attach(seat, &self.record.state);
         self.uploads.attach(seat);
         self.detector.attach(seat);
         self.reports_received[seat.index()] = 0;

@@ -83,7 +83,7 @@ pub(crate) struct MatchState {
     pub policy: Policy,
     pub officials: Officials,
     pub results: Results,
-    /// The turn that last dropped each seat or started without it, unless a pause has ended since.
+    /// The turn that last dropped each seat or started without it, unless an official has paused since.
     pub absent_at: [Option<TurnNumber>; SEATS],
 }
 
@@ -134,7 +134,10 @@ impl MatchState {
             }
             Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
             Note::Reported(ReportEntry::Flagged { .. }) | Note::Uncompared(_) => {}
-            Note::League(note) => self.league_note(note),
+            Note::League(note) => {
+                self.league_note(note);
+                self.await_the_absent_if_ordered();
+            }
             Note::FirstSeq(seat, seq) => {
                 if let Some(first) = self.first_seq.get_mut(seat.index()) {
                     *first = Some(seq);
@@ -237,14 +240,24 @@ impl MatchState {
             }
             Event::Lagging { seats } => self.lagging = seats,
             Event::PauseAsked { seats } => self.pause_asked = seats,
-            Event::Paused => (self.phase, self.pause_asked) = (Phase::Paused, SeatSet::EMPTY),
-            Event::Resumed => (self.phase, self.absent_at) = (Phase::Playing, [None; SEATS]),
+            Event::Paused => {
+                (self.phase, self.pause_asked) = (Phase::Paused, SeatSet::EMPTY);
+                self.await_the_absent_if_ordered();
+            }
+            Event::Resumed => self.phase = Phase::Playing,
             Event::SnapshotDue => self.snapshot_due = true,
             Event::Diverged(ref flag) => self.snapshot_votes.withdrawals.flagged(flag),
             Event::Ending { reason } => {
                 (self.phase, self.ending) = (Phase::Ending, Some((self.turns, reason)));
             }
             Event::Ended { .. } => self.phase = Phase::Ended,
+        }
+    }
+
+    /// An official who pauses the match may be waiting for an absent seat, which can then join at once.
+    fn await_the_absent_if_ordered(&mut self) {
+        if self.officials.has_paused() {
+            self.absent_at = [None; SEATS];
         }
     }
 

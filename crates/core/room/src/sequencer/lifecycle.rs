@@ -121,7 +121,11 @@ impl Lifecycle {
         self.goodbyes.forget(seat);
     }
 
-    pub fn attach(&mut self, seat: Seat) {
+    pub fn attach(&mut self, seat: Seat, state: &MatchState) {
+        // Its game may have restarted, with everything still to load.
+        if state.phase != Phase::Waiting && !state.playing.contains(seat) {
+            self.attendance.ready.remove(seat);
+        }
         self.attached.insert(seat);
         self.attendance_mut().seen.insert(seat);
         self.attendance_mut().connected.insert(seat);
@@ -288,7 +292,7 @@ impl Lifecycle {
     /// Whether the seats in play are ending the match. They chose that without the others, so
     /// a seat that comes back at the same moment is too late.
     fn is_closing(&self, state: &MatchState) -> bool {
-        state.phase == Phase::Playing
+        matches!(state.phase, Phase::Playing | Phase::Paused)
             && !state.officials.has_paused()
             && !state.playing.is_empty()
             && (self.out(state) - state.officials.removed).covers(state.playing)
@@ -352,7 +356,6 @@ impl Lifecycle {
                 present = expected & self.attendance.ready;
             }
             record.event(Event::Started { present });
-            self.attendance.ready = present;
             self.abandoned_from = self.abandoned_from.max(now);
         }
         starts
@@ -447,8 +450,6 @@ impl Lifecycle {
                 false => self.next_review = now,
             }
         }
-        // Its game may come back with everything still to load.
-        self.attendance.ready = self.attendance.ready - (gone & playing);
         (gone & playing).iter().for_each(|seat| record.event(Event::Dropped { seat }));
         leaving.iter().for_each(|seat| record.event(Event::Left { seat }));
     }

@@ -98,18 +98,47 @@ fn neither_a_failover_nor_a_stall_lets_a_dropped_seat_in_ahead_of_its_rivals_ans
 
 #[test]
 fn a_dropped_seat_waits_out_its_rivals_failover_and_no_more_however_often_the_leader_stalls() {
-    let mut table = prompt(MatchSpec { drop_after_s: 10, ..spec(2) });
-    table.vanish(1);
-    while table.room.status().seats[1].presence != Presence::Dropped {
-        table.run(1);
-    }
+    let mut table = back_after_a_drop();
     let dropped = table.room.turns() - 1;
-    table.join(1);
     for _ in 0..10 {
         table.run(8);
         table.stall(2);
     }
     assert_eq!(table.when(|event| matches!(event, Event::Joined { .. })), [dropped + 31]);
+}
+
+/// A duel whose seat 1 has just been dropped, and is back.
+fn back_after_a_drop() -> Table {
+    let mut table = prompt(MatchSpec { drop_after_s: 10, ..spec(2) });
+    table.vanish(1);
+    while table.room.status().seats[1].presence != Presence::Dropped {
+        table.run(1);
+    }
+    table.join(1);
+    table
+}
+
+#[test]
+fn a_quitter_does_not_get_back_in_by_seconding_a_pause() {
+    for answer in [Action::Leave, Action::Finish, Action::WantPause(false)] {
+        let mut table = back_after_a_drop();
+        (0..2).for_each(|seat| table.act(seat, Action::WantPause(true)));
+        table.run(5);
+        assert_eq!(table.room.phase(), Phase::Paused);
+        table.act(1, Action::WantPause(false));
+        table.act(0, answer);
+        table.run(5);
+        assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_seat_that_crashes_again_before_it_has_joined_must_be_ready_again() {
+    let mut table = back_after_a_drop();
+    table.run(5);
+    table.sequencer.attach(table.now, Seat(1));
+    table.run(50);
+    assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }));
 }
 
 #[test]
