@@ -175,23 +175,34 @@ impl Folder {
         Ok(names)
     }
 
-    /// The clusters that have marked the folder for this cell, and whether one of them is another.
-    fn marks(&self) -> io::Result<(Vec<String>, bool)> {
-        let mut marks = self.entries(&layout::marks_path(self.cell))?;
-        marks.retain(|name| name.bytes().all(|it| it.is_ascii_hexdigit()));
+    /// Whether the folder is marked for this cell, and whether it is another cluster's. That cluster's other
+    /// cells matter too, since they may have inherited one with this number.
+    fn marks(&self) -> io::Result<(bool, bool)> {
+        let marks_of = |cell| {
+            let mut marks = self.entries(&layout::marks_path(cell))?;
+            marks.retain(|name| name.bytes().all(|it| it.is_ascii_hexdigit()));
+            io::Result::Ok(marks)
+        };
+        let mut marks = marks_of(self.cell)?;
+        let is_marked = !marks.is_empty();
+        if !is_marked {
+            for cell in self.entries(layout::CELLS)?.iter().filter_map(|it| it.parse().ok()) {
+                marks.extend(marks_of(cell)?);
+            }
+        }
         let is_foreign =
             self.owner.as_ref().is_some_and(|it| marks.iter().any(|mark| *mark != it.0));
-        Ok((marks, is_foreign))
+        Ok((is_marked, is_foreign))
     }
 
     /// A folder that is not the one which this host last wrote to counts as having no mark.
     pub fn read_mark(&self) -> io::Result<Option<&'static str>> {
-        let (marks, is_foreign) = self.marks()?;
+        let (is_marked, is_foreign) = self.marks()?;
         if is_foreign {
             return Ok(Some(FOREIGN_FOLDER));
         }
-        let is_marked = !marks.is_empty() && self.stamp().map_or(Ok(true), Stamp::is_current)?;
-        Ok(is_marked.then_some(FOLDERS))
+        let is_right = is_marked && self.stamp().map_or(Ok(true), Stamp::is_current)?;
+        Ok(is_right.then_some(FOLDERS))
     }
 
     /// Another cluster may have a host with the same number, and so with the same working files.
@@ -272,13 +283,13 @@ pub fn create_durably(directory: &Path) -> io::Result<()> {
     File::open(parent)?.sync_all().inspect_err(|_| drop(fs::remove_dir(directory)))
 }
 
-fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if is_missing(&error) => Ok(None),
         other => other.map(Some),
     }
 }
 
-pub fn is_missing(error: &io::Error) -> bool {
+fn is_missing(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub const REPLAYS: &str = "replays";
 pub const FEED: &str = "feed";
+pub const CELLS: &str = "cells";
 
 /// A stream's batches are in subfolders of this many, so that reading its tail lists little of it.
 pub const BATCHES_PER_SHELF: u64 = 256;
@@ -59,19 +60,19 @@ impl Partition {
 }
 
 pub fn mark_path(cell: CellId) -> String {
-    format!("cells/{cell}/mark")
+    format!("{CELLS}/{cell}/mark")
 }
 
 pub fn marks_path(cell: CellId) -> String {
-    format!("cells/{cell}/marks")
+    format!("{CELLS}/{cell}/marks")
 }
 
 pub fn foundings_path(cell: CellId) -> String {
-    format!("cells/{cell}/foundings")
+    format!("{CELLS}/{cell}/foundings")
 }
 
 pub fn tokens_path(cell: CellId) -> String {
-    format!("cells/{cell}/tokens")
+    format!("{CELLS}/{cell}/tokens")
 }
 
 pub fn path(cell: CellId, name: Name) -> String {

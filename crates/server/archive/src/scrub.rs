@@ -113,7 +113,7 @@ impl Archive {
         };
         if let Lookup::Found(blob) = self.find(cell, name).await {
             pacer.book(Duration::from_secs_f64(blob.size() as f64 / COPY_BYTES_PER_S)).await;
-            self.store.put(name, blob, archived_unix_s).await?;
+            self.store.put_copy(name, blob, archived_unix_s).await?;
             metrics::counter!("ironfield_archive_copies_restored_total").increment(1);
         } else if self.is_disowned(name).await? {
             tracing::warn!(?name, "dropping a damaged batch whose write had failed");

@@ -3,6 +3,7 @@
 //! Those have the cell's mark too. So a host counts its writes, in the folder and then in its data
 //! directory. A folder with a lower count than the data directory's may lack what the host has stored.
 
+use crate::folder::{create_durably, unless_missing};
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -13,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 pub struct Stamp {
     in_folder: PathBuf,
     in_data: PathBuf,
-    /// The last count that the host has put in its folder.
+    /// The count that a folder must have to be current.
     count: AtomicU64,
     /// How often the count has been asked to rise, and how many of those requests it has risen for.
     asked: AtomicU64,
@@ -35,35 +36,46 @@ impl Stamp {
     /// Whether the folder has the last count. One that is damaged is no evidence against it.
     pub fn is_current(&self) -> io::Result<bool> {
         let count = self.count.load(SeqCst);
-        match File::open(&self.in_folder) {
-            Ok(file) => Ok(read(&file)?.is_none_or(|found| found >= count)),
-            Err(error) if crate::folder::is_missing(&error) => Ok(count == 0),
-            Err(error) => Err(error),
-        }
+        let Some(file) = unless_missing(File::open(&self.in_folder))? else {
+            return Ok(count == 0);
+        };
+        Ok(read(&file)?.is_none_or(|found| found >= count))
     }
 
-    /// Counts a write, unless the folder is out of date. Writes that finish together share the syncs.
-    pub fn advance(&self) -> io::Result<()> {
+    /// Counts a write. Writes that finish together share the syncs. A folder that is out of date stays so.
+    /// If the write `is_stray`, as it may be under a mount point, the folder that was current falls behind too.
+    pub fn advance(&self, is_stray: bool) -> io::Result<()> {
         let request = self.asked.fetch_add(1, SeqCst) + 1;
         let mut answered = self.answered.lock().expect("no holder panics");
-        let asked = self.asked.load(SeqCst);
-        if *answered < request && self.is_current()? {
-            self.raise()?;
-            *answered = asked;
+        if *answered >= request {
+            return Ok(());
         }
+        let (asked, count) = (self.asked.load(SeqCst), self.count.load(SeqCst));
+        // It is read and written through one descriptor, since the volume may go in between.
+        let file = match count {
+            0 => Some(open(&self.in_folder)?),
+            _ => unless_missing(File::options().read(true).write(true).open(&self.in_folder))?,
+        };
+        let found = file.as_ref().map(read).transpose()?;
+        match file.zip(found).filter(|(_, found)| found.is_none_or(|found| found >= count)) {
+            Some((file, found)) => self.raise(Some(&file), found)?,
+            None if is_stray => self.raise(None, None)?,
+            None => return Ok(()),
+        }
+        *answered = asked;
         Ok(())
     }
 
     /// Makes the folder the current one, whatever it has.
     pub fn adopt(&self) -> io::Result<()> {
         let _alone = self.answered.lock().expect("no holder panics");
-        self.raise()
+        let file = open(&self.in_folder)?;
+        self.raise(Some(&file), read(&file)?)
     }
 
-    fn raise(&self) -> io::Result<()> {
-        let file = open(&self.in_folder)?;
-        let count = read(&file)?.unwrap_or(0).max(self.count.load(SeqCst)).saturating_add(1);
-        write(&file, count)?;
+    fn raise(&self, in_folder: Option<&File>, found: Option<u64>) -> io::Result<()> {
+        let count = found.unwrap_or(0).max(self.count.load(SeqCst)).saturating_add(1);
+        in_folder.map_or(Ok(()), |file| write(file, count))?;
         self.count.store(count, SeqCst);
         write(&open(&self.in_data)?, count)
     }
@@ -72,7 +84,7 @@ impl Stamp {
 /// Opens a count's file, and creates it durably if there is none.
 fn open(path: &Path) -> io::Result<File> {
     let (is_new, directory) = (!fs::exists(path)?, path.parent().expect("it is in a folder"));
-    crate::folder::create_durably(directory)?;
+    create_durably(directory)?;
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     if is_new {
         File::open(directory)?.sync_all()?;

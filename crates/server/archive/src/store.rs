@@ -2,11 +2,11 @@
 
 mod foundings;
 mod tokens;
+mod writes;
 
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
-use crate::stamp::Stamp;
 use crate::watchdog::Watchdog;
 use crate::{
     Blob, Checksum, Difference, Home, Lookup, Name, Result, Summary, blocking, checksum, streaming,
@@ -210,79 +210,6 @@ impl Store {
 
     pub(crate) fn damaged(&self) -> MutexGuard<'_, BTreeSet<Name>> {
         self.damaged.lock().expect("no holder panics")
-    }
-
-    /// Stores the object durably, unless it is damaged. It fails rather than
-    /// replace a good copy. A bucket dates objects by its own clock.
-    pub async fn put(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
-        self.reach_own()?;
-        let new = match blob.clone() {
-            Blob::Memory(_) => checksum::verify(name, &blob).await,
-            // The sender waits for every copy, so it must not wait long for a temporary file that hangs.
-            file => {
-                let check = move || Ok(checksum::check(name, &file, file.reader()));
-                streaming::SCRATCH.run(blob.size(), check).await?
-            }
-        };
-        let new = new.context("an object was damaged on its way")?;
-        let created = match &self.place {
-            Place::Bucket(bucket) => {
-                bucket.create(&layout::path(self.cell, name).into(), blob.clone()).await
-            }
-            Place::Folder(..) => {
-                let blob = blob.clone();
-                self.with_bytes(blob.size(), move |folder| {
-                    folder.create(name, &blob, archived_unix_s)
-                })
-                .await
-            }
-        };
-        if let Err(error) = created {
-            let _alone = if self.is_folder() { Some(self.repairing.lock().await) } else { None };
-            match (self.verified(name, 0).await?.map(|(_, old)| old), self.is_folder()) {
-                (Lookup::Found(old), _) if old != new => {
-                    bail!("the archive already has another version of {name:?}")
-                }
-                // The write that put the file there may have failed before its last sync.
-                (Lookup::Found(_), true) => self.in_folder(move |folder| folder.sync(name)).await?,
-                (Lookup::Found(_), false) => {}
-                (Lookup::Unreadable, true) => {
-                    self.with_bytes(blob.size(), move |it| {
-                        it.replace(name, &blob, archived_unix_s)
-                    })
-                    .await?;
-                }
-                // A bucket's object may be intact although one read of it was garbled.
-                (Lookup::Unreadable, false) | (Lookup::Absent, _) => return Err(error),
-            }
-        }
-        self.damaged().remove(&name);
-        self.advance_stamp().await;
-        Ok(())
-    }
-
-    /// A failure is let pass: the data directory's disk may be full, and archiving is what frees it.
-    async fn advance_stamp(&self) {
-        if self.is_folder() {
-            self.in_folder(|it| it.stamp().map_or(Ok(()), Stamp::advance)).await.ok();
-        }
-    }
-
-    /// Stamps a folder that another host has marked, so that this host would notice a change to any other.
-    pub(crate) async fn begin_stamping(&self) {
-        if matches!(&self.place, Place::Folder(it, _) if it.stamp().is_some_and(Stamp::is_unused)) {
-            self.advance_stamp().await;
-        }
-    }
-
-    /// Stores a small object in the place of one that a bucket has lost, and whose name it still holds.
-    pub(crate) async fn overwrite_lost(&self, name: Name, blob: Blob) -> Result<()> {
-        let (Place::Bucket(bucket), Blob::Memory(bytes)) = (&self.place, blob) else {
-            bail!("only a bucket is overwritten")
-        };
-        ensure!(self.checksum_of(name).await? == Lookup::Absent, "it is not lost");
-        bucket.objects.put(&layout::path(self.cell, name).into(), bytes.into()).await?;
-        Ok(())
     }
 
     /// Reads an object, and checks it against its checksum.

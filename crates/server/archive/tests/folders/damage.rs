@@ -112,3 +112,17 @@ async fn a_store_that_is_not_known_to_be_the_cells_archive_takes_no_token() {
     let archive = Archive::new(crate::cell::open_store(root.path(), 0), home, None);
     assert!(archive.store().leave_token(1).await.is_err());
 }
+
+#[tokio::test]
+async fn nothing_is_stored_under_the_mount_point_of_a_volume_that_has_just_gone() {
+    let root = tempfile::tempdir().unwrap();
+    crate::cell::Cell::run(root.path(), async |cell| {
+        for folder in ["0", "1", "2"].map(|it| root.path().join(it)) {
+            fs::rename(&folder, folder.with_extension("volume")).unwrap();
+        }
+        let host = cell.host(0);
+        let stored = host.archive().store().put(Name::Replay(ID), version(9).1, 0).await;
+        assert!(stored.is_err(), "the replicas would let the match go");
+    })
+    .await;
+}

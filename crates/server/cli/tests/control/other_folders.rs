@@ -1,8 +1,9 @@
 //! A folder that has a mark is not always the one that its host had.
 
-use crate::archive::{HASTY, replay};
+use crate::archive::{HASTY, end, replay};
 use crate::archive_faults::{archive_a_match, folder, objects};
 use crate::archive_place::{assert_nothing_is_denied, restart};
+use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, text, until};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::Cluster;
@@ -72,4 +73,36 @@ fn hosts_do_not_leave_their_folders_for_a_shared_one_that_lacks_their_objects() 
     until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
     lab.await_members(1, 3);
     replay(&lab.api(3), id);
+}
+
+#[test]
+fn a_volume_that_comes_back_is_behind_what_its_host_has_stored_without_it() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    [1, 3].into_iter().for_each(|host| lab.kill(host));
+    restart(&mut lab, 1, Some("mount-point"));
+    let (api, id) = (lab.api(2), lab.api(2).create_running("on the mount point"));
+    end(&api, id);
+    api.status_once(id, |status| status.replicas.is_empty());
+
+    lab.kill(2);
+    restart(&mut lab, 1, None);
+    lab.start(3);
+    for host in [1, 3] {
+        lab.await_problem(1, &format!("Host {host} is checking that its archived matches"));
+    }
+    assert_eq!(catch_up(&lab, String::new()), None, "host 2 has a result");
+    lab.start(2);
+    lab.await_members(1, 3);
+    assert_eq!(objects(&folder(&lab, 1)), objects(&folder(&lab, 2)));
+}
+
+#[test]
+fn a_folder_of_another_cell_of_another_cluster_is_not_used_either() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    // It may have inherited a cell with our number.
+    let marks = lab.path("theirs/cells/7/marks");
+    std::fs::create_dir_all(&marks).unwrap();
+    std::fs::write(marks.join("0123456789abcdef"), "").unwrap();
+    restart(&mut lab, 3, Some("theirs"));
+    assert!(health_says(&lab, "Host 3 finds another cluster's archive"), "it took the folder");
 }
