@@ -143,6 +143,7 @@ pub fn answer(
         term: log.hard_state.term,
         last: log.last(),
         members: log.possible_members(),
+        committed_voters: log.committed_voters(),
         lineage: log.lineage(),
         has_taken_part: notes.has_taken_part(group),
         is_active,
@@ -463,7 +464,7 @@ impl Recovery {
         if !is_member && self.log.is_none() {
             return false;
         }
-        if lost_majority::is_lost(best.members, &cx.cell) {
+        if lost_majority::is_lost_for(survey, best, &cx.cell) {
             self.go_on_without_majority(survey, best.last, cx);
         } else if !is_member {
             // This replica was replaced while it was away. It keeps its copy until a member that is

@@ -171,6 +171,7 @@ impl Spec {
                 term: real_term(disk.term),
                 last: disk.log.last(),
                 members: disk.log.possible_members(),
+                committed_voters: disk.log.members().voters,
                 lineage: disk.log.lineage(),
                 has_taken_part: disk.has_taken_part,
                 is_active: disk.has_taken_part && host != me.host,

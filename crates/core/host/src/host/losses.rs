@@ -42,6 +42,8 @@ fn is_stranded(group: &Group, cell: &Cell) -> bool {
         cov_mark::hit!(replica_was_left_behind_by_an_era);
         return true;
     }
+    let is_lost = |voters: Vec<_>| lost_majority::is_lost(&voters, cell);
     cell.register.decisions.is_any_host_lost()
-        && lost_majority::is_lost(&consensus.log().possible_members(), cell)
+        && (is_lost(consensus.log().possible_members().voters)
+            || is_lost(consensus.log().committed_voters()))
 }

@@ -5,6 +5,7 @@ use crate::raft::lineage::Lineage;
 use crate::raft::members::{Change, Members};
 use crate::raft::position::{NUMBER_MAX, Position};
 use bytes::Bytes;
+use ironfield_protocol::NodeId;
 use ironfield_protocol::format::Format;
 use raft::eraftpb::{self, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
@@ -181,8 +182,17 @@ impl Log {
     /// Every host that may be a member. Additions count as soon as they are in the log, and
     /// removals only once they are known to be committed.
     pub fn possible_members(&self) -> Members {
+        self.members_up_to(self.last().index)
+    }
+
+    /// The voters among which Raft holds this replica's elections.
+    pub fn committed_voters(&self) -> Vec<NodeId> {
+        self.members_up_to(self.hard_state.commit).voters
+    }
+
+    fn members_up_to(&self, index: u64) -> Members {
         let mut members = self.checkpoint.members.clone();
-        for entry in self.after(self.checkpoint.at.index) {
+        for entry in self.after(self.checkpoint.at.index).take_while(|it| it.at.index <= index) {
             match &entry.body {
                 Body::Members(Change::Remove(_)) if entry.at.index > self.hard_state.commit => {}
                 Body::Members(change) => members.apply(entry.at, change),

@@ -6,6 +6,7 @@ use crate::raft::lineage::Lineage;
 use crate::raft::members::Members;
 use crate::raft::position::Position;
 use crate::recovery::damage::Extent;
+use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// All that one host knows of one group. A host that never heard of the group has only an
@@ -41,6 +42,7 @@ pub struct Holding {
     pub term: u64,
     pub last: Position,
     pub members: Members,
+    pub committed_voters: Vec<NodeId>,
     pub lineage: Lineage,
     /// Whether the replica has taken part under its host's present incarnation, and so has forgotten
     /// nothing.

@@ -8,17 +8,26 @@ use crate::cell::Cell;
 use crate::cell::placement;
 use crate::context::Context;
 use crate::raft::log::{Body, Entry, HardState, Log};
-use crate::raft::members::{Change, Members};
+use crate::raft::members::Change;
 use crate::raft::position::{Position, TERMS_PER_ERA};
+use crate::recovery::survey::{BestLog, Survey};
+use ironfield_protocol::NodeId;
 
 /// The fewest voters that a group may be left with. With one, a turn would be delivered from a
 /// single disk, against P1 (saved before seen).
 const VOTERS_MIN: usize = 2;
 
 /// Whether the voters that are not lost are too few ever to elect a leader.
-pub fn is_lost(members: &Members, cell: &Cell) -> bool {
-    let left = members.voters.iter().filter(|&&voter| !cell.is_lost(voter)).count();
-    left < members.majority()
+pub fn is_lost(voters: &[NodeId], cell: &Cell) -> bool {
+    voters.iter().filter(|&&voter| !cell.is_lost(voter)).count() <= voters.len() / 2
+}
+
+/// The same for the best log of a survey. A promotion helps only if one of that log's holders knows it
+/// to be committed, since it would take a leader to commit it.
+pub fn is_lost_for(survey: &Survey, best: BestLog, cell: &Cell) -> bool {
+    let mut holders = survey.holdings().filter(|(_, held)| held.last == best.last);
+    is_lost(&best.members.voters, cell)
+        || holders.all(|(_, held)| is_lost(&held.committed_voters, cell))
 }
 
 /// The changes that leave the group with this host, any other surviving voters, and if need be a

@@ -22,6 +22,7 @@ fn answer(recovery: &mut Recovery, from: u32, nonce: u64, log: &Log, cx: &mut Co
     let holding = Some(Holding {
         term,
         last,
+        committed_voters: members.voters.clone(),
         members,
         lineage: Default::default(),
         has_taken_part: true,
@@ -126,6 +127,7 @@ fn is_log_lost(host_3_has_the_log: bool, learner: Extent) -> bool {
         let holding = Some(Holding {
             term,
             last,
+            committed_voters: members.voters.clone(),
             members,
             lineage: Default::default(),
             has_taken_part: false,

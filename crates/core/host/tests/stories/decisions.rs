@@ -333,3 +333,32 @@ fn the_later_of_two_orders_stands_after_a_loss_that_was_withdrawn() {
 fn the_later_of_two_orders_stands_though_a_clock_was_once_ahead() {
     take_each_other_for_lost_after_an_order(86_400);
 }
+
+/// The survivors' logs make three voters, but until they know that to be committed, Raft counts two.
+#[test]
+fn a_group_of_two_goes_on_when_its_leader_is_lost_in_the_middle_of_a_promotion() {
+    let mut cell = Cell::new(5);
+    let (id, [a, b, c]) = cell.play();
+    [b, c].into_iter().for_each(|host| cell.stop(host));
+    cell.run_ms(1000);
+    cell.lags.extend((1..=5).map(|host| (NodeId(host), crate::ms(20))));
+    [b, c].into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+    let has_promoted = |cell: &mut Cell| {
+        let leader = cell.raft_leaders(id).pop()?;
+        let view = cell.overview(leader).groups.into_iter().find(|view| view.id == id.group())?;
+        let has_three = view.replicas.len() == 3 && !view.replicas.contains(&b);
+        (has_three && view.learners.is_empty()).then_some((leader, view.replicas))
+    };
+    let (leader, voters) = (0..20_000)
+        .find_map(|_| {
+            cell.run_ms(1);
+            has_promoted(&mut cell)
+        })
+        .expect("no third voter came");
+    cell.cut_off.insert(leader);
+    cell.stop(leader);
+    cell.run_ms(2000);
+    let survivor = voters.into_iter().find(|&host| host != leader).unwrap();
+    cell.call(survivor, Call::AcceptLoss(leader)).unwrap();
+    assert_turns_flow(&mut cell);
+}

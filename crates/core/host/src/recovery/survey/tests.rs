@@ -36,6 +36,7 @@ fn holder(has_taken_part: bool) -> Answer {
         term: 2,
         last: at(2, 10),
         members: founders(),
+        committed_voters: founders().voters,
         lineage: Default::default(),
         has_taken_part,
         is_active: has_taken_part,
