@@ -72,8 +72,6 @@ impl Edge {
             | ToEdge::Attached { feed, .. }
             | ToEdge::Displaced { feed, .. }
             | ToEdge::Confirmed { feed }
-            | ToEdge::OriginsFull { feed }
-            | ToEdge::OriginWithdrawn { feed, .. }
             | ToEdge::Receipt { feed, .. }
             | ToEdge::Page { feed, .. }
             | ToEdge::TurnsLost { feed, .. }
@@ -101,8 +99,9 @@ impl Edge {
         message: ToEdge,
     ) -> Result<(), Malformed> {
         match message {
-            ToEdge::Opened { spec, head, from, ended, .. } => {
+            ToEdge::Opened { spec, head, from, ended, era, .. } => {
                 spec.check().map_err(|_| Malformed::BadMessage)?;
+                self.feeds[key].enter_era(era);
                 self.on_opened(now, key, route, spec, from..head, ended);
             }
             ToEdge::Closed { why, .. } => self.on_closed(now, key, why),
@@ -133,7 +132,7 @@ impl Edge {
                 // An empty page wakes nobody. The clients that need it request it again at the next
                 // sweep.
                 if !turns.is_empty() {
-                    self.pages.insert(now, self.feeds[key].match_id, from, turns)?;
+                    self.pages.insert(now, &self.feeds[key], from, turns)?;
                     self.counts.pages_received += 1;
                     self.wake_waiters(now, key);
                 }
@@ -153,8 +152,6 @@ impl Edge {
             ToEdge::SnapshotWithdrawn { withdrawal, .. } => {
                 self.feeds[key].snapshot_lookups.withdraw(withdrawal);
             }
-            ToEdge::OriginsFull { .. } => self.feeds[key].snapshot_lookups.are_origins_full = true,
-            ToEdge::OriginWithdrawn { grant, .. } => self.on_origin_withdrawn(now, key, grant),
             ToEdge::SnapshotPart { name, offset, bytes, .. } => {
                 self.on_snapshot_part(now, key, route, name, offset, bytes);
             }

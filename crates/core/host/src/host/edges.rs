@@ -77,8 +77,6 @@ impl Host {
                 | ToHost::Outcome { feed, .. }
                 | ToHost::Close { feed }
                 | ToHost::Confirm { feed }
-                | ToHost::Began { feed, .. }
-                | ToHost::CheckOrigin { feed, .. }
                 | ToHost::Attach { feed, .. }
                 | ToHost::Detach { feed, .. }
                 | ToHost::Fetch { feed, .. }
@@ -90,9 +88,9 @@ impl Host {
                     cx.out.edge(edge, &ToEdge::Disbanded { group });
                 }
             }
-            Ok(ToHost::Relay { feed, match_id: room, from }) => {
+            Ok(ToHost::Relay { feed, match_id: room, from, era }) => {
                 if let Some(Replica::Active(group)) = self.replicas.wake(room.group()) {
-                    group.relay(RelayRequest { edge, feed, from }, room, cx);
+                    group.relay(RelayRequest { edge, feed, from }, room, era, cx);
                 }
             }
             Ok(ToHost::Open { .. }) | Err(_) => {

@@ -6,6 +6,7 @@ use crate::group::history::turns_in_memory;
 use crate::ids::EdgeId;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
+use crate::raft::position::era;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
@@ -69,7 +70,8 @@ impl Leading<'_> {
             .unwrap_or_default();
         let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());
         let from = head - missed.len() as TurnNumber;
-        self.cx.out.edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended });
+        let era = era(self.consensus.term());
+        self.cx.out.edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended, era });
         for seat in SeatSet::all(hosted.room.spec().seats).iter() {
             feed.tell_of_revocation(&hosted.room, seat, self.cx);
         }
@@ -143,16 +145,6 @@ impl Leading<'_> {
             }
             ToHost::Confirm { .. } => {
                 self.tell_once_confirmed(feed, slot, ToEdge::Confirmed { feed: id });
-            }
-            ToHost::Began { grant, snapshot, .. } => {
-                if !sequencer.note_origin(grant, snapshot) {
-                    self.cx.out.edge(edge, &ToEdge::OriginsFull { feed: id });
-                }
-            }
-            ToHost::CheckOrigin { grant, .. } => {
-                if sequencer.is_origin_withdrawn(grant) {
-                    self.cx.out.edge(edge, &ToEdge::OriginWithdrawn { feed: id, grant });
-                }
             }
             ToHost::FetchSnapshot { name, offset, .. } => {
                 let packed = self.cx.snapshots.get((hosted.id, name));
