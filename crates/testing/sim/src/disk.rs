@@ -261,6 +261,14 @@ impl Disk {
         self.files.segments.insert(id, blocks.into_iter().map(|block| (block, 0)).collect());
     }
 
+    /// Keeps only the blocks of these rooms, unless one of those is damaged.
+    pub fn trim_segment(&mut self, id: SegmentId, rooms: &[MatchId]) {
+        if rooms.iter().all(|&room| self.has_sound(room, id.number)) {
+            let is_kept = |(block, _): &(Block, Flaws)| rooms.contains(&block.room);
+            self.files.segments.entry(id).and_modify(|segment| segment.retain(is_kept));
+        }
+    }
+
     pub fn delete_segment(&mut self, id: SegmentId) {
         self.files.segments.remove(&id);
     }
@@ -305,8 +313,8 @@ impl Disk {
         let own = self.files.segments.entry(id).or_insert_with(|| theirs.clone());
         // As in the real storage, a block is repaired only if the two copies together make the
         // whole of it.
-        for ((_, own), (_, theirs)) in own.iter_mut().zip(theirs) {
-            if *own & theirs == 0 {
+        for (block, own) in own.iter_mut() {
+            if theirs.iter().any(|(other, theirs)| other.room == block.room && *own & theirs == 0) {
                 *own = 0;
             }
         }

@@ -166,9 +166,13 @@ impl Host {
         for id in cx.segments.lost().collect::<Vec<_>>() {
             if let Some(group) = self.replicas.get(id.group).and_then(Replica::active)
                 && group.compaction.has_written_all()
-                && group.state.is_done_with(id.number)
             {
-                cx.segments.delete(id.group, &mut cx.out, |number| number == id.number);
+                if group.state.is_done_with(id.number) {
+                    cx.segments.delete(id.group, &mut cx.out, |number| number == id.number);
+                } else if group.state.segments().contains(&id.number) {
+                    let rooms = group.state.rooms().map(|(_, hosted)| hosted.id);
+                    cx.segments.cut_out_damage(id, rooms, &mut cx.out);
+                }
             }
         }
 

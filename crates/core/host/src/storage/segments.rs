@@ -55,6 +55,8 @@ struct Missing {
     unreadable: BTreeSet<MatchId>,
     /// Whether some holder has sent a damaged copy.
     has_pieces: bool,
+    /// How often [`Segments::cut_out_damage`] has been called since the last round.
+    cuts: u8,
 }
 
 impl Missing {
@@ -86,6 +88,7 @@ impl Missing {
         self.retry_at = Some(now + if is_hopeless { RETRY_LOST_AFTER } else { RETRY_AFTER });
         self.timeout = FETCH_TIMEOUT_MAX.min(2 * self.timeout);
         self.probed.clear();
+        self.cuts = 0;
     }
 }
 
@@ -119,7 +122,7 @@ pub struct Segments {
     missing: BTreeMap<SegmentId, Missing>,
     /// The segments whose loss an operator has accepted. Each group's leader saves these in its log.
     given_up: BTreeSet<SegmentId>,
-    /// Those of them that have a file here, which is to be read in case it is whole again.
+    /// The files that are to be read, in case they are whole again.
     to_verify: Vec<SegmentId>,
     fetches: BTreeMap<SegmentId, Fetch>,
     stores: BTreeMap<SegmentId, Stores>,
@@ -302,6 +305,25 @@ impl Segments {
         self.given_up.extend(ids);
     }
 
+    /// Rewrites a lost segment with only these rooms, which makes it whole if all its damage is in rooms
+    /// that have been released. The next call checks the file. Both are done once in each round.
+    pub fn cut_out_damage(
+        &mut self,
+        id: SegmentId,
+        rooms: impl Iterator<Item = MatchId>,
+        out: &mut Outbox,
+    ) {
+        let Some(missing) = self.missing.get_mut(&id).filter(|_| self.damaged.contains(&id)) else {
+            return;
+        };
+        match missing.cuts {
+            0 => out.job(Job::TrimSegment { id, rooms: rooms.collect() }),
+            1 => self.to_verify.push(id),
+            _ => return,
+        }
+        missing.cuts += 1;
+    }
+
     /// Deletes those segments of a group that `unneeded` picks.
     pub fn delete(
         &mut self,
@@ -407,6 +429,9 @@ impl Segments {
         self.exports = self.exports.saturating_sub(1);
         if file.is_some_and(|file| !file.is_damaged) {
             self.given_up.remove(&id);
+            if to.is_none() && self.is_lost(id) {
+                self.on_stored(id);
+            }
         }
         let Some(to) = to else { return };
         let answer = match file {

@@ -23,6 +23,8 @@ pub struct Disk {
     pub segments: BTreeMap<SegmentId, Vec<Block>>,
     /// The parts of each segment that cannot be read, one bit for each.
     pub unreadable: BTreeMap<SegmentId, u8>,
+    /// The room whose blocks have that damage, if it is only one.
+    pub damaged_room: Option<MatchId>,
     /// Whether the next start finds that batches before these were lost without a trace.
     pub has_gap: bool,
     /// The summary of each batch of the current run.
@@ -442,7 +444,7 @@ impl Cell {
     }
 
     fn work(&mut self, host: NodeId, job: Job) {
-        let Disk { segments, unreadable, .. } = self.disks.get_mut(&host).unwrap();
+        let Disk { segments, unreadable, damaged_room, .. } = self.disks.get_mut(&host).unwrap();
         let done = match job {
             Job::WriteSegment { id, blocks } => {
                 segments.insert(id, blocks);
@@ -473,6 +475,9 @@ impl Cell {
                 Done::SegmentInstalled { id, ok }
             }
             Job::TrimSegment { id, rooms } => {
+                if damaged_room.is_some_and(|room| !rooms.contains(&room)) {
+                    unreadable.remove(&id);
+                }
                 segments.entry(id).and_modify(|it| it.retain(|block| rooms.contains(&block.room)));
                 return;
             }

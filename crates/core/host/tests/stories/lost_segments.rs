@@ -1,9 +1,9 @@
 //! A segment is on no disk.
 
-use crate::cell::{Cell, Disk};
+use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
-use ironfield_protocol::{MatchId, NodeId};
+use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
 fn first_segment(id: MatchId) -> SegmentId {
     SegmentId { group: id.group(), number: 0 }
@@ -162,4 +162,29 @@ fn a_lost_segment_is_no_longer_sought_once_its_last_match_is_released() {
     assert_eq!(cell.stats(leader).rooms_led, 0);
     lose(&mut cell, first_segment(id));
     assert_eq!(hosts.map(|host| cell.stats(host).segments_missing), [0; 3]);
+}
+
+#[test]
+fn a_segment_whose_only_damage_is_in_a_released_match_is_made_whole() {
+    let mut cell = Cell::configured(3, |config| config.linger = crate::ms(1000));
+    let (live, hosts @ [leader, ..]) = cell.play();
+    let Ok(Reply::Id(released)) = cell.call(leader, Call::Allocate) else { panic!() };
+    let spec = MatchSpec { start_timeout_s: 0, ..MatchSpec::default() };
+    cell.call(leader, create_call(released, spec)).unwrap();
+    cell.run_ms(5000);
+    cell.call(leader, Call::End(released)).unwrap();
+    cell.run_ms(25_000);
+    assert_eq!((cell.stats(leader).rooms_led, released.group()), (1, live.group()));
+
+    let mut segments = cell.disks[&leader].segments.iter();
+    let (&shared, _) = segments.find(|(_, blocks)| blocks.len() == 2).unwrap();
+    for host in hosts {
+        let disk = cell.disks.get_mut(&host).unwrap();
+        disk.unreadable.insert(shared, 1);
+        disk.damaged_room = Some(released);
+        cell.give(host, Input::SegmentDamaged(shared));
+    }
+    cell.run_ms(20_000);
+    assert_eq!(hosts.map(|host| cell.stats(host).segments_missing), [0; 3]);
+    assert!(cell.disks.values().all(|disk| disk.segments[&shared][0].room == live));
 }
