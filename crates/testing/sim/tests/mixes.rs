@@ -72,11 +72,6 @@ fn a_learner_whose_rival_log_was_accepted_does_not_stay_for_ever() {
 }
 
 #[test]
-fn a_second_restore_that_goes_beyond_every_witness_is_the_known_limit() {
-    play("restarts,forget,losses", [88_102_120]);
-}
-
-#[test]
 fn no_second_disk_forgets_beside_one_that_is_blank_or_has_yet_to_be_heard() {
     play("damage,gray", [41_056_546]);
     run(&Scenario::with_officials(41_012_254)).unwrap();

@@ -7,7 +7,7 @@
 mod script;
 
 use ironfield_protocol::MatchSpec;
-use ironfield_sim::{Behaviour, Damage, Fault, FaultMode, MatchPlan, Scenario, Target};
+use ironfield_sim::{Behaviour, Damage, Fault, FaultMode, Harm, MatchPlan, Scenario, Target};
 use script::*;
 
 #[test]
@@ -363,4 +363,20 @@ fn a_match_that_its_last_seat_in_play_has_left_need_not_resume() {
         plan.misbehaves_from = ms(if step % 2 == 0 { 5000 } else { 9000 + 40 * step });
         cell.faults = vec![fault(3000, Fault::PowerLoss, Target::Machine(3), 6000)];
     });
+}
+
+/// The witness is cut off early. In some steps it could tell that the first backup is old, but not the second.
+#[test]
+fn a_second_restore_that_goes_beyond_every_witness_is_the_known_limit() {
+    let [wiped, restored, witness] = [0, 1, 2].map(Target::Machine);
+    let total = sweep(3, 30, |cell, _| {
+        cell.harm = Harm::Anything;
+        cell.faults = vec![
+            fault(5000, Fault::IsolateFromServers, witness, 6000),
+            fault(9000, Fault::Damage(Damage::Wipe), wiped, 2500),
+            fault(9000, Fault::Damage(Damage::Rollback), restored, 100),
+            fault(9500, Fault::Damage(Damage::Rollback), restored, 100),
+        ];
+    });
+    assert!(total.get("runs that ended at a rollback with no witness") > 0);
 }
