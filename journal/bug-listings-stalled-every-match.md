@@ -14,12 +14,12 @@ the cost of live matches.
 
 ## Fix
 
-One listing at a time enters the mailbox, and the others wait with their callers. A read whose caller has gone is dropped.
+The replica thread does one listing in each iteration, and [keeps the others waiting](bug-spectators-waited-a-minute-for-a-search.md). A read whose caller has gone is dropped.
 Admission leaves out the time of listings and overviews.
 
 ## Test
 
-`listings_whose_callers_have_gone_do_not_pile_up_in_the_mailbox`.
+`listings_whose_callers_have_gone_hold_up_no_other_call`.
 
 ## Cost
 

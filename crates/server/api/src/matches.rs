@@ -1,7 +1,6 @@
 //! Looks up, ends and lists matches. A match that has left its replicas is looked for in the
 //! archive.
 
-use crate::health::Evidence;
 use crate::http::Resource;
 use crate::leader::{AtCore, AtLeader, status_in};
 use crate::rpc::Rpc;
@@ -9,9 +8,10 @@ use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};
 use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase};
-use ironfield_protocol::{CellId, MatchId};
+use ironfield_protocol::{CellId, MatchId, NodeInfo};
 use ironfield_server_archive::{Name, read_json};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 const PAGE_DEFAULT: usize = 100;
@@ -21,6 +21,10 @@ const PAGE_MAX: usize = 1000;
 /// `SEARCH_TIME`.
 const CELLS_AT_ONCE: usize = 16;
 const SEARCH_TIME: Duration = Duration::from_secs(2);
+
+/// How long a listing waits for a host whose last call failed. It holds one of its key's few slots
+/// meanwhile, so a dead host would otherwise slow all of that key's listings to a crawl.
+const SUSPECT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Asks a host of the match's cell for the match's status.
 #[derive(Clone, Serialize, Deserialize)]
@@ -133,16 +137,25 @@ impl Rpc for List {
         let List { after, search, phase, limit } = self;
         let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
         let list = AtCore(Call::List { after, search, phase, limit });
-        let (answers, evidence) =
-            tokio::join!(node.call_each(&hosts, &list), Evidence::gather(node));
-        // Only leaders list matches, so the caller must be told of the groups that have none.
-        page.leaderless_groups = evidence.groups().iter().filter(|it| it.leader.is_none()).count();
-        for (host, answer) in hosts.iter().zip(answers) {
-            match answer {
-                Ok(Ok(Reply::Matches(matches))) => page.matches.extend(matches),
-                _ => page.unreachable.push(host.id),
+        let ask = async |host: &NodeInfo| {
+            let answer = node.call(host, &list);
+            if !node.is_me(host) && node.membership.liveness().suspects(host) {
+                return tokio::time::timeout(SUSPECT_TIMEOUT, answer).await.ok()?.ok();
             }
+            answer.await.ok()
+        };
+        let (mut groups, mut groups_led) = (BTreeSet::new(), BTreeSet::new());
+        for (host, answer) in hosts.iter().zip(join_all(hosts.iter().map(ask)).await) {
+            let Some(Ok(Reply::Matches(listing))) = answer else {
+                page.unreachable.push(host.id);
+                continue;
+            };
+            page.matches.extend(listing.matches);
+            groups.extend(listing.groups);
+            groups_led.extend(listing.groups_led);
         }
+        // Only leaders list matches, so the caller must be told of the groups that have none.
+        page.leaderless_groups = groups.difference(&groups_led).count();
         // During a handover two hosts may both list a match. The one further along is right.
         page.matches.sort_by_key(|status| (status.id, std::cmp::Reverse(status.room.turns)));
         page.matches.dedup_by_key(|status| status.id);

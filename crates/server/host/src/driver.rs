@@ -2,6 +2,7 @@
 //! and carries out the core's effects.
 
 use crate::jobs::Jobs;
+use crate::listings::Listings;
 use crate::log_thread::Order;
 use crate::mailbox::{Caller, DiskError, Message};
 use crate::stats::Board;
@@ -76,6 +77,7 @@ pub struct Driver {
     disk_errors: BTreeSet<DiskError>,
     callers: FxHashMap<CallId, Caller>,
     calls_made: u64,
+    listings: Listings,
     /// The processor time that listings and overviews have taken.
     time_on_surveys: Duration,
     publish_due: Time,
@@ -109,6 +111,7 @@ impl Driver {
             disk_errors: BTreeSet::new(),
             callers: FxHashMap::default(),
             calls_made: 0,
+            listings: Listings::default(),
             time_on_surveys: Duration::ZERO,
             publish_due: Time::ZERO,
             count_groups_due: Time::ZERO,
@@ -176,7 +179,7 @@ impl Driver {
     }
 
     fn wait(&mut self, events: &mut Events) {
-        let deadline = match self.helpers.inbox.is_empty() {
+        let deadline = match self.helpers.inbox.is_empty() && self.listings.is_empty() {
             true => self.core.next_deadline().min(self.peer_connections.deadline()),
             false => Time::ZERO,
         };
@@ -266,7 +269,9 @@ impl Driver {
                 Message::Damaged(id) => Input::SegmentDamaged(id),
                 Message::Done(done) => Input::Done(done),
                 Message::Call(call, caller) => {
-                    self.take_call(now, call, caller);
+                    if let Some((call, caller)) = self.listings.set_aside(call, caller) {
+                        self.take_call(now, call, caller);
+                    }
                     continue;
                 }
                 Message::Download(download) => {
@@ -280,6 +285,9 @@ impl Driver {
                 Message::Stop => return ControlFlow::Break(()),
             };
             self.core.handle(now, input);
+        }
+        if let Some((call, caller)) = self.listings.pop() {
+            self.take_call(now, call, caller);
         }
         ControlFlow::Continue(())
     }

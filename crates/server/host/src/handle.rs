@@ -27,9 +27,6 @@ pub struct Handle {
     board: Board,
     scrubbed: Scrubbed,
     calls: Arc<Semaphore>,
-    /// A listing takes the replica thread milliseconds, so only one is in its mailbox at a time. The
-    /// others wait outside, where they go with their callers.
-    listings: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
     thread: Arc<Mutex<Option<JoinHandle<()>>>>,
 }
@@ -48,7 +45,6 @@ impl Handle {
             board,
             scrubbed,
             calls: Arc::new(Semaphore::new(CALLS_MAX)),
-            listings: Arc::new(Semaphore::new(1)),
             downloads: Arc::new(Semaphore::new(DOWNLOADS_MAX)),
             thread: Arc::new(Mutex::new(Some(thread))),
         }
@@ -62,19 +58,10 @@ impl Handle {
         share: impl Send + 'static,
         message: impl FnOnce(Caller<T>) -> Message,
     ) -> Answer<T> {
-        match slots.clone().try_acquire_owned() {
-            Ok(slot) => self.post((slot, share), message),
-            Err(_) => oneshot::channel().1,
-        }
-    }
-
-    fn post<T>(
-        &self,
-        slot: impl Send + 'static,
-        message: impl FnOnce(Caller<T>) -> Message,
-    ) -> Answer<T> {
         let (reply, answer) = oneshot::channel();
-        self.mailbox.post(message(Caller { reply, _slot: Box::new(slot) }));
+        if let Ok(slot) = slots.clone().try_acquire_owned() {
+            self.mailbox.post(message(Caller { reply, _slot: Box::new((slot, share)) }));
+        }
         answer
     }
 
@@ -90,12 +77,7 @@ impl Handle {
         call: Call,
         share: impl Send + 'static,
     ) -> Result<Reply, Refusal> {
-        let answer = if matches!(call, Call::List { .. }) {
-            let slot = self.listings.clone().acquire_owned().await.expect("it is never closed");
-            self.post((slot, share), |caller| Message::Call(call, caller))
-        } else {
-            self.ask(&self.calls, share, |caller| Message::Call(call, caller))
-        };
+        let answer = self.ask(&self.calls, share, |caller| Message::Call(call, caller));
         answer.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
@@ -156,20 +138,4 @@ impl Handle {
             thread.join().expect("the replica thread does not panic");
         }
     }
-}
-
-#[test]
-fn listings_whose_callers_have_gone_do_not_pile_up_in_the_mailbox() {
-    let (mailbox, inbox) = crate::mailbox::for_test();
-    let handle = Handle::new(mailbox, Board::new(), Scrubbed::default(), std::thread::spawn(|| ()));
-    let ask_and_hang_up = |call| {
-        let cx = &mut std::task::Context::from_waker(std::task::Waker::noop());
-        assert!(std::pin::pin!(handle.call(call)).poll(cx).is_pending());
-    };
-    let list = Call::List { after: None, search: String::new(), phase: None, limit: 1000 };
-    (0..400).for_each(|_| ask_and_hang_up(list.clone()));
-    ask_and_hang_up(Call::Place);
-    assert_eq!(inbox.try_iter().count(), 2);
-    ask_and_hang_up(list);
-    assert_eq!(inbox.try_iter().count(), 1);
 }

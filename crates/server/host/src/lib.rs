@@ -13,6 +13,7 @@ mod archive;
 mod driver;
 mod handle;
 mod jobs;
+mod listings;
 mod log_thread;
 mod mailbox;
 mod marker;

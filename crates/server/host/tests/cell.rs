@@ -162,3 +162,17 @@ fn an_ended_match_is_offered_to_the_archive_until_it_is_stored() {
     short.tail.clear();
     assert!(block_on(one.handle.replay(short)).is_err());
 }
+
+/// The API's thread has a low priority. On a busy machine it cannot be waited for between one listing and the next.
+#[test]
+fn waiting_listings_are_answered_while_their_callers_thread_does_not_run() {
+    let root = tempfile::tempdir().unwrap();
+    let host = start(root.path(), 1, &[]);
+    let list = Call::List { after: None, search: String::new(), phase: None, limit: 1 };
+    let cx = &mut std::task::Context::from_waker(std::task::Waker::noop());
+    let mut calls: Vec<_> = (0..100).map(|_| Box::pin(host.handle.call(list.clone()))).collect();
+    calls.retain_mut(|call| call.as_mut().poll(cx).is_pending());
+    if let Some(last) = calls.last_mut() {
+        until(|| last.as_mut().poll(cx).is_ready().then_some(()));
+    }
+}

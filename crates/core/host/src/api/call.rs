@@ -106,7 +106,7 @@ pub enum Reply {
     UnlistedCells(Vec<CellId>),
     Status(Box<MatchStatus>),
     Recording(Box<Recording>),
-    Matches(Vec<MatchStatus>),
+    Matches(Listing),
     Overview(Overview),
     Done,
 }
@@ -165,6 +165,16 @@ pub struct Recording {
     pub segments: Vec<SegmentNumber>,
     /// The framed turns that follow the last of `segments`.
     pub tail: Bytes,
+}
+
+/// One host's part of a listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub matches: Vec<MatchStatus>,
+    /// The groups with a replica on this host.
+    pub groups: Vec<GroupId>,
+    /// Those of them that it leads. It lists no match of the others.
+    pub groups_led: Vec<GroupId>,
 }
 
 /// The cell as one host sees it.

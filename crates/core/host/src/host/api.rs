@@ -1,9 +1,9 @@
 //! The HTTP API's calls on a host. Those about one group are passed on to its leader.
 
-use crate::api::call::{Call, CallId, Refusal, Reply};
+use crate::api::call::{Call, CallId, Listing, Refusal, Reply};
 use crate::cell::placement;
 use crate::host::state::Host;
-use ironfield_protocol::api::{MatchStatus, Phase};
+use ironfield_protocol::api::Phase;
 use ironfield_protocol::{GroupId, MatchId};
 
 const LIST_MAX: usize = 1000;
@@ -78,7 +78,7 @@ impl Host {
         search: &str,
         phase: Option<Phase>,
         limit: usize,
-    ) -> Vec<MatchStatus> {
+    ) -> Listing {
         let led = self.replicas.active().filter(|group| group.leader().is_some());
         let rooms = led.flat_map(|group| group.state.rooms()).map(|(_, hosted)| hosted);
         // Formatting thousands of ids takes a millisecond, during which turns wait, so it is done
@@ -99,6 +99,10 @@ impl Host {
             let leading = self.replicas.leading(id.group(), &mut self.cx)?;
             Some(leading.status(leading.state.find(id).ok()?.1))
         };
-        ids.into_iter().take(limit.min(LIST_MAX)).filter_map(status).collect()
+        Listing {
+            matches: ids.into_iter().take(limit.min(LIST_MAX)).filter_map(status).collect(),
+            groups: self.replicas.iter().map(|(id, _)| id).collect(),
+            groups_led: self.replicas.led().map(|(id, _)| id).collect(),
+        }
     }
 }

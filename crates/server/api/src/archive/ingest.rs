@@ -3,7 +3,7 @@
 use super::failed;
 use crate::leader::unexpected;
 use crate::{Host, Node, Result};
-use ironfield_core_host::{Call, InArchive, Reply};
+use ironfield_core_host::{Call, InArchive, Listing, Reply};
 use ironfield_server_host::ArchiveJob;
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,7 +80,7 @@ impl Node {
         let (host, mut after) = (self.host()?, None);
         loop {
             let list = Call::List { after, search: String::new(), phase: None, limit: SCAN_PAGE };
-            let Reply::Matches(page) = host.core.call(list).await? else {
+            let Reply::Matches(Listing { matches: page, .. }) = host.core.call(list).await? else {
                 return Err(unexpected());
             };
             let Some(last) = page.last() else { return Ok(()) };

@@ -140,3 +140,11 @@ fn a_key_has_only_a_few_surveys_of_the_cell_under_way() {
     // They went in eight rounds. Each waits up to 0.9 s for the frozen host, and any two over a second.
     assert!(took >= Duration::from_secs(3), "they took {took:?}");
 }
+
+/// If each held its slot until the frozen host was given up, the last would be refused for waiting too long.
+#[test]
+fn a_crowd_of_listings_does_not_queue_for_a_host_that_is_known_to_be_down() {
+    let mut lab = Lab::new(false).with_cell("");
+    lab.signal(3, libc::SIGSTOP);
+    time_for_many(&lab, &[1], "/v1/matches", 512);
+}
