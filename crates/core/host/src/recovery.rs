@@ -12,6 +12,7 @@
 
 pub mod answer;
 pub mod damage;
+mod eras;
 pub mod lost_majority;
 pub mod missing;
 pub mod repair;
@@ -27,6 +28,7 @@ use crate::raft::log::{Image, Log};
 use crate::raft::position::{Position, era, new_era};
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::damage::{Damage, Extent, Remains};
+use crate::recovery::eras::LatestEra;
 use crate::recovery::repair::{Findings, Repair, Verdict};
 use crate::recovery::survey::{Absence, Survey};
 use crate::wire::GroupMessage;
@@ -115,6 +117,8 @@ pub struct Recovery {
     newcomer: Option<NodeId>,
     /// The end of the best log that a complete survey has approved.
     approved: Position,
+    /// The latest era that the last complete survey showed.
+    latest_era: LatestEra,
     /// The incarnations that answered the last complete survey.
     answered: Incarnations,
     step: Step,
@@ -125,7 +129,13 @@ pub struct Recovery {
 }
 
 /// This host's answer to a survey, given what it has of the group.
-pub fn answer(group: GroupId, log: Option<&Log>, damage: Option<&Damage>, cx: &Context) -> Answer {
+pub fn answer(
+    group: GroupId,
+    log: Option<&Log>,
+    damage: Option<&Damage>,
+    is_active: bool,
+    cx: &Context,
+) -> Answer {
     let notes = &cx.wal.notes;
     let holding = log.map(|log| Holding {
         term: log.hard_state.term,
@@ -133,6 +143,7 @@ pub fn answer(group: GroupId, log: Option<&Log>, damage: Option<&Damage>, cx: &C
         members: log.possible_members(),
         lineage: log.lineage(),
         has_taken_part: notes.has_taken_part(group),
+        is_active,
     });
     let doubt = cx.wal.doubt_about(group).filter(|_| log.is_none());
     let mut extent = damage.map(|damage| damage.extent);
@@ -174,6 +185,7 @@ impl Recovery {
             after_loss: None,
             newcomer: None,
             approved: Position::default(),
+            latest_era: LatestEra::default(),
             answered: Incarnations::default(),
             step: Step::asking(cx.now),
             waiting_for: BTreeSet::new(),
@@ -260,6 +272,9 @@ impl Recovery {
         else {
             return;
         };
+        if era(log.hard_state.term) > era(self.term) {
+            return self.survey_later_era(cx);
+        }
         self.after_loss = requested.after_loss;
         let log = match &self.log {
             Some(own) => log.grafted_onto(own),
@@ -267,6 +282,15 @@ impl Recovery {
         };
         self.salvage(&log, cx);
         self.adopt(log, cx);
+    }
+
+    /// A copy has come from an era that no survey has shown. It may be a rival of this replica's log.
+    fn survey_later_era(&mut self, cx: &mut Context) {
+        if let (Step::Transferring { source, .. }, true) = (&self.step, self.only_fell_behind) {
+            (self.newcomer, self.only_fell_behind) = (Some(*source), false);
+        }
+        self.requested = None;
+        self.ask_again(cx.now, cx);
     }
 
     /// Writes the segments that this replica's log can make, before `successor` takes its place.
@@ -318,7 +342,8 @@ impl Recovery {
                 && past.forgotten(cx.cell.register.ages.of(host), *incarnation).is_empty()
         });
         let mut answers = answers.clone();
-        answers.insert(cx.me(), answer(self.group, self.log.as_ref(), self.repair.damage(), cx));
+        let own = answer(self.group, self.log.as_ref(), self.repair.damage(), false, cx);
+        answers.insert(cx.me(), own);
         Some(Survey { me: cx.me(), answers })
     }
 
@@ -384,6 +409,12 @@ impl Recovery {
         if survey.has_found_nothing() {
             return true;
         }
+        if survey.awaits_an_election() {
+            cov_mark::hit!(better_log_waited_for_a_new_eras_election);
+            self.requested = None;
+            self.ask_again(cx.now + ASK_EVERY, cx);
+            return false;
+        }
         // An era that only an earlier survey showed may belong to a rival, which this one does not reach.
         let highest = survey.highest_term();
         self.term = if era(self.term) > era(highest) { highest } else { self.term.max(highest) };
@@ -419,7 +450,7 @@ impl Recovery {
     /// Decides which log to go on from. Returns false if this host has no part in the group.
     fn choose_log(&mut self, survey: &Survey, cx: &mut Context) -> bool {
         let Some(best) = survey.best() else { return false };
-        self.approved = best.last;
+        (self.approved, self.latest_era) = (best.last, survey.latest_era());
         self.answered.merge(survey.answers.iter().map(|(&host, it)| (host, it.incarnation)));
         let earlier = self.requested.take().filter(|it| it.after_loss == self.after_loss);
         let is_member = best.members.contains(cx.me());
@@ -430,10 +461,14 @@ impl Recovery {
             self.go_on_without_majority(survey, best.last, cx);
         } else if !is_member {
             // This replica was replaced while it was away. It keeps its copy until a member that is
-            // active says so. If it has the last copy, nobody else can draw the voters in.
-            if !survey.holdings().any(|(host, _)| best.members.contains(host)) {
+            // active says so. If it has the last copy, or the last of its era, nobody else can draw the
+            // voters in.
+            let mut of_its_era =
+                survey.holdings().filter(|it| era(it.1.term) >= era(best.last.term));
+            if !of_its_era.any(|(host, _)| best.members.contains(host)) {
+                let last = self.log.as_ref().map(Log::last).unwrap_or_default();
                 for &voter in &best.members.voters {
-                    cx.out.group(voter, self.group, GroupMessage::Stray);
+                    cx.out.group(voter, self.group, GroupMessage::Stray(last));
                 }
             }
             self.ask_again(cx.now + REFRESH_EVERY, cx);
@@ -529,6 +564,9 @@ impl Recovery {
             cov_mark::hit!(recovered_after_a_loss);
             cx.forgiven.insert(self.group, self.answered.clone());
             log.hard_state.term = new_era(log.hard_state.term, ordered_at, cx.rng.u8(..));
+        } else if !self.latest_era.admits(log.last()) {
+            cov_mark::hit!(better_log_began_an_era_of_its_own);
+            log.hard_state.term = new_era(log.hard_state.term, 0, cx.rng.u8(..));
         }
         log.hard_state.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();
