@@ -22,6 +22,7 @@ export function writeSpec(to: Writer): Writer {
 export const items = {
   input: (seat: number, seq: number, payload: number[]) =>
     new Writer().u32(0).u8(seat).u32(seq).bytes(Uint8Array.from(payload)).finish(),
+  started: Uint8Array.of(1, 0, 3),
   snapshotDue: Uint8Array.of(1, 8),
   left: (seat: number) => Uint8Array.of(1, 2, seat),
   paused: Uint8Array.of(1, 6),
@@ -156,6 +157,8 @@ export function scripted(t: TestContext, seat: number | null = 0, options: Optio
     wait(ms: number) {
       for (const until = now + ms; now < until; t.mock.timers.tick(1)) now += 1;
     },
+    /** Lets time pass with no timer running. */
+    stallPage: (ms: number) => void (now += ms),
     /** Plays what has arrived, and returns the notices of these kinds. */
     play(...kinds: Notice["kind"][]): Notice[] {
       runner.advance();

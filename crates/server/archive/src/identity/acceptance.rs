@@ -16,8 +16,8 @@ impl Archive {
     }
 
     /// Notes that a host is being removed, so that one which takes its id later is new.
-    pub async fn forget(&self, host: NodeId, is_lost: bool) -> Result<()> {
-        self.begin_lives(&[host], is_lost).await
+    pub async fn forget(&self, host: NodeId) -> Result<()> {
+        self.begin_lives(&[host], false).await
     }
 
     async fn begin_lives(&self, hosts: &[NodeId], are_lost: bool) -> Result<()> {
@@ -96,6 +96,7 @@ impl Archive {
                 cell.me()
             );
             ensure!(answer.mark != Lookup::Unreadable, "host {host} cannot read its archive");
+            ensure!(!answer.is_in_foreign_folder(), "host {host} is in another cluster's folder");
             all.push(answer);
         }
         Ok(all)

@@ -9,7 +9,7 @@ use ironfield_protocol::api::{Cluster, NodeState};
 use std::process::Command;
 
 /// Restarts a host with this archive, or with its own folder.
-fn restart(lab: &mut Lab, host: u32, archive: Option<&str>) {
+pub fn restart(lab: &mut Lab, host: u32, archive: Option<&str>) {
     lab.kill(host);
     let arguments = &mut lab.server(host).arguments;
     arguments.retain(|argument| !argument.starts_with("--archive="));
@@ -18,7 +18,7 @@ fn restart(lab: &mut Lab, host: u32, archive: Option<&str>) {
 }
 
 #[track_caller]
-fn assert_nothing_is_denied(lab: &Lab, host: u32, id: MatchId) {
+pub fn assert_nothing_is_denied(lab: &Lab, host: u32, id: MatchId) {
     for route in [format!("GET /v1/matches/{id}"), "GET /v1/feed".into()] {
         assert_eq!(lab.api(host).call(&route).status, 503, "{route}");
     }
@@ -188,4 +188,17 @@ fn one_hosts_shorter_retention_deletes_nothing() {
         let log = std::fs::read_to_string(lab.path("node-1.log")).unwrap();
         (log.matches("keeps replays for ever").count() >= 15).then_some(())
     });
+}
+
+#[test]
+fn health_fails_while_only_some_hosts_reach_the_bucket() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let lab = lab.with_cell("--archive=s3://bucket");
+    [2, 3].into_iter().for_each(|host| lab.switch(host, "archive_down on"));
+    lab.await_problem(1, "Host 2 cannot read its archive");
+    // A bucket that is down for all makes no host harder to spare.
+    lab.switch(1, "archive_down on");
+    lab.await_members(1, 3);
 }
