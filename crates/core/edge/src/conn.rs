@@ -28,6 +28,8 @@ pub struct Conn {
     pub account: Option<Account>,
     /// Whether the driver has said that there may be bytes which have not been read yet.
     pub is_readable: bool,
+    /// Whether the client has closed its end.
+    pub has_hung_up: bool,
     pub heard_at: Time,
     pub wrote_at: Time,
     /// Since when its socket has been too full to write to, if it is.
@@ -143,6 +145,7 @@ impl Conn {
             meter: Meter::default(),
             account: None,
             is_readable: false,
+            has_hung_up: false,
             heard_at: now,
             wrote_at: now,
             blocked_since: None,

@@ -69,8 +69,9 @@ impl Edge {
     /// now. Its handshake would be wasted, and its `Hello` would take that seat away.
     #[must_use]
     pub fn hung_up(&mut self, now: Time, id: ConnId) -> bool {
-        let state = self.conns.get(id).map(|conn| &conn.state);
-        let is_abandoned = matches!(state, Some(ConnState::Unauthenticated { .. }));
+        let Some(conn) = self.conns.get_mut(id) else { return false };
+        conn.has_hung_up = true;
+        let is_abandoned = matches!(conn.state, ConnState::Unauthenticated { .. });
         if is_abandoned {
             self.closed(now, id);
         }
@@ -91,6 +92,8 @@ impl Edge {
             ConnState::Unauthenticated { .. } => {
                 return self.gate.queue_read(now, id, &mut self.scheduler);
             }
+            // Closing a socket costs more than writing a turn, and thousands may close at once.
+            ConnState::Admitted(_) | ConnState::Standby(_) if conn.has_hung_up => Class::Resume,
             ConnState::Admitted(client) => client.role.read_class(),
             // What a standby brings is only a copy or a request for one, so it overtakes no turn.
             ConnState::Standby(standby) if standby.is_a_players() => Class::Turn,

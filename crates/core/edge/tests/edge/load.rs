@@ -150,3 +150,15 @@ fn only_a_few_pages_are_asked_of_a_host_before_it_answers() {
     rig.play(40);
     assert!(viewers.iter().all(|&viewer| rig.clients[viewer].turns().contains(&5000)));
 }
+
+/// Closing a socket costs more than writing a turn, and thousands may close at once.
+#[test]
+fn clients_that_have_hung_up_are_read_after_the_turns_of_the_others() {
+    let mut rig = Rig::new();
+    let (leaver, stayer) = (rig.player(0, 0), rig.player(1, 0));
+    rig.wait_ms(50);
+    assert!(!rig.edge.hung_up(rig.now, ConnId(leaver)));
+    rig.edge.readable(rig.now, ConnId(leaver));
+    rig.save_empty(1);
+    assert_eq!(served(&mut rig, 4), [leaver, stayer, leaver]);
+}
