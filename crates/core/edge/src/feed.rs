@@ -103,6 +103,8 @@ pub struct Feed {
     /// they may wait here. It falls by 5% of a period with each punctual turn, because P10 (keeps
     /// the rate) allows turns to be that much slower than the match's rate.
     pub lateness: Duration,
+    /// If its newest turn is being held for the next, when that turn should have reached this edge.
+    pub held_since: Option<Time>,
 
     pub players: [Option<ConnId>; SEATS],
     /// The standbys that are active.
@@ -140,6 +142,7 @@ impl Feed {
             pause_changes: 0,
             running: false,
             lateness: Duration::ZERO,
+            held_since: None,
             players: [None; SEATS],
             standbys: [None; SEATS],
             pass_generations: Default::default(),

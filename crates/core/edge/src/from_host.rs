@@ -236,8 +236,12 @@ impl Edge {
 
     /// Queues a write for each client that should get the feed's newest turn at once.
     pub(crate) fn pass_on_newest_turn(&mut self, now: Time, key: FeedKey) {
-        let feed = &self.feeds[key];
-        let since = now - feed.lateness;
+        let (may_hold, feed) = (self.holds_for_a_pair(now, key), &mut self.feeds[key]);
+        let since = match feed.held_since.take() {
+            Some(since) => since,
+            None if may_hold => return feed.held_since = Some(now - feed.lateness),
+            None => now - feed.lateness,
+        };
         for conn in feed.players.into_iter().chain(feed.standbys).flatten() {
             self.scheduler.push(Class::Turn, Work::Write(conn), since);
         }

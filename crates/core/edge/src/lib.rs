@@ -31,6 +31,7 @@ mod interface;
 mod meter;
 mod origins;
 mod pages;
+mod pairing;
 mod prefetch;
 mod revocation;
 mod ring;
@@ -108,6 +109,7 @@ pub struct Edge {
     /// Whether some host of this edge's own cell answers, and hears from the other hosts.
     is_cell_reachable: bool,
     strain: strain::Strain,
+    pairing: pairing::Pairing,
     alternatives: alternatives::Alternatives,
     advice: advice::Advice,
     draining: bool,
@@ -148,6 +150,7 @@ impl Edge {
             sweep: sweep::Sweep::default(),
             is_cell_reachable: false,
             strain: strain::Strain::default(),
+            pairing: pairing::Pairing::default(),
             alternatives: alternatives::Alternatives::default(),
             advice: advice::Advice::default(),
             draining: false,

@@ -124,6 +124,7 @@ impl Edge {
         if !self.feeds.contains(key) {
             return;
         }
+        self.release_held_turn(now, key);
         let feed = &mut self.feeds[key];
         if !feed.has_clients() && now >= feed.checked_until {
             let is_open = matches!(feed.state, FeedState::Open(_));
@@ -265,6 +266,8 @@ impl Edge {
             _ if client.catching_up_since.is_some() => {
                 client.queue_catch_up(now, id, &mut self.scheduler)
             }
+            Role::Player(_) if feed.held_since.is_some() => {}
+            Role::Spectator { .. } if feed.held_since.is_some() && feed.has_few_views() => {}
             Role::Player(_) => self.scheduler.push(class, Work::Write(id), now),
             Role::Spectator { batching_since, .. } => {
                 // In a crowd, a spectator's turn is held back so that it can share a packet with

@@ -128,7 +128,10 @@ impl Edge {
             self.sheddable += now - began;
         }
         loop {
-            let (class, work) = self.scheduler.pop(now)?;
+            let Some((class, work)) = self.scheduler.pop(now) else {
+                self.pairing.note_slice(now, self.scheduler.has_turns());
+                return None;
+            };
             let task = match (class, work) {
                 (_, Work::Job(job)) => Some(Task::Job(job)),
                 (_, Work::Read(conn)) => self.begin_read(now, conn),

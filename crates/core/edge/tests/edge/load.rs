@@ -162,3 +162,47 @@ fn clients_that_have_hung_up_are_read_after_the_turns_of_the_others() {
     rig.save_empty(1);
     assert_eq!(served(&mut rig, 4), [leaver, stayer, leaver]);
 }
+
+/// Has turns wait at the end of every time slice for over a period, as on a thread that is short of time.
+fn fall_behind(rig: &mut Rig) {
+    for _ in 0..20 {
+        rig.save_empty(1);
+        rig.edge.next_task(rig.now, &mut Vec::new());
+        rig.now += Duration::from_millis(6);
+        rig.edge.tick(rig.now);
+        assert_eq!(rig.edge.next_task(rig.now, &mut Vec::new()), None);
+    }
+    rig.wait_ms(50);
+}
+
+#[test]
+fn a_thread_that_has_fallen_behind_writes_turns_in_pairs_for_a_while() {
+    let mut rig = Rig::new();
+    let players = [0, 1].map(|seat| rig.player(seat, 0));
+    rig.wait_ms(50);
+    fall_behind(&mut rig);
+    let writes_for_ten_turns = |rig: &mut Rig| {
+        let client = &mut rig.clients[players[0]];
+        (client.writes, client.received) = Default::default();
+        rig.play(10);
+        assert!(rig.clients[players[0]].turns().len() >= 9);
+        rig.clients[players[0]].writes.len()
+    };
+    assert!(writes_for_ten_turns(&mut rig) <= 6);
+    rig.play(12);
+    assert_eq!(writes_for_ten_turns(&mut rig), 10);
+}
+
+#[test]
+fn a_turn_that_is_held_for_the_next_goes_in_time_if_none_comes() {
+    let mut rig = Rig::new();
+    let players = [0, 1].map(|seat| rig.player(seat, 0));
+    rig.wait_ms(50);
+    for _ in 0..2 {
+        fall_behind(&mut rig);
+        rig.save_empty(1);
+        rig.wait_ms(160);
+        let newest = rig.log.len() as TurnNumber - 1;
+        assert!(players.iter().all(|&it| rig.clients[it].turns().last() == Some(&newest)));
+    }
+}
