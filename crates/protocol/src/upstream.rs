@@ -10,7 +10,6 @@
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader};
-use crate::ticket::Grant;
 use crate::{
     GroupId, InputSeq, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat, SeatSet,
     TurnNumber,
@@ -111,8 +110,8 @@ pub enum ToHost<'a> {
     /// Asks a follower for the turns of a feed that is open at another host. A replica that is not
     /// recovering sends `Relayed` turns, from turn `from`, for [`RELAY_LEASE`]. It does so only if
     /// the turns so far are in memory and together no longer than the largest turn. Any other host
-    /// does not answer.
-    Relay { feed: FeedId, match_id: MatchId, from: TurnNumber },
+    /// does not answer, and nor does one in another era than the feed's.
+    Relay { feed: FeedId, match_id: MatchId, from: TurnNumber, era: u64 },
     /// Asks whether a group has been disbanded. It is answered by `Disbanded` if so, and otherwise
     /// not at all.
     CheckGroup { group: GroupId },
@@ -146,12 +145,6 @@ pub enum ToHost<'a> {
     /// Some of this edge's recent pings were answered late. It goes with each ping for as long as that
     /// is so, and is answered by `Paths`.
     Late,
-    /// A client that has sent no `Loaded` begins from the snapshot of this turn, or from the seed. That
-    /// is saved by the time that a later `Confirm` is answered, unless `OriginsFull` comes first.
-    Began { feed: FeedId, grant: Grant, snapshot: Option<TurnNumber> },
-    /// Asks whether such a client has been given a snapshot that is withdrawn. It is answered by
-    /// `OriginWithdrawn` if so, and otherwise not at all.
-    CheckOrigin { feed: FeedId, grant: Grant },
 }
 
 /// A message from a host to an edge.
@@ -168,7 +161,15 @@ pub enum ToEdge<'a> {
     /// it comes to lead later.
     Leads { group: GroupId, term: u64 },
     /// The feed is open. The match has `head` saved turns, and `Turn`s follow from number `from`.
-    Opened { feed: FeedId, spec: MatchSpec, head: TurnNumber, from: TurnNumber, ended: bool },
+    /// The group's `era` changes when an operator accepts a loss. Turns of another era may differ.
+    Opened {
+        feed: FeedId,
+        spec: MatchSpec,
+        head: TurnNumber,
+        from: TurnNumber,
+        ended: bool,
+        era: u64,
+    },
     /// The host has closed the feed, or refused to open it.
     Closed { feed: FeedId, why: FeedCloseReason },
     /// The connection now holds the seat.
@@ -227,10 +228,6 @@ pub enum ToEdge<'a> {
     /// The answer to `Late`: the nodes of the host's cell whose edges ping it and do not say `Late`,
     /// and those whose edges do.
     Paths { prompt: Vec<NodeId>, late: Vec<NodeId> },
-    /// The room can note no more `Began`s, so clients that have sent no `Loaded` must play from the seed.
-    OriginsFull { feed: FeedId },
-    /// The answer to `CheckOrigin`.
-    OriginWithdrawn { feed: FeedId, grant: Grant },
 }
 
 /// Why a host closed a feed.

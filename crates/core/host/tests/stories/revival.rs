@@ -47,7 +47,12 @@ fn an_accepted_loss_revives_no_archived_match_by_an_old_log_a_new_leader_or_a_la
         let mut views = left.into_iter().flat_map(|host| cell.overview(host).groups);
         assert!(views.any(|view| view.id == live.group() && view.waits_for_archive));
         assert_eq!(answers(&mut cell, left, Call::Inspect(archived)), []);
-        left.into_iter().for_each(|host| cell.ask_for_relay(host, archived, recent_turn));
+        for host in left {
+            for view in cell.overview(host).groups {
+                let era = view.term / ironfield_core_host::inspect::TERMS_PER_ERA;
+                cell.ask_for_relay_in_era(host, archived, recent_turn, era);
+            }
+        }
         cell.run_ms(10);
         left.into_iter().for_each(|host| cell.start(host));
     }
@@ -67,4 +72,24 @@ fn an_accepted_loss_revives_no_archived_match_by_an_old_log_a_new_leader_or_a_la
     cell.run_ms(100);
     assert_eq!(answers(&mut cell, left, create(forgotten)), [Err(Refusal::Archived)]);
     assert!(matches!(answers(&mut cell, left, create(never_made))[..], [Ok(_)]));
+}
+
+/// A key ages only while the key group runs, so it can outlast the record of its released match.
+#[test]
+fn a_create_that_is_retried_after_its_group_has_forgotten_the_match_does_not_make_it_again() {
+    let mut cell = Cell::configured(3, |config| {
+        (config.compact_every, config.disband_after) = (crate::ms(60_000), crate::ms(86_400_000));
+    });
+    let (id, [leader, ..]) = cell.play();
+    let never_made = allocate(&mut cell);
+    cell.call(leader, Call::End(id)).unwrap();
+    cell.idle_s(7500);
+    assert_eq!(cell.archived, [id].into());
+    let mut retry = |id| {
+        _ = cell.call(leader, create(id));
+        cell.run_ms(100);
+        cell.call(leader, create(id))
+    };
+    assert_eq!(retry(id), Err(Refusal::Archived));
+    assert!(retry(never_made).is_ok());
 }
