@@ -224,6 +224,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A paused match did not end when every seat left](bug-a-paused-match-outlasted-its-players.md) | fixed | M11 |
 | [A player's one claim to its seat was spent on a stalled path](bug-a-claim-was-spent-on-a-stalled-path.md) | fixed | N8 |
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
+| [A promotion that was not known to be committed hid a lost majority](bug-a-pending-promotion-hid-a-lost-majority.md) | fixed | seed 90078758 of `--mix plain,losses,forget` |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
 | [A read error at the end of the log was taken for a torn write](bug-unreadable-end-was-taken-for-a-torn-write.md) | fixed | S2 |
 | [A reader that had fallen behind got no page from a slow bucket](bug-a-slow-bucket-gave-no-page-of-the-feed.md) | fixed | a tester |
@@ -260,6 +261,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [An edge behind an unsteady link kept its clients](bug-slow-edge-keeps-its-clients.md) | fixed | K11 |
 | [An edge served turns that were given up to a client that joined later](bug-an-edge-served-turns-that-were-given-up.md) | fixed | a tester |
 | [An edge that was cut off from the leader served a withdrawn forgery, and fed a revoked pass](bug-a-cut-off-edge-served-what-was-revoked.md) | fixed | K5, A7 |
+| [An edge thread that was short of time stayed just full, and its turns were late](bug-a-full-thread-left-no-time-to-spare.md) | fixed |  |
 | [An heir with folders never copied what it had inherited](bug-an-heir-never-copied-what-it-inherited.md) | fixed | a tester |
 | [An order about a retired cell's match got a 404](bug-orders-denied-a-retired-cells-match.md) | fixed | a tester |
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
@@ -285,8 +287,10 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Hostile matches could delay an honest match's flag](bug-hostile-matches-delayed-an-honest-flag.md) | fixed | by reading |
 | [Hosts that each took the other for superseded never heard each other again](bug-two-superseded-hosts-never-heard-each-other.md) | fixed |  |
 | [Hosts that were out of descriptors declared intact turns lost](bug-a-shortage-of-descriptors-passed-for-lost-turns.md) | fixed |  |
+| [Matches were archived under the mount point of a volume that had just gone](bug-matches-were-archived-under-a-mount-point.md) | fixed | a tester |
 | [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
+| [On a busy cell, spectators waited a minute for their matchmaker's search](bug-spectators-waited-a-minute-for-a-search.md) | fixed |  |
 | [On a busy machine, one key's crowd held up every other call to the API](bug-a-crowd-delayed-another-key.md) | fixed | N3 |
 | [On a path with a small MTU, a client never joined and never tried TLS](bug-small-mtu-never-leads-to-tls.md) | fixed | D4 |
 | [On a shared core, overdue spectators and handshakes starved](bug-overdue-work-starves-on-a-shared-core.md) | fixed | B4 |
