@@ -16,8 +16,11 @@ The SDKs forgot a vote only for a live `Paused`, and repeated it before the miss
 
 A vote is forgotten for any turn that closed after it was first sent, and is repeated only once the missed turns have come. `Started` ends a pause too.
 
+A second tester found that a vote to pause which was made during a pause came back too. `Resumed` now ends either kind of vote, as it does in the room.
+
 ## Test
 
+`a_vote_to_pause_that_was_made_in_a_pause_is_not_sent_again_after_it` and its twin in TypeScript;
 `a_pause_vote_is_sent_again_only_if_the_missed_turns_have_not_granted_it`, `a_start_ends_the_pause_in_which_a_recorded_log_stopped`, and their twins in TypeScript.
 
 ## Cost

@@ -628,3 +628,13 @@ for (const isGranted of [false, true]) {
     assert.equal(second.heard().includes(vote!), !isGranted);
   });
 }
+
+test("a vote to pause that was made in a pause is not sent again after it", (t) => {
+  const { client, log, newest, wait } = scripted(t);
+  const first = newest().open().welcome().turns(log.add(items.paused));
+  client.wantPause(true);
+  first.turns(log.add(items.resumed)).reset();
+  wait(20);
+  const [vote] = framed({ kind: "want_pause", pause: true });
+  assert.equal(newest().open().welcome({ head: 2 }).heard().includes(vote!), false);
+});

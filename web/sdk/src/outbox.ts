@@ -104,12 +104,13 @@ export class Outbox {
   }
 
   /**
-   * Forgets a pause vote that has taken effect. If it were resent after a failover, the room would
-   * take it for a new vote.
+   * Forgets a pause vote that has taken effect, or that `Resumed` has cleared. If it were resent
+   * after a failover, the room would take it for a new vote.
    */
   granted(paused: boolean): void {
     const intent = this.intents.get("want_pause")?.action;
-    if (intent?.kind === "want_pause" && intent.pause === paused) this.intents.delete("want_pause");
+    if (intent?.kind === "want_pause" && (intent.pause || !paused))
+      this.intents.delete("want_pause");
   }
 
   /** Marks everything as unsent, for a new connection. */

@@ -25,6 +25,7 @@ export const items = {
   snapshotDue: Uint8Array.of(1, 8),
   left: (seat: number) => Uint8Array.of(1, 2, seat),
   paused: Uint8Array.of(1, 6),
+  resumed: Uint8Array.of(1, 7),
   ending: Uint8Array.of(1, 10, 1),
   ended: Uint8Array.of(1, 11, 0),
   diverged(turn: number, hashes: bigint[]) {

@@ -331,9 +331,9 @@ impl Session {
         }
         let follows_vote = self.outbox.pause_vote_from.is_some_and(|it| self.received_turns() > it);
         match (event, self.outbox.intents.pause) {
-            // A pause vote that has taken effect is forgotten. If it were resent after a failover,
-            // the room would take it for a new vote.
-            (Event::Paused, Some(true)) | (Event::Resumed, Some(false)) if live || follows_vote => {
+            // A pause vote that has taken effect, or been cleared, is forgotten. If it were resent after a
+            // failover, the room would take it for a new vote.
+            (Event::Paused, Some(true)) | (Event::Resumed, Some(_)) if live || follows_vote => {
                 self.outbox.set_pause_vote(None);
                 false
             }

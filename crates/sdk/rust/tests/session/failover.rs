@@ -353,3 +353,15 @@ fn a_pause_vote_is_sent_again_only_if_the_missed_turns_have_not_granted_it() {
         assert_eq!(rig.conns[1].actions().contains(&Action::WantPause(true)), !is_granted);
     }
 }
+
+#[test]
+fn a_vote_to_pause_that_was_made_in_a_pause_is_not_sent_again_after_it() {
+    let mut rig = Rig::playing(5);
+    rig.turn(0, &[], &[Event::Paused]);
+    rig.session.want_pause(rig.now, true);
+    rig.settle();
+    rig.turn(0, &[], &[Event::Resumed]);
+    rig.hang_up(0);
+    rig.welcome(1);
+    assert!(!rig.conns[1].actions().contains(&Action::WantPause(true)));
+}
