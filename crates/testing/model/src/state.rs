@@ -79,10 +79,8 @@ impl Log {
         let mut lineage = Lineage::default();
         for index in 1..=self.entries.len() {
             lineage.extend(self.position(index), index <= self.commit);
-            if let (Body::LossAccepted(date), true) =
-                (self.entries[index - 1].body, index <= self.commit)
-            {
-                lineage.note_order(unix_s_of(date));
+            if let Body::LossAccepted(date) = self.entries[index - 1].body {
+                lineage.note_order(unix_s_of(date), index <= self.commit);
             }
         }
         lineage

@@ -15,12 +15,14 @@ const CLOCKS_AGREE_WITHIN_S: u64 = 5;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// The eras after the first in which the log has entries, in order.
-    eras: Vec<u64>,
+    /// The eras after the first in which the log has entries, in order, each with `logged` as of its start.
+    eras: Vec<(u64, u64)>,
     /// The latest era in which it is known to have a committed entry.
     committed: u64,
     /// The date of the latest accepted loss that it has committed with no new era.
     ordered_at: u64,
+    /// The same, whether or not the entry is known to be committed.
+    logged: u64,
     /// The era of its checkpoint, and when that was proposed by the leader's wall clock.
     checkpoint: (u64, u64),
     /// Set for good once its dates have gone backwards, or it has gone on after a dispute. Later dates
@@ -39,7 +41,7 @@ impl Lineage {
             if date_of_era(era) > self.last_order() + 1 {
                 self.is_misdated |= is_well_before(date_of_era(era), self.checkpoint.1);
             }
-            self.eras.push(era);
+            self.eras.push((era, self.logged));
             self.eras.drain(..self.eras.len().saturating_sub(ERAS_KEPT));
         }
         if is_committed {
@@ -47,8 +49,11 @@ impl Lineage {
         }
     }
 
-    pub fn note_order(&mut self, unix_s: u64) {
-        self.ordered_at = self.ordered_at.max(unix_s);
+    pub fn note_order(&mut self, unix_s: u64, is_committed: bool) {
+        self.logged = self.logged.max(unix_s);
+        if is_committed {
+            self.ordered_at = self.ordered_at.max(unix_s);
+        }
     }
 
     /// The date of the last order that this log has followed.
@@ -64,23 +69,24 @@ impl Lineage {
     }
 
     fn newest(&self) -> u64 {
-        self.eras.last().copied().unwrap_or(0)
+        self.eras.last().map_or(0, |it| it.0)
     }
 
     /// Whether this log has gone on to a later era, without an entry in that one.
     pub fn has_bypassed(&self, era: u64) -> bool {
-        let is_forgotten = self.eras.len() >= ERAS_KEPT && era < self.eras[0];
-        (1..self.newest()).contains(&era) && !self.eras.contains(&era) && !is_forgotten
+        let is_forgotten = self.eras.len() >= ERAS_KEPT && era < self.eras[0].0;
+        (1..self.newest()).contains(&era) && self.eras.iter().all(|it| it.0 != era) && !is_forgotten
     }
 
     /// Whether this log went on after an order of its own, which may have come later than that of the
     /// `higher` log. That is so if the other's date has yet to come, if this log was in use after it, or if
-    /// the dates of either cannot be right.
+    /// the dates of either cannot be right. It is also so if the other has only taken up this one's last order.
     pub fn is_rival_of(&self, higher: &Lineage, now_unix_s: u64) -> bool {
         let (ordered_at, (era, in_use_at)) = (date_of_era(higher.newest()), self.checkpoint);
-        self.has_a_later_order_than(higher)
+        self.has_an_order_beyond(higher) && self.ordered_at.saturating_add(1) >= higher.last_order()
             || higher.has_bypassed(self.committed)
-                && ([self, higher].iter().any(|it| it.is_disputed || it.is_misdated)
+                && (date_of_era(self.committed) + 1 >= ordered_at
+                    || [self, higher].iter().any(|it| it.is_disputed || it.is_misdated)
                     || is_well_before(now_unix_s, ordered_at)
                     || higher.has_bypassed(era) && in_use_at > ordered_at)
     }
@@ -88,14 +94,17 @@ impl Lineage {
     /// Whether this log replaces that of a higher era, because its order came later and the clocks give no
     /// sign of being wrong.
     pub fn prevails_over(&self, higher: &Lineage, now_unix_s: u64) -> bool {
-        self.has_a_later_order_than(higher)
+        self.has_an_order_beyond(higher)
+            && is_well_before(higher.last_order(), self.ordered_at)
             && [self, higher].iter().all(|it| !it.is_disputed && !it.is_misdated)
             && !is_well_before(now_unix_s, self.ordered_at)
             && higher.checkpoint.1 <= self.ordered_at
     }
 
-    fn has_a_later_order_than(&self, higher: &Lineage) -> bool {
-        higher.newest() > self.newest() && is_well_before(higher.last_order(), self.ordered_at)
+    /// Whether it has committed an order that the `higher` log lacked when that left for a later era.
+    fn has_an_order_beyond(&self, higher: &Lineage) -> bool {
+        let mut later = higher.eras.iter().filter(|it| it.0 > self.newest());
+        later.next().is_some_and(|&(_, logged)| logged < self.ordered_at)
     }
 }
 
@@ -123,6 +132,29 @@ mod tests {
             assert!(!after([]).checkpointed(900).is_rival_of(&higher, 0));
             assert!(!after([100]).checkpointed(900).is_rival_of(&higher, 0));
         }
+    }
+
+    /// The higher log has heard of the lower's order, and has since begun an era with its date.
+    #[test]
+    fn a_log_does_not_replace_another_by_that_ones_own_order() {
+        let mut logged = after([]);
+        logged.note_order(200, true);
+        let mut higher = after([100]);
+        higher.note_order(200, true);
+        higher.extend(Position { term: new_era(0, 200, 9), index: 1 }, true);
+        for lower in [logged, after([200])] {
+            assert!(lower.is_rival_of(&higher, 300) && !lower.prevails_over(&higher, 300));
+            assert!(!lower.is_rival_of(&after([100, 210]), 300));
+        }
+    }
+
+    #[test]
+    fn a_log_that_has_an_order_without_knowing_it_committed_is_no_rival_of_its_past() {
+        let (mut past, mut higher) = (after([]), after([]));
+        past.note_order(200, true);
+        higher.note_order(200, false);
+        higher.extend(Position { term: new_era(0, 100, 0), index: 1 }, false);
+        assert!(!past.is_rival_of(&higher, 300) && !past.prevails_over(&higher, 300));
     }
 
     #[test]

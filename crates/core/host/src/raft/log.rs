@@ -172,8 +172,8 @@ impl Log {
         for entry in self.after(self.checkpoint.at.index).take_while(|it| it.at.index <= index) {
             let is_committed = entry.at.index <= self.hard_state.commit;
             lineage.extend(entry.at, is_committed);
-            if let (Body::LossAccepted(unix_s), true) = (&entry.body, is_committed) {
-                lineage.note_order(*unix_s);
+            if let Body::LossAccepted(unix_s) = entry.body {
+                lineage.note_order(unix_s, is_committed);
             }
         }
         lineage

@@ -344,6 +344,41 @@ fn the_later_order_prevails_though_its_side_could_play_on_without_it() {
     }
 }
 
+/// The later side has never heard of hosts 4 and 5. They learn of its order, and act on it as well.
+#[test]
+fn the_earlier_side_does_not_prevail_by_taking_up_the_later_order() {
+    let (mut cell, [a, b, c, d]) = (Cell::new(3), ALL);
+    let added = [d, NodeId(5)];
+    cell.unix_s = NOW_S;
+    let (id, _) = cell.play();
+    cell.stop_watching();
+    let later = [b, c].map(|host| (host, cell.set_aside(host)));
+    cell.disks.extend(added.map(|host| (host, Disk::default())));
+    [a, added[0], added[1]].into_iter().for_each(|host| cell.restart(host));
+    cell.run_ms(1000);
+    [b, c].into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(10_000);
+    assert_eq!(cell.possible_members(a, id).len(), 3);
+
+    cell.stop(a);
+    let earlier = added.map(|host| (host, cell.set_aside(host)));
+    later.into_iter().for_each(|(host, process)| cell.wake(host, process));
+    cell.run_ms(2000);
+    cell.call(b, Call::AcceptLoss(a)).unwrap();
+    cell.run_ms(5000);
+    let before = cell.disks[&b].clone();
+
+    // They have a leader again by the time that the sides meet.
+    cell.cut_links.extend(added.into_iter().flat_map(|one| [[one, b], [one, c]]));
+    earlier.into_iter().for_each(|(host, process)| cell.wake(host, process));
+    cell.run_ms(2000);
+    cell.cut_links.clear();
+    [b, c].into_iter().for_each(|host| cell.restart(host));
+    cell.run_ms(10_000);
+    assert!(has_all(&cell.disks[&b], &before), "turns are lost");
+    assert!(view(&mut cell, b, id).is_some_and(|view| view.rival.is_some()));
+}
+
 /// Each order supersedes the hosts that it names, so each side drops what the other says.
 #[test]
 fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {
