@@ -30,6 +30,7 @@ mod gate;
 mod interface;
 mod meter;
 mod pages;
+mod pairing;
 mod prefetch;
 mod revocation;
 mod ring;
@@ -107,6 +108,7 @@ pub struct Edge {
     /// Whether some host of this edge's own cell answers, and hears from the other hosts.
     is_cell_reachable: bool,
     strain: strain::Strain,
+    pairing: pairing::Pairing,
     alternatives: alternatives::Alternatives,
     advice: advice::Advice,
     draining: bool,
@@ -147,6 +149,7 @@ impl Edge {
             sweep: sweep::Sweep::default(),
             is_cell_reachable: false,
             strain: strain::Strain::default(),
+            pairing: pairing::Pairing::default(),
             alternatives: alternatives::Alternatives::default(),
             advice: advice::Advice::default(),
             draining: false,
