@@ -20,7 +20,6 @@ use crate::leader::state::{Leader, Leading, Led, Maintenance, Retirement};
 use crate::leader::subscribers::Subscribers;
 use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
-use crate::raft::position::{date_of_era, era};
 use crate::schedule::cohorts::Load;
 use crate::schedule::pace::{Closings, Pace};
 use crate::wire::PeerMessage;
@@ -60,7 +59,7 @@ impl Leader {
             maintenance: Maintenance::new(cx),
             handover: None,
             serial: 0,
-            loss_logged: date_of_era(era(term)),
+            loss_logged: 0,
             live_rooms: 0,
             turns_per_s: 0,
             uploading: 0,

@@ -79,8 +79,10 @@ impl Log {
         let mut lineage = Lineage::default();
         for index in 1..=self.entries.len() {
             lineage.extend(self.position(index), index <= self.commit);
-            if let Body::LossAccepted(date) = self.entries[index - 1].body {
-                lineage.note_order(unix_s_of(date), index <= self.commit);
+            if let Body::LossAccepted(date) = self.entries[index - 1].body
+                && index <= self.commit
+            {
+                lineage.note_order(unix_s_of(date));
             }
         }
         lineage

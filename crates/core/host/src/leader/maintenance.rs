@@ -53,11 +53,11 @@ impl Leading<'_> {
         }
     }
 
-    /// Logs the date of an accepted loss that has begun no era. The lost hosts may have gone on after an
+    /// Logs the date of an accepted loss, which may have begun no era. The lost hosts may have gone on after an
     /// earlier order, and their era would otherwise replace the turns that follow this one.
     pub(super) fn log_accepted_loss(&mut self) {
         let unix_s = self.cx.cell.register.decisions.last_loss_unix_s();
-        if unix_s > self.leader.loss_logged && self.consensus.propose_loss(unix_s) {
+        if ![0, self.leader.loss_logged].contains(&unix_s) && self.consensus.propose_loss(unix_s) {
             self.leader.loss_logged = unix_s;
         }
     }

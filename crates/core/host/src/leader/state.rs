@@ -39,7 +39,7 @@ pub struct Leader {
     pub(super) handover: Option<Handover>,
     /// A counter that numbers the feeds and attachments of this term.
     pub(super) serial: u64,
-    /// The date of the last accepted loss that the log or its era is known to show.
+    /// The date of the last accepted loss that this leader has logged.
     pub(super) loss_logged: u64,
     /// The number of rooms that have not ended, as of the last review.
     pub(super) live_rooms: usize,

@@ -15,14 +15,15 @@ const CLOCKS_AGREE_WITHIN_S: u64 = 5;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// The eras after the first in which the log has entries, in order, each with `logged` as of its start.
-    eras: Vec<(u64, u64)>,
+    /// The eras after the first in which the log has entries, in order, each with the position that it follows.
+    eras: Vec<(u64, Position)>,
+    last: Position,
     /// The latest era in which it is known to have a committed entry.
     committed: u64,
-    /// The date of the latest accepted loss that it has committed with no new era.
+    /// The date of the latest accepted loss that it has committed an entry for.
     ordered_at: u64,
-    /// The same, whether or not the entry is known to be committed.
-    logged: u64,
+    /// The last such entry.
+    order: Position,
     /// The era of its checkpoint, and when that was proposed by the leader's wall clock.
     checkpoint: (u64, u64),
     /// Set for good once its dates have gone backwards, or it has gone on after a dispute. Later dates
@@ -41,19 +42,18 @@ impl Lineage {
             if date_of_era(era) > self.last_order() + 1 {
                 self.is_misdated |= is_well_before(date_of_era(era), self.checkpoint.1);
             }
-            self.eras.push((era, self.logged));
+            self.eras.push((era, self.last));
             self.eras.drain(..self.eras.len().saturating_sub(ERAS_KEPT));
         }
         if is_committed {
             self.committed = era;
         }
+        self.last = at;
     }
 
-    pub fn note_order(&mut self, unix_s: u64, is_committed: bool) {
-        self.logged = self.logged.max(unix_s);
-        if is_committed {
-            self.ordered_at = self.ordered_at.max(unix_s);
-        }
+    /// Notes that the last entry is committed, and holds an accepted loss of this date.
+    pub fn note_order(&mut self, unix_s: u64) {
+        (self.order, self.ordered_at) = (self.last, self.ordered_at.max(unix_s));
     }
 
     /// The date of the last order that this log has followed.
@@ -83,11 +83,14 @@ impl Lineage {
     /// the dates of either cannot be right. It is also so if the other has only taken up this one's last order.
     pub fn is_rival_of(&self, higher: &Lineage, now_unix_s: u64) -> bool {
         let (ordered_at, (era, in_use_at)) = (date_of_era(higher.newest()), self.checkpoint);
-        self.has_an_order_beyond(higher) && self.ordered_at.saturating_add(1) >= higher.last_order()
+        let is_doubtful = |own_order: u64, theirs: u64| {
+            [self, higher].iter().any(|it| it.is_disputed || it.is_misdated)
+                || is_well_before(now_unix_s, theirs)
+                || own_order.saturating_add(1) >= theirs
+        };
+        self.has_an_order_beyond(higher) && is_doubtful(self.ordered_at, higher.last_order())
             || higher.has_bypassed(self.committed)
-                && (date_of_era(self.committed) + 1 >= ordered_at
-                    || [self, higher].iter().any(|it| it.is_disputed || it.is_misdated)
-                    || is_well_before(now_unix_s, ordered_at)
+                && (is_doubtful(date_of_era(self.committed), ordered_at)
                     || higher.has_bypassed(era) && in_use_at > ordered_at)
     }
 
@@ -104,7 +107,7 @@ impl Lineage {
     /// Whether it has committed an order that the `higher` log lacked when that left for a later era.
     fn has_an_order_beyond(&self, higher: &Lineage) -> bool {
         let mut later = higher.eras.iter().filter(|it| it.0 > self.newest());
-        later.next().is_some_and(|&(_, logged)| logged < self.ordered_at)
+        later.next().is_some_and(|&(_, left_at)| left_at < self.order)
     }
 }
 
@@ -138,9 +141,10 @@ mod tests {
     #[test]
     fn a_log_does_not_replace_another_by_that_ones_own_order() {
         let mut logged = after([]);
-        logged.note_order(200, true);
+        logged.extend(Position { term: 2, index: 9 }, true);
+        logged.note_order(200);
         let mut higher = after([100]);
-        higher.note_order(200, true);
+        higher.note_order(200);
         higher.extend(Position { term: new_era(0, 200, 9), index: 1 }, true);
         for lower in [logged, after([200])] {
             assert!(lower.is_rival_of(&higher, 300) && !lower.prevails_over(&higher, 300));
@@ -151,8 +155,9 @@ mod tests {
     #[test]
     fn a_log_that_has_an_order_without_knowing_it_committed_is_no_rival_of_its_past() {
         let (mut past, mut higher) = (after([]), after([]));
-        past.note_order(200, true);
-        higher.note_order(200, false);
+        past.extend(Position { term: 2, index: 9 }, true);
+        past.note_order(200);
+        higher.extend(Position { term: 2, index: 9 }, false);
         higher.extend(Position { term: new_era(0, 100, 0), index: 1 }, false);
         assert!(!past.is_rival_of(&higher, 300) && !past.prevails_over(&higher, 300));
     }

@@ -35,7 +35,7 @@ pub enum Body {
     /// its term.
     Command(Bytes),
     Members(Change),
-    /// An operator accepted a loss at this time of the wall clock, and the group needed no new era for it.
+    /// An operator accepted a loss at this time of the wall clock.
     LossAccepted(u64),
 }
 
@@ -172,8 +172,8 @@ impl Log {
         for entry in self.after(self.checkpoint.at.index).take_while(|it| it.at.index <= index) {
             let is_committed = entry.at.index <= self.hard_state.commit;
             lineage.extend(entry.at, is_committed);
-            if let Body::LossAccepted(unix_s) = entry.body {
-                lineage.note_order(unix_s, is_committed);
+            if let (Body::LossAccepted(unix_s), true) = (&entry.body, is_committed) {
+                lineage.note_order(*unix_s);
             }
         }
         lineage

@@ -344,6 +344,42 @@ fn the_later_order_prevails_though_its_side_could_play_on_without_it() {
     }
 }
 
+/// Both logs have that order, and its date is later than those of the two that part them.
+#[test]
+fn an_old_order_on_a_fast_clock_does_not_hide_that_two_sides_have_parted() {
+    let mut cell = Cell::new(4);
+    cell.unix_s = NOW_S + 3600;
+    let (id, [a, b, c]) = cell.play();
+    let spare = ALL.into_iter().find(|it| ![a, b, c].contains(it)).unwrap();
+    cell.stop_watching();
+    cell.stop(spare);
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(spare)).unwrap();
+    cell.run_ms(1000);
+    cell.start(spare);
+    cell.run_ms(3000);
+    cell.call(a, Call::GiveUp { host: spare, given_up: false }).unwrap();
+    cell.unix_s = NOW_S;
+    cell.run_ms(5000);
+
+    let later = [b, c].map(|host| (host, cell.set_aside(host)));
+    cell.run_ms(1000);
+    [b, c].into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(10_000);
+    [a, spare].into_iter().for_each(|host| cell.stop(host));
+    later.into_iter().for_each(|(host, process)| cell.wake(host, process));
+    cell.run_ms(2000);
+    [a, spare].into_iter().for_each(|host| drop(cell.call(b, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(5000);
+    let before = cell.disks[&b].clone();
+    [a, spare].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(15_000);
+    assert!(has_all(&cell.disks[&b], &before), "turns are lost");
+    assert!(
+        ALL.into_iter().any(|host| view(&mut cell, host, id).is_some_and(|it| it.rival.is_some()))
+    );
+}
+
 /// The later side has never heard of hosts 4 and 5. They learn of its order, and act on it as well.
 #[test]
 fn the_earlier_side_does_not_prevail_by_taking_up_the_later_order() {
