@@ -35,7 +35,7 @@ pub enum Body {
     /// its term.
     Command(Bytes),
     Members(Change),
-    /// An operator accepted a loss at this time of the wall clock, and the group needed no new era for it.
+    /// An operator accepted a loss at this time of the wall clock.
     LossAccepted(u64),
 }
 
