@@ -20,7 +20,8 @@ The roster keeps every accepted loss. For each host it also keeps how many there
 answered. A host that is behind may have the last copies. If its folder is empty it waits, and while it is silent the feed does not say that it has caught up.
 `health` fails until no host is behind. A move counts as a loss, since an operator may have filled only one folder.
 
-`accept-loss` saves the roster before it answers. `remove` counts a lost host again, because an `accept-loss` that was cut short tells only the hosts' cores.
+`accept-loss` saves the roster before it answers, even if the order missed a host. It used not to, and the repeated order was then refused as already accepted, so the lost host
+was never written off. That made a test fail now and then. `remove` counts the loss too, if nothing has yet. If the host that is behind has been given up, `health` says to start it or accept its loss.
 
 ## Test
 

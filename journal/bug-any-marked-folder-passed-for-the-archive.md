@@ -19,6 +19,7 @@ empty folders apply: one is filled from the others and denies nothing meanwhile,
 A write that a host confirms while its folder is being filled raises the count in the data directory alone. A first version did not count those, and a tester lost replays that were
 under a mount point when the volume came back. Repair's further copies are still not counted there.
 
+A count begins at a random number, so a volume from before a wipe does not pass for the later one.
 The count cannot show that a folder is old if the data directory was wiped or restored with it, or if the count is damaged or could not be written. Such a folder is compared
 with the others as before.
 

@@ -14,11 +14,12 @@ The feed and the rule for wiped hosts both took it that every object has two cop
 ## Fix
 
 The roster [knows which hosts may have the last copies](bug-an-unmounted-folder-outwaits-a-loss.md). If one of those is wiped, it denies nothing until `accept-archive`.
-`accept-loss` still covers one other host that is running on a wiped disk when the order is given.
+The order itself records every folder, since a host may be wiped before it hears of the move. `accept-loss` still covers one other host that is running on a wiped disk when the order is given.
 
 ## Test
 
-`the_one_folder_that_an_archive_was_moved_into_is_missed_until_it_has_been_copied`, `the_loss_of_the_one_holder_that_was_left_takes_an_order_of_its_own`.
+`the_one_folder_that_an_archive_was_moved_into_is_missed_until_it_has_been_copied`, `the_loss_of_the_one_holder_that_was_left_takes_an_order_of_its_own`,
+`the_one_folder_of_a_move_is_missed_though_its_host_never_heard_of_the_order`.
 
 ## Cost
 

@@ -59,8 +59,10 @@ impl Rpc for AdminCommand {
                     ensure_host(node, id)?;
                 }
                 ensure_stopped(node, id).await?;
-                node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await?;
+                // An order that fails may have reached some hosts, and then counts.
+                let outcome = node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await;
                 node.accept_lost_folder(id).await?;
+                outcome?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
             AdminCommand::AcceptDamage { group, as_of } => {
@@ -187,13 +189,13 @@ async fn add(node: &Node, url: &str) -> Result<()> {
 async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     node.own_member(id)?;
     ensure_stopped(node, id).await?;
-    let is_lost = node.own_host(id).is_some()
-        && crate::removal::check(node, id).await.map_err(nothing_changed)?;
-    node.ensure_same_run(id, run).await?;
-    if is_lost {
-        // An `accept-loss` that was cut short has told only the hosts' cores.
+    if node.own_host(id).is_some() {
+        crate::removal::check(node, id).await.map_err(nothing_changed)?;
+        // An `accept-loss` whose node died may have told only the hosts' cores.
         node.accept_lost_folder(id).await?;
-    } else if node.own_host(id).is_some() {
+    }
+    node.ensure_same_run(id, run).await?;
+    if node.own_host(id).is_some() {
         node.host()?.archive.forget(id).await.map_err(failed)?;
     }
     node.membership.update(|view| view.remove(id));

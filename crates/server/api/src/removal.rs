@@ -15,16 +15,15 @@ use std::collections::{BTreeMap, BTreeSet};
 /// One host that has forgotten a group hides nothing, since the group's third host reports it.
 const FORGETFUL_MAX: usize = 1;
 
-/// Returns whether the host's loss has been accepted. The error says what to wait for, or what to do.
-pub async fn check(node: &Node, id: NodeId) -> Result<bool, String> {
+/// The error says what to wait for, or what to do.
+pub async fn check(node: &Node, id: NodeId) -> Result<(), String> {
     let (mut others, question) = (node.own_hosts(), Testify(id));
     others.retain(|host| host.id != id);
     let (evidence, answers) =
         tokio::join!(Evidence::gather(node), node.call_each(&others, &question));
     let answers = others.iter().zip(answers);
     let testimonies = answers.filter_map(|(host, it)| Some((host.id, it.ok()?))).collect();
-    let case = Case { id, evidence, testimonies };
-    case.judge().map(|()| case.is_seen(id, |it| it.lost))
+    Case { id, evidence, testimonies }.judge()
 }
 
 struct Case {

@@ -114,6 +114,7 @@ impl Identity {
         let own = Whereabouts {
             place,
             mark: Lookup::Unreadable,
+            folder: None,
             record,
             right_at,
             retention,
@@ -218,7 +219,7 @@ impl Archive {
         let found = timeout(MARK_TIMEOUT, look).await;
         let State { own, roster, .. } = &mut *self.identity.state();
         let Ok(Ok((mark, id))) = found else { return own.mark = Lookup::Unreadable };
-        own.mark = mark.map_or(Lookup::Absent, Lookup::Found);
+        (own.mark, own.folder) = (mark.map_or(Lookup::Absent, Lookup::Found), id);
         if self.store.is_folder() && roster.note(self.store.host, id) {
             self.identity.wake.notify_one();
         }

@@ -255,9 +255,13 @@ impl Archive {
         let Some(&first) = damaged.first() else {
             let problem = self.monitor.state().problem(&hosts, &inherited).or(unmarked);
             return problem.or_else(|| {
-                let mut staying = hosts.iter().filter(|it| !it.is_leaving).map(|it| it.id);
-                let host = staying.find(|&host| self.may_have_last_copies(host))?;
-                Some(format!("waits for host {host} to check its copies after a loss or a move"))
+                let Keeper { id, is_leaving, .. } =
+                    hosts.iter().find(|it| self.may_have_last_copies(it.id))?;
+                let way_out = format!(". Start it, or run `ironfield admin accept-loss {id}`");
+                let way_out = if *is_leaving { &way_out[..] } else { "" };
+                Some(format!(
+                    "waits for host {id} to check its copies after a loss or a move{way_out}"
+                ))
             });
         };
         let (count, path) = (damaged.len(), crate::layout::path(self.store.cell, first));

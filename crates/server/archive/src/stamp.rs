@@ -2,14 +2,19 @@
 //!
 //! Those have the cell's mark too. So a host counts its writes, in the folder and then in its data
 //! directory. A folder with a lower count than the data directory's may lack what the host has stored.
+//! A count begins at a random number, so a folder from before the host was wiped has one that is far off.
 
 use crate::folder::{create_durably, unless_missing};
+use ironfield_server_storage::is_shortage;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+/// A folder is ahead of its host's data directory if that is a backup, but never by this many writes.
+const LEAD_MAX: u64 = 1 << 32;
 
 pub struct Stamp {
     in_folder: PathBuf,
@@ -33,13 +38,15 @@ impl Stamp {
         self.count.load(SeqCst) == 0
     }
 
-    /// Whether the folder has the last count. One that is damaged is no evidence against it.
+    /// Whether the folder has the last count. One that is damaged or unreadable is no evidence against it.
     pub fn is_current(&self) -> io::Result<bool> {
         let count = self.count.load(SeqCst);
-        let Some(file) = unless_missing(File::open(&self.in_folder))? else {
-            return Ok(count == 0);
-        };
-        Ok(read(&file)?.is_none_or(|found| found >= count))
+        match unless_missing(File::open(&self.in_folder).and_then(|file| read(&file))) {
+            Ok(Some(found)) => Ok(found.is_none_or(|found| covers(found, count))),
+            Ok(None) => Ok(count == 0),
+            Err(error) if is_shortage(&error) => Err(error),
+            Err(_) => Ok(true),
+        }
     }
 
     /// Counts a write. Writes that finish together share the syncs. A folder that is out of date stays so.
@@ -57,7 +64,7 @@ impl Stamp {
             _ => unless_missing(File::options().read(true).write(true).open(&self.in_folder))?,
         };
         let found = file.as_ref().map(read).transpose()?;
-        match file.zip(found).filter(|(_, found)| found.is_none_or(|found| found >= count)) {
+        match file.zip(found).filter(|(_, found)| found.is_none_or(|found| covers(found, count))) {
             Some((file, found)) => self.raise(Some(&file), found)?,
             None if is_stray => self.raise(None, None)?,
             None => return Ok(()),
@@ -74,11 +81,19 @@ impl Stamp {
     }
 
     fn raise(&self, in_folder: Option<&File>, found: Option<u64>) -> io::Result<()> {
-        let count = found.unwrap_or(0).max(self.count.load(SeqCst)).saturating_add(1);
+        let count = match (found, self.count.load(SeqCst)) {
+            (Some(found), count) if covers(found, count) => found.saturating_add(1),
+            (_, 0) => crate::random() / 2 + 1,
+            (_, count) => count.saturating_add(1),
+        };
         in_folder.map_or(Ok(()), |file| write(file, count))?;
         self.count.store(count, SeqCst);
         write(&open(&self.in_data)?, count)
     }
+}
+
+fn covers(found: u64, count: u64) -> bool {
+    count == 0 || found.wrapping_sub(count) < LEAD_MAX
 }
 
 /// Opens a count's file, and creates it durably if there is none.
@@ -105,4 +120,29 @@ fn read(mut file: &File) -> io::Result<Option<u64>> {
 fn write(file: &File, count: u64) -> io::Result<()> {
     file.write_all_at([count, !count].map(u64::to_le_bytes).as_flattened(), 0)?;
     file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_volume_from_before_its_host_was_wiped_is_not_current_however_much_was_written_to_it() {
+        let [root, old_data, data] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let stamp = |volume, data: &Path| Stamp::new(root.path().join(volume), data);
+        (0..3).for_each(|_| stamp("old", old_data.path()).advance(false).unwrap());
+        stamp("new", data.path()).advance(false).unwrap();
+        assert!(stamp("new", data.path()).is_current().unwrap());
+        assert!(!stamp("old", data.path()).is_current().unwrap());
+    }
+
+    #[test]
+    fn a_count_that_cannot_be_read_does_not_take_its_folder_out_of_use() {
+        let root = tempfile::tempdir().unwrap();
+        let stamp = Stamp::new(root.path().join("stamp"), root.path());
+        stamp.adopt().unwrap();
+        fs::remove_file(&stamp.in_folder).unwrap();
+        fs::create_dir(&stamp.in_folder).unwrap();
+        assert!(stamp.is_current().unwrap());
+    }
 }

@@ -2,8 +2,10 @@
 
 use super::failed;
 use crate::admin::nothing_changed;
+use crate::health::Evidence;
 use crate::rpc::Rpc;
 use crate::{Node, Result};
+use ironfield_core_host::Overview;
 use ironfield_protocol::{NodeId, NodeInfo};
 use ironfield_server_archive::{COPIES_NEEDED, Name};
 use serde::{Deserialize, Serialize};
@@ -70,9 +72,17 @@ impl Node {
         }
     }
 
-    /// An operator has accepted the loss of this host's disk. That covers what it shared with the one other
+    /// Tells the archive if an operator has accepted the loss of this host's disk. That covers what it shared with the one other
     /// host that is known to be wiped, but not with one that is wiped later.
     pub(crate) async fn accept_lost_folder(&self, host: NodeId) -> Result<()> {
+        let version_if_lost = |(_, core): (_, &Overview)| {
+            core.hosts.iter().find(|it| it.id == host && it.lost)?;
+            core.versions.iter().find(|it| it.0 == host).map(|it| it.1)
+        };
+        let evidence = Evidence::gather(self).await;
+        let Some(version) = evidence.cores().filter_map(version_if_lost).max() else {
+            return Ok(());
+        };
         let (archive, mut others) = (&self.host()?.archive, self.own_hosts());
         others.retain(|other| other.id != host);
         let others = Vec::from_iter(others.iter().map(|other| other.id));
@@ -81,7 +91,7 @@ impl Node {
             hosts.clear();
         }
         hosts.push(host);
-        archive.write_off(&hosts).await.map_err(failed)
+        archive.write_off(&hosts, (u64::from(host.0) << 32) ^ version).await.map_err(failed)
     }
 
     /// An operator has had these hosts go on without what their disks have lost. If two of them have lost
@@ -90,7 +100,7 @@ impl Node {
         let archive = &self.host()?.archive;
         let wiped = archive.wiped_among(self, hosts).await;
         if wiped.len() >= COPIES_NEEDED {
-            archive.write_off(&wiped).await.map_err(failed)?;
+            archive.write_off(&wiped, fastrand::u64(..)).await.map_err(failed)?;
         }
         Ok(())
     }

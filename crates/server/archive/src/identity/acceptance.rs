@@ -11,17 +11,16 @@ use tokio::time::timeout;
 
 impl Archive {
     /// Takes an operator's word that the folders which these hosts have lost are gone for good.
-    pub async fn write_off(&self, hosts: &[NodeId]) -> Result<()> {
-        self.begin_lives(hosts, true).await
+    /// `loss` names the order, so that it counts once however often it is given.
+    pub async fn write_off(&self, hosts: &[NodeId], loss: u64) -> Result<()> {
+        self.identity.state().roster.write_off(hosts, loss);
+        self.identity.wake.notify_one();
+        self.save_record().await
     }
 
     /// Notes that a host is being removed, so that one which takes its id later is new.
     pub async fn forget(&self, host: NodeId) -> Result<()> {
-        self.begin_lives(&[host], false).await
-    }
-
-    async fn begin_lives(&self, hosts: &[NodeId], are_lost: bool) -> Result<()> {
-        hosts.iter().for_each(|&host| self.identity.state().roster.begin_life(host, are_lost));
+        self.identity.state().roster.begin_life(host);
         self.identity.wake.notify_one();
         self.save_record().await
     }
@@ -70,6 +69,10 @@ impl Archive {
             let mut state = self.identity.state();
             state.own.record = Some(Record { moves, place, mark });
             state.roster.begin_move(moves);
+            // Any of them may have the only copies, and be wiped before it hears of this order.
+            for (&host, found) in hosts.iter().zip(&all).filter(|_| self.store.is_folder()) {
+                state.roster.note(host, found.folder);
+            }
             if is_shared {
                 state.own.right_at = Some(moves);
             }

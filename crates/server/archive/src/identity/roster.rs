@@ -22,7 +22,7 @@ pub struct Roster {
     folders: BTreeMap<NodeId, (Life, Folders)>,
     /// The hosts that have saved a roster with this host in it.
     witnesses: BTreeSet<NodeId>,
-    /// A random number for each accepted loss, so that hosts which accept them apart count them all.
+    /// A number for each accepted loss, so that hosts which accept them apart count them all.
     losses: BTreeSet<u64>,
     /// The latest [`Stage`] at which each host found all of its objects on other hosts too.
     copied_at: BTreeMap<NodeId, Stage>,
@@ -73,9 +73,14 @@ impl Roster {
     }
 
     /// Forgets the folders that `host` has had.
-    pub fn begin_life(&mut self, host: NodeId, follows_loss: bool) {
+    pub fn begin_life(&mut self, host: NodeId) {
         self.add(host, (self.of(host).0.saturating_add(1), Folders::None));
-        self.losses.extend(follows_loss.then(crate::random));
+    }
+
+    pub fn write_off(&mut self, hosts: &[NodeId], loss: u64) {
+        if self.losses.insert(loss) {
+            hosts.iter().for_each(|&host| self.begin_life(host));
+        }
     }
 
     pub fn stage(&self) -> Stage {
@@ -90,7 +95,8 @@ impl Roster {
     }
 
     pub fn may_have_last_copies(&self, host: NodeId) -> bool {
-        self.copied_at.get(&host).copied().unwrap_or_default() < self.stage()
+        self.of(host).1 != Folders::None
+            && self.copied_at.get(&host).copied().unwrap_or_default() < self.stage()
     }
 
     fn of(&self, host: NodeId) -> (Life, Folders) {
@@ -197,7 +203,7 @@ mod tests {
     fn a_host_that_is_written_off_may_be_new_once_more() {
         let (host, mut own, mut other) = (NodeId(1), Roster::default(), Roster::default());
         own.note(host, None);
-        other.begin_life(host, true);
+        other.write_off(&[host], 1);
         assert!(!other.merge(&own) && own.merge(&other) && own.of(host).1 == Folders::None);
         own.note(host, Some(7));
         assert!(!own.merge(&other) && own.only_folder(host) == Some(7));
@@ -207,16 +213,18 @@ mod tests {
     fn a_loss_is_remembered_for_each_host_until_it_has_been_copied() {
         let (kept, lost) = (NodeId(1), NodeId(2));
         let (mut own, mut apart) = (Roster::default(), Roster::default());
+        own.note(kept, None);
         assert!(!own.may_have_last_copies(kept));
-        own.begin_life(lost, true);
+        own.write_off(&[lost], 1);
         own.note(lost, None);
-        own.begin_life(lost, false);
+        own.begin_life(lost);
         assert!(own.may_have_last_copies(kept), "the lost host was filled, and then removed");
         assert!(own.note_copied(kept, own.stage()) && !own.may_have_last_copies(kept));
-        apart.begin_life(lost, true);
+        apart.write_off(&[lost], 2);
         assert!(own.merge(&apart) && own.may_have_last_copies(kept), "that is another loss");
         let before_the_move = own.stage();
         own.begin_move(1);
+        own.note(kept, None);
         own.note_copied(kept, before_the_move);
         assert!(own.may_have_last_copies(kept));
     }

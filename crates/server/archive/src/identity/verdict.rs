@@ -21,6 +21,8 @@ pub struct Record {
 pub struct Whereabouts {
     pub(super) place: String,
     pub(super) mark: Lookup<String>,
+    /// The id of its folder, if that has no mark.
+    pub(super) folder: Option<u64>,
     pub(super) record: Option<Record>,
     /// The record's count of moves when this host last found its own store right, by its present endpoint.
     pub(super) right_at: Option<u64>,
@@ -199,6 +201,7 @@ mod tests {
         Whereabouts {
             place: place.into(),
             mark,
+            folder: None,
             record,
             right_at: Some(0),
             retention: None,

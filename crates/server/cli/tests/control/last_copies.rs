@@ -149,3 +149,67 @@ fn the_one_folder_that_an_archive_was_moved_into_is_missed_until_it_has_been_cop
     assert_eq!(catch_up(&lab, String::new()), None, "host 3 is silent");
     assert_its_loss_takes_an_order(lab, 3, 2);
 }
+
+#[test]
+fn the_one_folder_of_a_move_is_missed_though_its_host_never_heard_of_the_order() {
+    let mut lab = Lab::new(false).with_cell(&format!("{HASTY} --archive=shared"));
+    archive_a_match(&lab, "older");
+    (1..=3).for_each(|host| lab.kill(host));
+    for section in ["replays", "feed"] {
+        disk::copy(&lab.path("shared").join(section), &folder(&lab, 3).join(section)).unwrap();
+    }
+    for host in [1, 2] {
+        lab.server(host).arguments.push("--disk-reserve-mib=4000000000".into());
+    }
+    (1..=3).for_each(|host| restart(&mut lab, host, None));
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    wipe(&mut lab, 3);
+    assert_its_loss_takes_an_order(lab, 3, 2);
+}
+
+#[test]
+fn an_accept_loss_that_is_cut_short_and_repeated_covers_the_hosts_folder() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    wipe(&mut lab, 3);
+    // Host 2 runs, but the order cannot reach it.
+    lab.kill(2);
+    let (known, hidden) = (lab.server(2).api.to_string(), lab.ports.claim().unwrap());
+    let arguments = lab.server(2).arguments.clone();
+    *lab.server(2).arguments.iter_mut().find(|it| **it == known).unwrap() = hidden.to_string();
+    lab.server(2).arguments.push(format!("--advertise-api={known}"));
+    lab.start(2);
+    let order_says = |lab: &Lab, words: &str| {
+        until(words, || text(&lab.run(1, "admin accept-loss 3")).contains(words).then_some(()));
+    };
+    until("host 1 hears it", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        cell.groups.iter().all(|group| group.leader.is_some()).then_some(())
+    });
+    order_says(&lab, "did not get the order");
+    lab.kill(2);
+    lab.server(2).arguments = arguments;
+    lab.start(2);
+    order_says(&lab, "already accepted");
+    // Only a host whose loss is accepted is filled without waiting for one that is given up.
+    lab.run_ok(1, "admin give-up 2");
+    lab.kill(2);
+    lab.start(3);
+    until("host 3 is filled", || folder(&lab, 3).join("cells").exists().then_some(()));
+}
+
+#[test]
+fn health_says_what_to_do_if_the_feed_waits_for_a_host_that_was_given_up() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    crate::removal::grow(&mut lab, &[4, 5]);
+    crate::removal::give_up(&lab, &[5]);
+    lab.kill(5);
+    wipe(&mut lab, 3);
+    lab.run_ok(1, "admin accept-loss 3");
+    lab.await_problem(1, "ironfield admin accept-loss 5");
+    assert_eq!(catch_up(&lab, String::new()), None);
+    lab.run_ok(1, "admin accept-loss 5");
+    until("the feed answers, and health has no more to say of the archive", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        catch_up(&lab, String::new()).filter(|_| cell.nodes.iter().all(|it| !it.repairing_archive))
+    });
+}
