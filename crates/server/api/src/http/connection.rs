@@ -1,8 +1,10 @@
 //! Accepts HTTP connections, and keeps any caller from using them all up.
 //!
 //! A connection is *kept* if it is another node's, or has a slot in an API key's share. Any other
-//! lasts for only a few seconds, and makes way for newer ones.
+//! lasts for only a few seconds or until a key's request is answered, and makes way for newer ones.
 
+use super::download::STALL_TIMEOUT;
+use super::extract::FILE_TIMEOUT;
 use super::key_shares::Slot;
 use super::pace::Pace;
 use super::streams::Streams;
@@ -62,6 +64,8 @@ pub struct Caller {
     pub ip: IpAddr,
     /// Its slot in the share of the last key that had one for it.
     slot: Mutex<Option<(KeyName, Slot)>>,
+    /// The last key that it has shown, whether or not that had a slot.
+    key: Mutex<Option<KeyName>>,
     is_peer: AtomicBool,
     /// Each request in progress that has shown an API key holds a clone of this.
     requests: Arc<()>,
@@ -78,6 +82,7 @@ impl Caller {
         Caller {
             ip,
             slot: Mutex::default(),
+            key: Mutex::default(),
             is_peer: false.into(),
             requests: Arc::default(),
             uploads: Arc::default(),
@@ -142,6 +147,7 @@ impl Caller {
     /// Moves the connection to the share of `key` if `take_slot` finds it a slot there, and returns
     /// whether it is kept.
     pub fn keep(&self, key: KeyName, take_slot: impl FnOnce() -> Option<Slot>) -> bool {
+        *self.key.lock().unwrap() = Some(key);
         let mut held = self.slot.lock().unwrap();
         if held.as_ref().is_none_or(|(holder, _)| *holder != key)
             && let Some(slot) = take_slot()
@@ -157,6 +163,10 @@ impl Caller {
 
     fn release_if_retired(&self, keys: &Keys) {
         self.slot.lock().unwrap().take_if(|(key, _)| !keys.api_key_names().contains(key));
+    }
+
+    fn has_shown_a_current_key(&self, keys: &Keys) -> bool {
+        self.key.lock().unwrap().is_some_and(|key| keys.api_key_names().contains(&key))
     }
 
     pub fn note_peer(&self) {
@@ -214,15 +224,7 @@ async fn connect(
     tls: bool,
 ) -> io::Result<()> {
     tcp.set_nodelay(true)?;
-    let socket = FaultySocket {
-        tcp,
-        faults: node.faults.clone(),
-        caller: caller.clone(),
-        cut: None,
-        linger: None,
-        ration: RATION,
-        rest: None,
-    };
+    let socket = FaultySocket::new(tcp, node.faults.clone(), caller.clone());
     if !tls {
         return serve_http(socket, router, caller, &node).await;
     }
@@ -271,7 +273,16 @@ async fn serve_http(
         }
     }
     connection.as_mut().graceful_shutdown();
-    tokio::time::timeout(AUTHENTICATION_TIMEOUT, connection).await?.map_err(io::Error::other)
+    // A request beyond its key's share is still answered, and may be an upload.
+    let deadline = tokio::time::Instant::now() + FILE_TIMEOUT;
+    loop {
+        let outcome = tokio::time::timeout(AUTHENTICATION_TIMEOUT, &mut connection).await;
+        let may_go_on =
+            caller.has_shown_a_current_key(&node.keys) && tokio::time::Instant::now() < deadline;
+        if outcome.is_ok() || !may_go_on {
+            return outcome?.map_err(io::Error::other);
+        }
+    }
 }
 
 /// A socket that obeys the fault switches. While it is cut off it stalls, with no error and no
@@ -286,9 +297,24 @@ struct FaultySocket {
     /// How much more may be read before the others have their turn.
     ration: usize,
     rest: Option<Pin<Box<Sleep>>>,
+    /// Set while the client takes none of what is written.
+    stall: Option<Pin<Box<Sleep>>>,
 }
 
 impl FaultySocket {
+    fn new(tcp: TcpStream, faults: Faults, caller: Arc<Caller>) -> FaultySocket {
+        FaultySocket {
+            tcp,
+            faults,
+            caller,
+            cut: None,
+            linger: None,
+            ration: RATION,
+            rest: None,
+            stall: None,
+        }
+    }
+
     fn open(
         &mut self,
         cx: &mut Context,
@@ -343,7 +369,18 @@ impl AsyncRead for FaultySocket {
 
 impl AsyncWrite for FaultySocket {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
-        ready!(self.get_mut().open(cx, Faults::can_send)).poll_write(cx, buf)
+        let socket = self.get_mut();
+        let written = ready!(socket.open(cx, Faults::can_send)).poll_write(cx, buf);
+        if written.is_ready() || socket.caller.is_peer() {
+            socket.stall = None;
+            return written;
+        }
+        ready!(
+            socket.stall.get_or_insert_with(|| Box::pin(sleep(STALL_TIMEOUT))).as_mut().poll(cx)
+        );
+        // A reset also frees what the kernel has queued.
+        socket.tcp.set_zero_linger().ok();
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 
 /// A client that takes no chunk for this long is cut off, so that it cannot keep its slot for ever.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Holds `slot` until the file has been sent. A task of its own does the reading, because the HTTP
 /// server does not poll a body while its client is stalled, so the body could not time itself out.

@@ -20,7 +20,7 @@ use std::time::Duration;
 /// The limit on a JSON body. A spec with the longest setup, with every byte escaped, is 25 KiB.
 const JSON_BYTES_MAX: usize = 64 << 10;
 const JSON_TIMEOUT: Duration = Duration::from_secs(60);
-const FILE_TIMEOUT: Duration = Duration::from_secs(300);
+pub const FILE_TIMEOUT: Duration = Duration::from_secs(300);
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;
 
 /// The body's chunks, or an error once they come to more than `bytes_max`.

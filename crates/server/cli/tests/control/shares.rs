@@ -140,3 +140,20 @@ fn a_key_has_only_a_few_surveys_of_the_cell_under_way() {
     // They went in eight rounds. Each waits up to 0.9 s for the frozen host, and any two over a second.
     assert!(took >= Duration::from_secs(3), "they took {took:?}");
 }
+
+#[test]
+fn a_slow_request_beyond_its_keys_share_of_connections_is_answered() {
+    let lab = Lab::new(false).with_cell("");
+    let key = format!("Authorization: Bearer {}", client(&lab, Scope::Matchmaker).key);
+    let share = Descriptors::shares().api / 8;
+    let _held: Vec<_> = (0..share).map(|_| ask(&lab, "GET /v1/key", &key)).collect();
+    let mut socket = TcpStream::connect(lab.servers[&1].api).unwrap();
+    let head =
+        format!("POST /v1/matches HTTP/1.1\r\nHost: a\r\n{key}\r\nContent-Length: 2\r\n\r\n{{");
+    socket.write_all(head.as_bytes()).unwrap();
+    // A connection that has shown no key would be gone by then.
+    std::thread::sleep(Duration::from_secs(22));
+    let mut status = [0; 12];
+    socket.write_all(b"}").and_then(|()| socket.read_exact(&mut status)).expect("it is answered");
+    assert_eq!(&status, b"HTTP/1.1 201");
+}

@@ -14,8 +14,7 @@ async fn a_kept_connection_gives_the_others_their_turn_too() {
     let caller = Arc::new(Caller::new(from.ip()));
     assert!(caller.keep(key, || KeyShares::default().try_take(key, Resource::Connection)));
     let faults = Faults::none();
-    let mut socket =
-        FaultySocket { tcp, faults, caller, cut: None, linger: None, ration: RATION, rest: None };
+    let mut socket = FaultySocket::new(tcp, faults, caller);
     let mut bytes = [0; 4 * RATION];
     let mut read = ReadBuf::new(&mut bytes);
     let mut take_turn = |socket: &mut FaultySocket| {
@@ -50,15 +49,7 @@ async fn many_connections_of_one_key_leave_short_rounds_for_the_others() {
         tcp.readable().await.unwrap();
         let (caller, faults) = (Arc::new(Caller::new(from.ip())), Faults::none());
         assert!(caller.keep(key, || shares.try_take(key, Resource::Connection)));
-        sockets.push(FaultySocket {
-            tcp,
-            faults,
-            caller,
-            cut: None,
-            linger: None,
-            ration: 0,
-            rest: None,
-        });
+        sockets.push(FaultySocket { ration: 0, ..FaultySocket::new(tcp, faults, caller) });
     }
     for mut socket in sockets {
         let (caller, decoded) = (socket.caller.clone(), decoded.clone());
@@ -84,4 +75,16 @@ async fn many_connections_of_one_key_leave_short_rounds_for_the_others() {
     };
     let each_round = crowd * RATIONS_EACH / tokio::spawn(upload).await.unwrap();
     assert!(each_round <= 10, "a round had {each_round} of the key's rations");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_stops_reading_loses_its_connection() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (tcp, from) = listener.accept().await.unwrap();
+    let mut socket = FaultySocket::new(tcp, Faults::none(), Arc::new(Caller::new(from.ip())));
+    let download = async {
+        while poll_fn(|cx| Pin::new(&mut socket).poll_write(cx, &[0; 1 << 16])).await.is_ok() {}
+    };
+    tokio::time::timeout(Duration::from_secs(3600), download).await.expect("the write fails");
 }
