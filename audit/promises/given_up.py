@@ -4,6 +4,7 @@ import asyncio
 import random
 import re
 from asyncio import gather, sleep
+from collections import defaultdict
 
 import wire
 from backend import Room
@@ -38,11 +39,22 @@ def write_off(backend, room):
     backend.spawn(send_away())
 
 
-async def give_up_traceless_groups(cell):
-    """Health cannot name a group that only the lost disks knew. The answers about its matches do."""
+async def give_up_traceless_groups(backend):
+    """Health cannot name a group that only the lost disks knew. The answers about its matches do, and they may say
+    so only of matches that the script has written off.
+    """
+    cell, since = backend.cell, 0
     while True:
-        errors = " ".join(line.get("error", "") for line in calls[-200:])
-        for group in set(re.findall(r"no disk has a trace of group (\w+)", errors)):
+        answers, since = [line for line in calls if "error" in line and line["until"] >= since], now()
+        named = defaultdict(set)
+        for line in answers:
+            if found := re.search(r"no disk has a trace of group (\w+)", line["error"]):
+                named[found[1]].add(line["room"])
+        for group, asked in named.items():
+            members = {room.name for room in backend.rooms.values() if room.id and room.group() == group}
+            owed = (asked | members) - backend.written_off
+            if not expect("Q27", not owed, f"group {group} is said to have left no trace, but a sound disk had {owed}"):
+                continue
             code, _ = await cell.http(random.choice(cell.nodes), "POST", f"/v1/groups/{group}/accept-damage", timeout=3)
             say(f"  accept-damage {group}, of which there is no trace: {code}")
         await sleep(2)
@@ -70,7 +82,7 @@ async def given_up(nemesis):
     were archived before, and those that are made afterwards, are held to every promise.
     """
     cell, backend, chance = nemesis.cell, nemesis.backend, nemesis.random
-    backend.spawn(give_up_traceless_groups(cell))
+    backend.spawn(give_up_traceless_groups(backend))
     for count, kind in enumerate(chance.sample(["wipe", "rollback"], 2)):
         a, b, c = chance.sample(cell.hosts, 3)
         rooms = await gather(*(Room(backend, f"at stake {count}.{n}", [Client] * 2).open() for n in range(12)))

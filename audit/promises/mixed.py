@@ -52,6 +52,6 @@ async def mixed(nemesis):
             await asyncio.gather(*faults)
         if not await nemesis.recovery():
             break
-    for line in calls:  # A host may refuse to start on a disk that gives errors.
-        if line["e"] == "exit" and REFUSAL.match(line.get("words", "")):
+    for line in calls:  # The runbook says that a host refuses to start on a disk that gives errors.
+        if line["e"] == "exit" and line["code"] == 2 and REFUSAL.match(line.get("words", "")):
             line["e"] = "refusal"
