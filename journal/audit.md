@@ -1082,3 +1082,86 @@ With the new scenarios in place, `slow-links` held with seed 741. So did `doctor
 - **Reproduced** by `audit/promises/run descriptors`, in 2 of 2 runs, and in 2 of 2 on three hosts with one match and no load. Both controls held.
 - **Cause:** the thread that reads segments gives up after 200 ms, and then reports an I/O error as it does a damaged or missing file. So each host tells the others that it lacks the segment.
 - **A fix to try:** take a lack of descriptors or memory as saying nothing about the file, as the archive does.
+
+## The check of the promises, at 5c3a1ffd
+
+An independent review repeated [the check](../audit/promises/README.md) with a new seed, five scenarios at a time. All but one of the 45 held, and A6 still breaks P8.
+No turn forked, none was lost that the script had not destroyed, and no answer was wrong. Builds and other tests ran beside it, and *Load* is as above.
+
+Three scenarios were made stricter first, the first two because another review had found them too loose.
+
+- `settings` had dropped every retry and clash for a match that had ended, so a second match would have gone unseen. It now sends them. It excuses only
+  [the runbook's 503](../docs/runbook.md#two-timers), and only once a healthy cell no longer lists the group: here for 155 of 164 matches. When a late answer was altered to name another match, Q4 broke.
+- `given-up` gave up any group that a 503 named. Q27 now breaks unless all of that group's matches had been written off. Four groups were named here.
+- `mixed` allows a host to exit if its disk gives EIO as it starts. The status must now be 2, and [the runbook](../docs/runbook.md#a-node-that-is-refused) says so. That happened nine times here.
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `api-port` | 801 | 24 to 28 | Held |  |  |
+| `cells` | 801 | 14 to 28 | Held |  |  |
+| `crowd` | 801 | 28 to 40 | Held |  |  |
+| `cut-edges` | 801 | 23 to 28 | Held |  |  |
+| `descriptors` | 801 | 42 to 63 | Held |  |  |
+| `edge` | 801 | 23 to 28 | Held |  |  |
+| `far` | 801 | 25 to 52 | Held |  |  |
+| `flaky-bucket` | 801 | 41 to 71 | Held |  |  |
+| `full-disks` | 801 | 35 to 62 | Held |  |  |
+| `given-up` | 801 | 42 to 63 | Held |  |  |
+| `hung-disk` | 801 | 41 to 71 | Held |  | 1 |
+| `lasting` | 801 | 25 to 52 | Held |  |  |
+| `lone-copy` | 801 | 25 to 28 | Held |  |  |
+| `lossy` | 801 | 25 to 49 | Held |  |  |
+| `lossy-host` | 801 | 25 to 47 | Held |  |  |
+| `mixed` | 801 | 41 to 63 | Held |  |  |
+| `move-archive` | 801 | 42 to 62 | Held |  |  |
+| `move-host` | 801 | 25 to 28 | Held |  |  |
+| `names` | 801 | 27 to 38 | Held |  |  |
+| `one` | 801 | 15 to 54 | Held |  |  |
+| `orders` | 801 | 23 to 27 | Held |  |  |
+| `private` | 801 | 23 to 28 | Held |  |  |
+| `rack` | 801 | 38 to 52 | Held |  |  |
+| `read-errors` | 801 | 41 to 71 | Held |  |  |
+| `reboot` | 801 | 26 to 38 | **Broke** P8 | A6 |  |
+| `removals` | 801 | 35 to 62 | Held |  |  |
+| `reports` | 801 | 45 to 71 | Held |  |  |
+| `retire` | 801 | 51 to 71 | Held |  |  |
+| `return` | 801 | 41 to 71 | Held |  | 97 |
+| `rotation` | 801 | 23 to 31 | Held |  |  |
+| `settings` | 801 | 41 to 63 | Held |  |  |
+| `seven` | 801 | 15 to 54 | Held |  |  |
+| `sick` | 801 | 15 to 54 | Held |  |  |
+| `slow-links` | 801 | 23 to 28 | Held |  |  |
+| `snapshots` | 801 | 25 to 44 | Held |  |  |
+| `stale` | 801 | 30 to 38 | Held |  |  |
+| `stormy-moves` | 801 | 25 to 46 | Held |  |  |
+| `three` | 801 | 15 to 54 | Held |  |  |
+| `transfers` | 801 | 15 to 54 | Held |  |  |
+| `twins` | 801 | 36 to 62 | Held |  |  |
+| `two-old` | 801 | 24 to 28 | Held |  |  |
+| `two-wiped` | 801 | 25 to 28 | Held |  |  |
+| `unreadable-log` | 801 | 13 to 15 | Held |  |  |
+| `upgrade` | 801 | 42 to 63 | Held |  |  |
+| `wrong-disks` | 801 | 23 to 28 | Held |  |  |
+
+The control of `reboot` held, with the same seed. So did `doctor`'s record, and the checker missed none of its alterations.
+A first start of `cells` could not run: the copy of the check lacked `scripts/tool`, and no node was started.
+
+### Runs by independent testers
+
+| Scenario | Seed | Server | Verdict |
+|---|---|---|---|
+| `three` | 31031 | c03d941d | Held |
+| `seven` | 31032 | c03d941d | Held |
+| `lossy-host` | 713 | 2f41ddbf | Held |
+| `mixed` | 715 | 2f41ddbf | **Broke** Q18. A fix, 423f3bb3, stopped the check's clients, which send no `Loaded`. It has since been undone |
+
+They also recorded these, with checks of their own.
+
+| What | Server | Runs | Verdict |
+|---|---|---|---|
+| The core | c03d941d | 20, on 3 to 7 hosts, with 3,405 faults, 4,620 matches and 2.4 million acknowledged inputs | All held. No time limits were judged |
+| The SDKs | c03d941d | 4, with 361 matches and 125 faults | **Found** the outcome that overtook inputs |
+| The SDKs, on two cells | c03d941d | 1, with 1,263 matches, through faults of S3 and etcd | Held |
+| The runbook's procedures | c03d941d | 16 | 11 held, 3 were void through the script, and 1 had no verdict. 1 **broke**: an early empty page after a move into folders |
+| Accepted losses | 0f2a5566 | 225 | 224 held. 1 probably met the edge's cache of another era |
+| The archive | 2f41ddbf | 3 | All held |
