@@ -5,7 +5,6 @@
 ## How it showed
 
 The leader died just after a seat was dropped. That seat joined 0.09 s later, so its rival, who answered the drop with `Leave`, became the quitter.
-A second tester got the same by freezing the rival's edge.
 
 ## Cause
 
@@ -13,9 +12,9 @@ Only the old leader knew that the seat could not join for a second. A stall used
 
 ## Fix
 
-The delay is 3 s, and is counted in turns from one that the room has saved. An official's pause ends it, since that may be for the absent seat's sake.
+The delay is counted in turns from one that the room has saved. It is 3 s while the leader is new or has just stalled. An official's pause ends it, since that may be for the absent seat's sake.
 
-Our first fix had a leader begin a timer again after each failover or stall. The second tester showed that repeated stalls then kept an honest seat out for good.
+Our first fix had a leader begin a timer again after each failover or stall. A second tester showed that repeated stalls then kept an honest seat out for good.
 Our second let any pause end the delay, and a third tester got back in by seconding the rival's request for one.
 
 ## Test
@@ -25,4 +24,4 @@ Our second let any pause end the delay, and a third tester got back in by second
 
 ## Cost
 
-A seat that comes back just after its drop, or just misses the start, joins up to 2 s later than before. A room's checkpoint has one more number for each seat.
+A seat that comes back just after its drop, or just misses the start, joins up to 2 s later during a failover. A room's checkpoint has one more number for each seat.

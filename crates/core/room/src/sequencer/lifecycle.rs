@@ -39,9 +39,10 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// it.
 const IDLE_STEP: Duration = Duration::from_secs(1);
 
-/// How many seconds of turns must follow the one that said that a seat is not in play, before it may
-/// join. The others' answer to that turn then finds it still absent, even if that meets a failover.
-const REJOIN_DELAY_S: TurnNumber = 3;
+/// How long play must go on after a turn has said that a seat is not in play, before that seat may join.
+/// The others' answer to that turn then finds it still absent, however it times its return. The seat's
+/// inputs wait meanwhile, so a longer delay would break P7 (inputs are answered).
+const REJOIN_DELAY: Duration = Duration::from_secs(1);
 
 /// A tick that is later than this shows that the leader has stalled.
 const STALL_MIN: Duration = Duration::from_secs(1);
@@ -443,9 +444,10 @@ impl Lifecycle {
         let joining = coming - playing - left;
         self.is_anyone_shut_out = !may_join && !joining.is_empty();
         for seat in joining.iter() {
-            let delay = REJOIN_DELAY_S * TurnNumber::from(spec.turn_hz);
-            let absent_at = record.state.absent_at[seat.index()];
-            match may_join && absent_at.is_none_or(|at| record.state.turns - at > delay) {
+            // A failover or a stall holds up the others' answer too.
+            let delay = if now < self.settled_at { RECONNECT_GRACE } else { REJOIN_DELAY };
+            let has_waited = |at| spec.period() * (record.state.turns - at) > delay;
+            match may_join && record.state.absent_at[seat.index()].is_none_or(has_waited) {
                 true => record.event(Event::Joined { seat }),
                 false => self.next_review = now,
             }

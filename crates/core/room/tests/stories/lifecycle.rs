@@ -39,9 +39,9 @@ fn the_start_timeout_runs_on_through_a_failover_and_a_latecomer_joins() {
     assert_eq!(table.room.turns(), 0);
     table.run(1);
     table.join(1);
-    table.run(31);
+    table.run(11);
     let started = Event::Started { present: seats(&[0]) };
-    assert_eq!(table.events(), [(0, started), (31, Event::Joined { seat: Seat(1) })]);
+    assert_eq!(table.events(), [(0, started), (11, Event::Joined { seat: Seat(1) })]);
 }
 
 #[test]
@@ -54,7 +54,7 @@ fn an_absent_seat_lags_is_dropped_and_rejoins() {
     assert_eq!(table.room.status().seats[1].presence, Presence::Dropped);
     table.join(1);
     table.report(1, 100, TRUE);
-    table.run(30);
+    table.run(10);
     let (seat, lagging) = (Seat(1), |list| Event::Lagging { seats: seats(list) });
     let expected = [lagging(&[1]), Event::Dropped { seat }, lagging(&[]), Event::Joined { seat }];
     assert_eq!(story(&table), expected);
@@ -116,6 +116,26 @@ fn back_after_a_drop() -> Table {
     }
     table.join(1);
     table
+}
+
+#[test]
+fn the_input_of_a_seat_that_has_just_been_dropped_is_answered_within_two_seconds() {
+    let mut table = back_after_a_drop();
+    table.act(1, Action::Input { seq: 1, payload: b"" });
+    table.run(15);
+    assert_eq!(table.inputs().len(), 1);
+}
+
+/// A known bug: see `journal/bug-a-rivals-slow-answer-lets-a-quitter-back.md`.
+#[test]
+#[should_panic(expected = "the quitter is back")]
+fn a_dropped_seat_does_not_get_in_ahead_of_an_answer_that_meets_a_frozen_edge() {
+    let mut table = back_after_a_drop();
+    table.run(15);
+    table.join(0);
+    table.act(0, Action::Leave);
+    table.run(1);
+    assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }), "the quitter is back");
 }
 
 #[test]

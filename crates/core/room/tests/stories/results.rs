@@ -199,7 +199,7 @@ fn a_seat_is_a_no_show_from_the_start_until_it_comes() {
     table.run(10);
     assert_eq!(no_shows(&table), [false, true, true]);
     table.join(1);
-    table.run(30);
+    table.run(10);
     table.vanish(1);
     table.run(400);
     assert_eq!(no_shows(&table), [false, false, true]);
