@@ -53,12 +53,18 @@ impl Rpc for End {
 }
 
 async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatus> {
+    let archive = &node.host()?.archive;
+    let had_checked_founding = archive.has_checked_founding();
     let otherwise = match AtLeader(call).handle(node).await {
         Ok(Ok(reply)) => return status_in(reply),
         Ok(Err(refusal)) => gone(refusal),
         Err(error) => error,
     };
-    let json = node.find_archived(Name::Status(id), otherwise).await?;
+    let json = node.find_archived(Name::Status(id), otherwise).await.map_err(|error| {
+        // The cell denied the match before it knew whether it had been founded before.
+        let is_stale = !had_checked_founding && archive.has_checked_founding();
+        if is_stale { Error::unavailable("this host is starting") } else { error }
+    })?;
     read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
 }
 

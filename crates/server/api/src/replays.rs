@@ -116,7 +116,7 @@ impl Transfer for Download {
                     tokio::time::sleep(RETRY_DELAY).await;
                 }
                 Err(error) if error.code() == ProblemCode::NotFound => {
-                    let is_lost = Inspect(self.0).handle(node).await.is_ok_and(|it| it.turns_lost);
+                    let is_lost = Inspect(self.0).handle(node).await?.turns_lost;
                     return Err(if is_lost { Refusal::TurnsLost.into() } else { error });
                 }
                 result => return result.map(Some),

@@ -192,6 +192,11 @@ impl Identity {
 }
 
 impl Archive {
+    /// Whether this host has told its cell of any earlier founding that the archive shows.
+    pub fn has_checked_founding(&self) -> bool {
+        self.identity.state().has_checked_founding
+    }
+
     /// Whether a loss or a move may have left `host` with the only copy of an object.
     pub fn may_have_last_copies(&self, host: NodeId) -> bool {
         self.store.is_folder() && self.identity.state().roster.may_have_last_copies(host)

@@ -186,6 +186,14 @@ fn a_cell_that_is_founded_again_on_its_archive_denies_no_match_until_that_is_acc
     (1..=3).for_each(|host| lab.kill(host));
     (1..=3).for_each(|host| remove_dir_all(lab.path(&format!("data-{host}"))).unwrap());
     (1..=3).for_each(|host| lab.start(host));
+    // A denial could slip out in the moment in which a host learns of the earlier founding.
+    let (apis, began) = ([1, 2, 3].map(|host| lab.api(host)), std::time::Instant::now());
+    while began.elapsed().as_secs() < 2 {
+        let ask = |api: &crate::openapi::Api| {
+            api.unchecked(&format!("GET /v1/matches/{live}"), None, vec![])
+        };
+        assert!(apis.iter().filter_map(ask).all(|answer| answer.status != 404));
+    }
     (1..=3).for_each(|host| lab.await_members(host, 3));
     assert_eq!([1, 2, 3].map(|host| status_at(&lab, host)), [503; 3]);
     replay(&lab.api(1), ended);
