@@ -162,6 +162,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
+| [A quitter gets back in if its rival's edge fails just after the drop](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [After thousands of restarts, the feed refuses its own cursor](bug-the-feed-refuses-a-long-cursor.md) | open | a tester |
@@ -176,6 +177,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A cell admitted more than it could fail over within 2 s](bug-cell-admits-more-than-it-can-fail-over.md) | fixed | L4 |
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
+| [A cell that was founded again denied a match for a moment](bug-a-refounded-cell-denied-a-match-for-a-moment.md) | fixed | a tester |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
 | [A copied log could take a replica into a later era with no survey](bug-a-copied-log-led-into-a-later-era.md) | fixed |  |
@@ -233,6 +235,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A replacement went ahead without the pieces of a segment that it was sent](bug-a-learner-threw-pieces-away.md) | fixed | K8 |
 | [A replay that needed over 30 s to come from the bucket could never be downloaded](bug-a-slow-bucket-gave-no-replay.md) | fixed | S15 |
 | [A replay was called lost while the host that had it was down](bug-replay-was-called-lost-while-its-holder-was-down.md) | fixed |  |
+| [A request beyond its key's share was cut off after 20 s, and a stalled download never was](bug-two-limits-on-connections-were-not-as-documented.md) | fixed | a tester |
 | [A request to resume was lost in a failover](bug-a-request-to-resume-was-lost-in-a-failover.md) | fixed | a tester |
 | [A retired API key kept its connections, and strangers could then shut the API](bug-a-retired-key-kept-its-connections.md) | fixed | G4 |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
