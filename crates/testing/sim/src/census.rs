@@ -38,11 +38,15 @@ impl<'a> Census<'a> {
         Census { hosts, disks, groups }
     }
 
-    /// Leaves out the groups of which only lost hosts have a log.
+    /// Leaves out the logs of lost hosts, and so the groups of which only they have one. Such a log may be
+    /// of a higher era than the one that its group has gone on in.
     pub fn write_off_lost_groups(&mut self) {
         let disks = self.disks.iter().zip(self.hosts).filter(|(_, host)| !host.is_lost());
-        self.groups
-            .retain(|id, _| disks.clone().any(|(disk, _)| disk.intact_logs.contains_key(id)));
+        self.groups.retain(|id, members| {
+            let logs = disks.clone().filter_map(|(disk, _)| disk.intact_logs.get(id));
+            let best = logs.max_by_key(|log| (log.last(), log.hard_state.commit));
+            best.map(|log| *members = log.possible_members()).is_some()
+        });
     }
 
     /// Whether a host that can still work knows of the cell's founding.

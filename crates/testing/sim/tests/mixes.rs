@@ -81,3 +81,8 @@ fn no_second_disk_forgets_beside_one_that_is_blank_or_has_yet_to_be_heard() {
 fn keys_are_given_up_by_an_init_that_comes_during_the_faults() {
     play("restarts,forget,losses", [340_010_875, 340_011_218]);
 }
+
+#[test]
+fn a_destroyed_hosts_log_of_a_higher_era_does_not_name_the_members() {
+    play("plain,losses,forget", [90_122_174]);
+}
