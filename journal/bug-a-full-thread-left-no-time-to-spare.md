@@ -5,7 +5,7 @@
 ## How it showed
 
 With no fault under way, turns waited 200 to 550 ms in the edges' queues, while the servers' cores were 94 to 99% busy.
-In another run all 127 breaches of P10 (keeps the rate) seem to have come as the bots left together: we read two, and the bots saw none before the end.
+In another run, the two breaches of P10 (keeps the rate) that we read, of 127, came just as the bots left together. No run has had one then since the fix.
 
 ## Cause
 
@@ -18,7 +18,7 @@ In another run all 127 breaches of P10 (keeps the rate) seem to have come as the
   In a trial the servers' cores were then about 85% busy, and the bots' 72% where they had been 90%.
 - A connection whose client has hung up is read with the priority of a handshake.
 
-[The runs](bug-bursts-over-tls-break-promises-about-time.md) were on machines that differed, so they show only roughly what this gains. `burst-tls` still breaks promises.
+[The runs](bug-bursts-over-tls-break-promises-about-time.md) were on machines that differed, so they show only roughly what this gains. `burst-tls` still broke P10 in two runs of three.
 
 ## Test
 

@@ -26,30 +26,60 @@ The P3 was a spectator that never got a turn. Every `burst-udp` run missed its a
 The last `burst-tls` run had 11 unplanned elections.
 
 Each row's three runs are of three commits. At the last two, every client was patient with a slow edge, which may have lengthened the cold gaps.
-Only players with a standby are now, and **only `cold-tls` has been run so,** at e9a22610. It may bring back some of the needless moves.
 
-`cold-tls` was then run in turn, old and new, on one such machine. **Joins have become much slower,** and the gaps have not changed. By the table above, the
-change came after 7b76161d. We have not found which it was.
+`cold-tls` was then run in turn, old and new, on one such machine. **Joins had become much slower,** and the gaps had not changed. The joiners were
+[waiting for a search](bug-spectators-waited-a-minute-for-a-search.md), which is mended.
 
 | Commit | Waited, s | Longest gap | Join p99 | Violations |
 |---|---|---|---|---|
 | 523b1cd | 140; 8; 76 | 17,485; 2,768; 3,262 | 14,438; 2,669; 2,534 | 32,413; 1,765; 6,690. P8, P10 and P12, and in the first also P7 and P13 |
 | e9a22610 | 13; 5; 23 | 2,479; 3,354; 3,065 | **44,237; 49,050; 77,824** | 1,742; 5,235; 6,809. P8, P10, P12 and P13 |
 
+These are all the runs since, unshortened, in their order. The first eight had probes compiled in. "Pairs" is a trial of [writing turns in pairs](bug-a-full-thread-left-no-time-to-spare.md).
+
+| Row | Build | Waited, s | Gap p99, max | Join p99 | Violations |
+|---|---|---|---|---|---|
+| `cold-tls` | c03d941d | 8,261 | | | It had not ended after 600 s |
+| `burst-tls` | c03d941d | 1,580 | 3,976, 31,284 | 99,738 | **40,633:** P3, P7, P8, P10, P12, P13 |
+| `cold-tls` | Searches mended | 8 | 2,056, 2,155 | 2,048 | **59:** P8 |
+| `burst-tls` | Searches mended | 4 | 1,428, 1,898 | 2,304 | **174:** P10, P12 |
+| `cold-tls` | The same, with edges' advice and pairs | 207 | 2,696, 2,808 | 2,304 | **6,018:** P8, P10, P12 |
+| `burst-tls` | The same | 6 | 1,044, 1,548 | 1,482 | **128:** P10, P12 |
+| `cold-tls` | The same without pairs | 2 | 1,632, 2,006 | 1,645 | None |
+| `burst-tls` | The same without pairs | 38 | 1,748, 2,314 | 2,746 | **1,271:** P8, P10, P12 |
+| `burst-tls` | 952926e1 | 55 | 1,220, 1,652 | 1,901 | **151:** P10, P12 |
+| `cold-tls` | 952926e1 | 34 | 1,864, 2,017 | 2,029 | **1:** P10 |
+| `cold-udp` | 952926e1 | 45 | 1,588, 1,650 | 1,309 | None |
+| `burst-udp` | 952926e1 | 37 | 277, 332 | 1,171 | **7:** P10 |
+| `burst-tls` | 952926e1 | 72 | 1,220, 1,453 | 1,341 | **408:** P10, P12 |
+| `cold-tls` | 952926e1 | 43 | 1,824, 1,907 | 1,517 | None |
+| `burst-udp` | 7f01c8df | 9 | 271, 304 | 1,184 | None |
+| `cold-udp` | 7f01c8df | 4 | 1,244, 1,295 | 1,171 | None |
+| `burst-tls` | 7f01c8df | 18 | 812, 1,169 | 1,456 | None |
+| `cold-tls` | 7f01c8df | 118 | 1,596, 1,754 | 1,251 | **57:** P10 |
+| `burst-udp` | 7f01c8df | 224 | 612, 914 | 1,926 | **1,108:** P10, P12 |
+| `cold-udp` | 7f01c8df | 334 | 1,684, 1,754 | 1,754 | **1:** P10 |
+
+The last twelve have all the fixes, and **no row held in three runs of three.** None broke P8 or P13. The three whose cores waited under 20 s broke nothing, and seven of the other nine broke P10.
+Most breaches came outside the failover, many while the matches were still being created. A client was at most 430 ms behind, but for the `burst-udp` that waited 224 s, where it was 1,117.
+
 ## Cause
 
-Over TLS the machine is full before the fault. The servers' 16 cores were 90 to 100% busy and the bots' about 85 to 95%, against about 80% and 60% over UDP.
-P10 broke before the fault in all six runs, and the first cases were players'. In `cold-tls` both sides were then over 90% busy for 1.5 s of handshakes,
-which come after the half second that it takes to notice a silent edge. A reconnecting bot also waited up to 190 to 400 ms at a time in its own thread's queue.
+Over TLS the machine is nearly full before the fault, so little is left for a core that is taken away. We think that this explains the breaches that remain, since they
+go with the waiting, but we have not matched single breaches to single stalls. Pairs use up 100 ms of P10's 250, and so may have caused the smallest.
 
-We did not find out whether the late spectators wait for their edges or for the bots' threads. Nor did we measure each of the edge's fixes by itself,
-so one of them may have made these rows worse: the review's runs of 523b1cd had shorter gaps over TLS, on other machines.
+In `cold-tls` with probes, the median client took 490 to 540 ms to notice its silent edge, and 670 to connect again. Of that, it waited 200 to 380 ms in its own bot thread's queue.
+
+**Admission does not see this load, because the four machines are really one.** Each reports the same 16 cores as its own, so the cell counts 64. Its 20 edge threads each used 52 to 58% of a core,
+which is just under the 60% at which a cell of four stops. They wanted more, but admission [counts a thread's own time](admission.md#measured-headroom), and not its wait for a core.
 
 ## Fix
 
-Clients no longer race their own handshakes, and from e1d95c1f on they did not [take a slow edge for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md), which now holds only for players with a standby.
-`burst-tls` did not collapse in the two runs after that, and moved only as many as lost their edge. What is left seems to need less processor time for each TLS client, or more cores.
-Admission took all 12,000 matches each time.
+Clients no longer race their own handshakes, or [take a slow edge for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md). [Searches](bug-spectators-waited-a-minute-for-a-search.md) no longer
+collapse, and [a full thread makes time to spare](bug-a-full-thread-left-no-time-to-spare.md).
+
+Admission is unchanged, and took all 12,000 matches each time. By arithmetic, one that knew of the shared cores would stop at about 10 of the 16, which is three quarters of the load over TLS.
+These workloads could then not start, since they wait for every match. We did not build it. Nodes that share cores should be given one `--machine`, or cores of their own.
 
 ## Test
 

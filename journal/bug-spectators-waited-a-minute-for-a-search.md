@@ -25,7 +25,7 @@ Once the queue was longer than the callers' 3 s, they gave up halfway and asked 
 - Listings wait at the replica thread, which does one in each iteration and skips those whose callers have gone.
 - A host whose last call failed is given 100 ms, and is then named as `unreachable`.
 
-The API's threads then took 0.4% of the cores, and the p99 was 1.3 to 2.7 s in [every run over TLS](bug-bursts-over-tls-break-promises-about-time.md).
+The API's threads then took 0.4% of the cores, and the p99 was 1.3 to 2.7 s in [every later run over TLS](bug-bursts-over-tls-break-promises-about-time.md).
 
 ## Test
 
