@@ -18,11 +18,16 @@ In another run, the two breaches of P10 (keeps the rate) that we read, of 127, c
   In a trial the servers' cores were then about 85% busy, and the bots' 72% where they had been 90%.
 - A connection whose client has hung up is read with the priority of a handshake.
 
+An independent tester broke both. A turn's write to a client that had hung up now came before the read, and failed, so its last `Finish`, `Leave` or input was lost
+in 40 cases of 40. Nothing is written to such a client until it has been read. And two stalls of 110 ms began pairs on a thread with time to spare, so one slice now counts for 20 ms at most.
+The full-size runs were made before those two changes.
+
 [The runs](bug-bursts-over-tls-break-promises-about-time.md) were on machines that differed, so they show only roughly what this gains. `burst-tls` still broke P10 in two runs of three.
 
 ## Test
 
-`a_thread_that_has_fallen_behind_writes_turns_in_pairs_for_a_while`, `a_turn_that_is_held_for_the_next_goes_in_time_if_none_comes` and
+`a_thread_that_has_fallen_behind_writes_turns_in_pairs_for_a_while`, `a_turn_that_is_held_for_the_next_goes_in_time_if_none_comes`,
+`a_thread_that_was_only_stopped_for_a_while_writes_no_pairs` and
 `clients_that_have_hung_up_are_read_after_the_turns_of_the_others`.
 
 ## Cost

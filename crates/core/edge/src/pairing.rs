@@ -14,19 +14,25 @@ use std::time::Duration;
 /// A thread is behind once every time slice has left turns unwritten for this long.
 const BEHIND_AFTER: Duration = Duration::from_millis(100);
 
+/// The most that one slice counts for. A thread that was stopped in it may have had time to spare.
+const SLICE_MAX: Duration = Duration::from_millis(20);
+
 /// How long it goes on writing pairs after it was last behind.
 const PAIRS_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Pairing {
-    turns_left_since: Option<Time>,
+    /// If the last slice left turns, when it ended, and for how long the thread has been leaving them.
+    behind: Option<(Time, Duration)>,
     until: Time,
 }
 
 impl Pairing {
     pub fn note_slice(&mut self, now: Time, has_left_turns: bool) {
-        self.turns_left_since = has_left_turns.then(|| self.turns_left_since.unwrap_or(now));
-        if self.turns_left_since.is_some_and(|since| now - since >= BEHIND_AFTER) {
+        let span =
+            self.behind.map_or(Duration::ZERO, |(at, span)| span + (now - at).min(SLICE_MAX));
+        self.behind = has_left_turns.then_some((now, span));
+        if has_left_turns && span >= BEHIND_AFTER {
             self.until = now + PAIRS_FOR;
         }
     }

@@ -1,7 +1,7 @@
 //! Builds each write to a client. Only a few notices are ever queued for a client. Its turns and
 //! its snapshot are copied from shared caches at the moment that its socket can take them.
 
-use crate::conn::{Client, ConnState, Cursor, Lingerer, Role};
+use crate::conn::{Client, Conn, ConnState, Cursor, Lingerer, Role};
 use crate::feed::{Feed, FeedState};
 use crate::fetch_queue::{Asker, Fetch};
 use crate::pages::Pages;
@@ -97,6 +97,13 @@ impl Edge {
         out: &mut Vec<u8>,
     ) -> Option<Task> {
         out.clear();
+        // The write would fail, and the socket would be closed before the client's last words were read.
+        let is_unread = |conn: &Conn| {
+            conn.has_hung_up && conn.is_readable && matches!(conn.state, ConnState::Admitted(_))
+        };
+        if self.conns.get(id).is_some_and(is_unread) {
+            return None;
+        }
         self.fill(now, id, class, out);
         self.fill_standby(now, id, out);
         let conn = self.conns.get_mut(id)?;

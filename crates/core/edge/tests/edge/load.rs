@@ -160,7 +160,9 @@ fn clients_that_have_hung_up_are_read_after_the_turns_of_the_others() {
     assert!(!rig.edge.hung_up(rig.now, ConnId(leaver)));
     rig.edge.readable(rig.now, ConnId(leaver));
     rig.save_empty(1);
-    assert_eq!(served(&mut rig, 4), [leaver, stayer, leaver]);
+    // A write to the leaver would fail, and its socket would be closed with its last words unread.
+    assert_eq!(served(&mut rig, 4), [stayer, leaver]);
+    assert_eq!(rig.clients[leaver].turns(), []);
 }
 
 /// Has turns wait at the end of every time slice for over a period, as on a thread that is short of time.
@@ -191,6 +193,24 @@ fn a_thread_that_has_fallen_behind_writes_turns_in_pairs_for_a_while() {
     assert!(writes_for_ten_turns(&mut rig) <= 6);
     rig.play(12);
     assert_eq!(writes_for_ten_turns(&mut rig), 10);
+}
+
+#[test]
+fn a_thread_that_was_only_stopped_for_a_while_writes_no_pairs() {
+    let mut rig = Rig::new();
+    let players = [0, 1].map(|seat| rig.player(seat, 0));
+    rig.wait_ms(50);
+    for _ in 0..3 {
+        rig.save_empty(1);
+        rig.edge.next_task(rig.now, &mut Vec::new());
+        rig.now += Duration::from_millis(110);
+        rig.edge.tick(rig.now);
+        assert_eq!(rig.edge.next_task(rig.now, &mut Vec::new()), None);
+    }
+    rig.wait_ms(50);
+    rig.clients[players[0]].writes.clear();
+    rig.play(10);
+    assert_eq!(rig.clients[players[0]].writes.len(), 10);
 }
 
 #[test]
