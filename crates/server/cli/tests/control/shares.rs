@@ -141,7 +141,6 @@ fn a_key_has_only_a_few_surveys_of_the_cell_under_way() {
     assert!(took >= Duration::from_secs(3), "they took {took:?}");
 }
 
-<<<<<<< HEAD
 #[test]
 fn a_slow_request_beyond_its_keys_share_of_connections_is_answered() {
     let lab = Lab::new(false).with_cell("");
@@ -157,12 +156,12 @@ fn a_slow_request_beyond_its_keys_share_of_connections_is_answered() {
     let mut status = [0; 12];
     socket.write_all(b"}").and_then(|()| socket.read_exact(&mut status)).expect("it is answered");
     assert_eq!(&status, b"HTTP/1.1 201");
-=======
+}
+
 /// If each held its slot until the frozen host was given up, the last would be refused for waiting too long.
 #[test]
 fn a_crowd_of_listings_does_not_queue_for_a_host_that_is_known_to_be_down() {
     let mut lab = Lab::new(false).with_cell("");
     lab.signal(3, libc::SIGSTOP);
     time_for_many(&lab, &[1], "/v1/matches", 512);
->>>>>>> main
 }
