@@ -12,12 +12,14 @@ Each connection had a ration in every round of the API's one thread. So a key wi
 
 ## Fix
 
-The time that a key's connections take is added up. Once that is over a slice, those that have read a ration wait in line, and four go on in each round. Uploads do not wait.
+The time that a key's connections take is added up. Once that is over a slice, those that have read a ration wait in line, and four go on in each round. One that follows a costly turn waits a round for each slice of it.
 Beside our flood the upload now takes 0.1 s.
+
+A first version left out connections beyond the key's share, and those with an upload open. A tester shut new callers out with 600 of the former.
 
 ## Test
 
-`many_connections_of_one_key_leave_short_rounds_for_the_others`.
+`many_connections_of_one_key_leave_short_rounds_for_the_others`, `so_do_those_beyond_its_share`, `so_do_those_that_keep_an_upload_open`.
 
 ## Cost
 

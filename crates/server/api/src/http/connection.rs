@@ -50,6 +50,8 @@ const RATION: usize = 4096;
 const KEPT_RATION: usize = 1024;
 /// One that is sending a replay has more. A key has only a few of those.
 const UPLOAD_RATION: usize = 32 << 10;
+/// A ration of costly headers may take many slices, and is then followed by as many rounds without one.
+const ROUNDS_OFF_MAX: u64 = 64;
 /// A connection that is not kept also rests after each ration.
 const UNKEPT_REST: Duration = Duration::from_millis(1);
 
@@ -66,6 +68,8 @@ pub struct Caller {
     slot: Mutex<Option<(KeyName, Slot)>>,
     /// The last key that it has shown, whether or not that had a slot.
     key: Mutex<Option<KeyName>>,
+    /// The pace of that key's connections.
+    pace: Mutex<Option<Arc<Pace>>>,
     is_peer: AtomicBool,
     /// Each request in progress that has shown an API key holds a clone of this.
     requests: Arc<()>,
@@ -73,7 +77,7 @@ pub struct Caller {
     uploads: Arc<()>,
     /// How many bytes have been read since a request with a key was last in progress.
     read_without_key: AtomicUsize,
-    /// Set when a kept connection has read its ration, until it has waited for its turn.
+    /// Set when the connection has read its ration, until it has waited for its turn.
     has_had_ration: AtomicBool,
 }
 
@@ -83,6 +87,7 @@ impl Caller {
             ip,
             slot: Mutex::default(),
             key: Mutex::default(),
+            pace: Mutex::default(),
             is_peer: false.into(),
             requests: Arc::default(),
             uploads: Arc::default(),
@@ -102,12 +107,8 @@ impl Caller {
         self.uploads.clone()
     }
 
-    fn is_uploading(&self) -> bool {
-        Arc::strong_count(&self.uploads) > 1
-    }
-
     fn kept_ration(&self) -> usize {
-        if self.is_uploading() { UPLOAD_RATION } else { KEPT_RATION }
+        if Arc::strong_count(&self.uploads) > 1 { UPLOAD_RATION } else { KEPT_RATION }
     }
 
     /// Runs the connection. After each ration it waits for its key's turn, so that a round of the thread is
@@ -130,14 +131,17 @@ impl Caller {
             }
             tokio::task::yield_now().await;
             if let Some(pace) = self.reading_pace() {
-                pace.await_turn().await;
+                pace.await_turn(ROUNDS_OFF_MAX).await;
             }
         }
     }
 
+    pub(super) fn read_at(&self, pace: Arc<Pace>) {
+        *self.pace.lock().unwrap() = Some(pace);
+    }
+
     fn reading_pace(&self) -> Option<Arc<Pace>> {
-        let slot = self.slot.lock().unwrap();
-        slot.as_ref().filter(|_| !self.is_uploading()).map(|(_, slot)| slot.reading_pace())
+        self.pace.lock().unwrap().clone()
     }
 
     pub(super) fn is_being_served(&self) -> bool {
@@ -339,9 +343,11 @@ impl AsyncRead for FaultySocket {
             return ready!(socket.open(cx, Faults::can_receive)).poll_read(cx, buf);
         }
         let is_kept = socket.caller.is_kept();
+        if socket.ration == 0 && socket.rest.is_none() {
+            socket.caller.has_had_ration.store(true, Relaxed);
+        }
         if socket.ration == 0 && is_kept {
             socket.ration = socket.caller.kept_ration();
-            socket.caller.has_had_ration.store(true, Relaxed);
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }

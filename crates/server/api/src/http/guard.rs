@@ -62,6 +62,7 @@ pub async fn require_api_key(
     request.extensions_mut().insert(key);
     let _in_progress = caller.begin_request();
     let is_kept = caller.keep(key, || node.limits.shares.try_take(key, Resource::Connection));
+    caller.read_at(node.limits.shares.reading_pace(key));
     let is_http_1 = request.version() < Version::HTTP_2;
     let is_long = request.body().size_hint().upper().is_none_or(|len| len > SHORT_BODY_BYTES);
     let mut response = next.run(request).await;

@@ -77,14 +77,7 @@ impl Default for Allowance {
 /// One unit of a resource, which is given back when this is dropped.
 pub struct Slot {
     _permit: OwnedSemaphorePermit,
-    share: Share<KeyName, Allowance>,
-}
-
-impl Slot {
-    /// The pace at which its key's connections are read.
-    pub fn reading_pace(&self) -> Arc<Pace> {
-        self.share.reading.clone()
-    }
+    _share: Share<KeyName, Allowance>,
 }
 
 #[derive(Default)]
@@ -96,11 +89,16 @@ impl KeyShares {
         self.0.of(key).requests.run(request).await
     }
 
+    /// The pace at which the key's connections are read.
+    pub fn reading_pace(&self, key: KeyName) -> Arc<Pace> {
+        self.0.of(key).reading.clone()
+    }
+
     /// Takes a slot if the key has one free.
     pub fn try_take(&self, key: KeyName, resource: Resource) -> Option<Slot> {
         let share = self.0.of(key);
         let permit = share.slots[resource as usize].clone().try_acquire_owned().ok()?;
-        Some(Slot { _permit: permit, share })
+        Some(Slot { _permit: permit, _share: share })
     }
 
     /// Waits a while for one of the key's slots to be free.
@@ -108,7 +106,7 @@ impl KeyShares {
         let share = self.0.of(key);
         let permit = share.slots[resource as usize].clone().acquire_owned();
         match tokio::time::timeout(QUEUE_TIMEOUT, permit).await {
-            Ok(Ok(permit)) => Ok(Slot { _permit: permit, share }),
+            Ok(Ok(permit)) => Ok(Slot { _permit: permit, _share: share }),
             _ => Err(Error::overloaded("this key has too many such requests in hand at this node")),
         }
     }

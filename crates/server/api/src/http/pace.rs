@@ -30,15 +30,18 @@ impl Default for Pace {
 
 impl Pace {
     pub async fn run<T>(&self, request: impl Future<Output = T>) -> T {
-        self.await_turn().await;
+        self.await_turn(1).await;
         let mut request = pin!(request);
         poll_fn(|cx| self.charge(|| request.as_mut().poll(cx))).await
     }
 
-    pub async fn await_turn(&self) {
+    /// Waits in line, and then a round for each slice that has been spent, up to `rounds_max`.
+    pub async fn await_turn(&self, rounds_max: u64) {
         if self.spent_us.load(Relaxed) >= SLICE_US {
             let _start = self.starts.acquire().await;
-            tokio::task::yield_now().await;
+            for _ in 0..(self.spent_us.load(Relaxed) / SLICE_US).clamp(1, rounds_max) {
+                tokio::task::yield_now().await;
+            }
             self.spent_us.store(0, Relaxed);
         }
     }
