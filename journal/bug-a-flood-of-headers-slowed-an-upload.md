@@ -8,14 +8,15 @@ Beside 70 connections of the read-only key that sent costly headers, a replay of
 
 ## Cause
 
-Each connection had a ration in every round of the API's one thread. So a key with 70 of them made each round 70 rations long, and an upload needs 256 rounds.
+Each connection had a ration in every round of the API's one thread. So a key with 70 of them made each round 70 rations long, and an upload needed 256 rounds.
 
 ## Fix
 
 The time that a key's connections take is added up. Once that is over a slice, those that have read a ration wait in line, and four go on in each round. One that follows a costly turn waits a round for each slice of it.
-Beside our flood the upload now takes 0.1 s.
+Beside our flood the upload then took 0.1 s.
 
 A first version left out connections beyond the key's share, and those with an upload open. A tester shut new callers out with 600 of the former.
+Beside either flood 8 MB now take about 2 s on a busy machine, where they took 11 s or more. An upload's ration fell from 32 to 12 KiB, since one turn cannot be cut short.
 
 ## Test
 

@@ -49,7 +49,7 @@ const RATION: usize = 4096;
 /// A kept connection has less, since it may go on for as long as it likes.
 const KEPT_RATION: usize = 1024;
 /// One that is sending a replay has more. A key has only a few of those.
-const UPLOAD_RATION: usize = 32 << 10;
+const UPLOAD_RATION: usize = 12 << 10;
 /// A ration of costly headers may take many slices, and is then followed by as many rounds without one.
 const ROUNDS_OFF_MAX: u64 = 64;
 /// A connection that is not kept also rests after each ration.
