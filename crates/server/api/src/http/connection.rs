@@ -40,6 +40,10 @@ const LINGER_TIME: Duration = Duration::from_secs(10);
 
 const STREAMS_MAX: u32 = 1024;
 
+/// With megabytes in the kernel, a slow reader would show no progress for so long as to count as stalled.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 128 << 10;
+
 /// The feed's cursor is what makes a request's head long.
 const HEAD_BYTES_MAX: u32 = 64 << 10;
 
@@ -307,6 +311,8 @@ struct FaultySocket {
 
 impl FaultySocket {
     fn new(tcp: TcpStream, faults: Faults, caller: Arc<Caller>) -> FaultySocket {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(UNSENT_BYTES_MAX).ok();
         FaultySocket {
             tcp,
             faults,

@@ -121,3 +121,15 @@ async fn a_client_that_stops_reading_loses_its_connection() {
     };
     tokio::time::timeout(Duration::from_secs(3600), download).await.expect("the write fails");
 }
+
+/// The kernel calls a socket writable only once a third of what it holds has gone.
+#[tokio::test]
+async fn the_kernel_holds_so_little_of_a_download_that_a_slow_reader_shows_progress() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (tcp, from) = listener.accept().await.unwrap();
+    let socket = FaultySocket::new(tcp, Faults::none(), Arc::new(Caller::new(from.ip())));
+    socket.tcp.writable().await.unwrap();
+    let taken: usize = std::iter::from_fn(|| socket.tcp.try_write(&[0; 1 << 16]).ok()).sum();
+    assert!(taken < 1 << 20, "it took {taken} bytes");
+}
