@@ -244,6 +244,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A seat that an official had removed forfeited the match that went on from the replay](bug-a-removed-seat-forfeited-a-resumed-match.md) | fixed | a tester |
 | [A segment that vanished under a running host was never noticed](bug-a-vanished-segment-was-never-noticed.md) | fixed | S7, R9 |
 | [A silent bucket held up a replay that its replicas had](bug-a-silent-bucket-held-up-a-replay.md) | fixed | a tester |
+| [A slow but steady download was cut off as stalled](bug-a-slow-download-was-cut-off-as-stalled.md) | fixed | a tester |
 | [A slow link between servers carried turns, but could never be made again](bug-a-slow-link-was-never-made-again.md) | fixed | D7 |
 | [A thief kept a seat after every key was retired and the seat was reissued](bug-a-forged-ticket-outlasted-its-key.md) | fixed | G1 |
 | [A very late retry could create an archived match again](bug-a-late-retry-created-a-match-again.md) | fixed | a tester |
