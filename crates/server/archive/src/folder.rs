@@ -9,10 +9,14 @@ use ironfield_server_storage::is_shortage;
 use object_store::local::LocalFileSystem;
 use std::fs::{self, DirEntry, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 use tempfile::NamedTempFile;
+
+/// The device that a folder is on, and its path without links.
+pub type Volume = (u64, PathBuf);
 
 #[derive(Clone)]
 pub struct Folder {
@@ -49,6 +53,11 @@ impl Folder {
 
     pub fn free_bytes(&self) -> io::Result<u64> {
         crate::free_bytes(&self.root)
+    }
+
+    pub fn volume(&self) -> io::Result<Volume> {
+        let path = fs::canonicalize(&self.root)?;
+        Ok((fs::metadata(&path)?.dev(), path))
     }
 
     pub fn delete(&self, name: Name) -> io::Result<()> {
@@ -230,6 +239,13 @@ impl Folder {
         }
         // One that is damaged only seems to be another.
         Ok(fs::read(&path)?.try_into().map_or(0, u64::from_le_bytes))
+    }
+
+    /// Its id, if it holds no object.
+    pub fn id_if_empty(&self, inherited: &[CellId]) -> io::Result<Option<u64>> {
+        let id = self.id()?;
+        // The volume may go in between.
+        Ok((self.partitions(inherited)?.is_empty() && self.id()? == id).then_some(id))
     }
 
     /// Puts `new` in this host's canary file, and returns what was there. If that is not what the

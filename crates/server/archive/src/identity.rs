@@ -9,6 +9,7 @@
 //! used before leaves a *token* there, and is let in only if a host that has the right bucket sees it. A
 //! copy of a folder is told apart by its [stamp](crate::stamp), and then counts as an empty one.
 
+mod absence;
 mod acceptance;
 mod roster;
 mod verdict;
@@ -18,6 +19,7 @@ pub use verdict::Whereabouts;
 use crate::folder::Folder;
 use crate::store::{FOLDERS, Standing};
 use crate::{Archive, Blob, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
+use absence::Absence;
 use anyhow::bail;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
@@ -96,6 +98,9 @@ struct State {
     problem: Option<String>,
     /// Whether this process has looked in the archive for an earlier founding of its cell.
     has_checked_founding: bool,
+    absence: Absence,
+    /// The id of a folder that held no object at that stage.
+    empty_at: Option<(u64, Stage)>,
 }
 
 impl Identity {
@@ -134,6 +139,8 @@ impl Identity {
             retentions: BTreeMap::new(),
             problem,
             has_checked_founding: false,
+            absence: Absence::default(),
+            empty_at: None,
         };
         Identity { home, state: Mutex::new(state), saving: Default::default(), wake: Notify::new() }
     }
@@ -216,14 +223,25 @@ impl Archive {
 
     async fn look_at_store(&self) {
         let look = async {
+            let before = self.store.in_folder(Folder::volume).await.ok();
             let mark = self.store.read_mark().await?;
             let needs_id = mark.is_none() && self.store.is_folder();
             let id = if needs_id { self.store.in_folder(Folder::id).await.ok() } else { None };
-            anyhow::Ok((mark, id))
+            // If the volume goes in between, it is the one that had the mark.
+            let volume =
+                if needs_id { self.store.in_folder(Folder::volume).await.ok() } else { before };
+            anyhow::Ok((mark, id, volume))
         };
         let found = timeout(MARK_TIMEOUT, look).await;
-        let State { own, roster, .. } = &mut *self.identity.state();
-        let Ok(Ok((mark, id))) = found else { return own.mark = Lookup::Unreadable };
+        let State { own, roster, absence, .. } = &mut *self.identity.state();
+        let Ok(Ok((mark, id, volume))) = found else { return own.mark = Lookup::Unreadable };
+        if let Some(volume) = volume {
+            absence.note(volume, mark.as_deref() == Some(FOLDERS));
+        }
+        if id.is_some() && id != own.folder {
+            // It was another folder that has been filled, and the canary may not have shown that yet.
+            self.monitor.renew_epoch();
+        }
         (own.mark, own.folder) = (mark.map_or(Lookup::Absent, Lookup::Found), id);
         if self.store.is_folder() && roster.note(self.store.host, id) {
             self.identity.wake.notify_one();
@@ -300,12 +318,20 @@ impl Archive {
             .values()
             .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
         self.check_founding(cell, &hosts).await;
+        let empty_folder = if is_empty { self.folder_that_stays_empty(cell).await } else { None };
         let verdict = {
             let mut state = self.identity.state();
             for (&host, answer) in &hosts {
                 state.roster.hear(cell.me(), host, &answer.roster);
             }
             state.own.history = state.roster.history(cell.me(), cell.keepers());
+            state.empty_at = empty_folder.map(|id| (id, state.roster.stage())).or(state.empty_at);
+            // A host whose only folder was empty after a loss was left with no last copy by it.
+            if let Some((id, stage)) = state.empty_at
+                && state.own.history == History::New(id)
+            {
+                state.roster.note_copied(cell.me(), stage);
+            }
             state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me());
             state.own.is_beside_lost_host = members.iter().any(|it| lost.contains(&it.id));
             hosts.insert(cell.me(), state.own.clone());
@@ -337,6 +363,16 @@ impl Archive {
         }
     }
 
+    /// The folder's id, if it holds no object and can take none before this round's verdict.
+    async fn folder_that_stays_empty(&self, cell: &impl Cell) -> Option<u64> {
+        if *self.store.standing() != Standing::Doubted {
+            return None;
+        }
+        let inherited = cell.inherited();
+        let look = self.store.in_folder(move |folder| folder.id_if_empty(&inherited));
+        timeout(MARK_TIMEOUT, look).await.ok()?.ok()?
+    }
+
     /// If all of a cell's disks are wiped, only its archive shows that it is not new. The cell must hear
     /// that before this host calls anything absent.
     async fn check_founding(&self, cell: &impl Cell, others: &BTreeMap<NodeId, Whereabouts>) {
@@ -366,6 +402,9 @@ impl Archive {
         heard: &BTreeMap<NodeId, Whereabouts>,
         lost: &[NodeId],
     ) -> bool {
+        if self.identity.state().absence.is_recent() {
+            return false;
+        }
         let is_filled = self.monitor.is_filled(cell);
         let history = self.identity.state().own.history;
         let is_accounted_for = |host| heard.contains_key(&host) || lost.contains(&host);
@@ -406,7 +445,9 @@ impl Archive {
             Verdict::Unfilled => {
                 let only_id =
                     if let History::New(id) = state.own.history { Some(id) } else { None };
-                (*standing, state.problem) = (Standing::Filling { only_id }, None);
+                let waits = "finds its folder empty and on another volume, and waits a minute for its own";
+                let problem = state.absence.is_recent().then(|| waits.into());
+                (*standing, state.problem) = (Standing::Filling { only_id }, problem);
                 return;
             }
             Verdict::Wiped => {

@@ -1,6 +1,7 @@
 //! The control plane, through the real binary: the API, the archive, the registry and the tools.
 //! Every answer that any of these tests gets is checked against `docs/openapi.json`.
 
+mod absent_volumes;
 mod addresses;
 mod admission;
 mod advice;

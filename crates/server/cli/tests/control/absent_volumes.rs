@@ -1,0 +1,78 @@
+//! A volume that goes away under a running host, and comes back whole, needs no operator.
+
+use crate::archive::{HASTY, replay};
+use crate::archive_faults::{archive_a_match, folder};
+use crate::archive_place::restart;
+use crate::feed_gaps::catch_up;
+use crate::lab::{Lab, until};
+use crate::wiped_hosts::{add_host_4, wipe};
+use ironfield_protocol::api::Cluster;
+use std::fs::{create_dir_all, rename};
+use std::path::Path;
+
+/// Makes the link `mount-HOST` lead to this directory.
+fn mount(lab: &Lab, host: u32, directory: &Path) {
+    create_dir_all(directory).unwrap();
+    std::os::unix::fs::symlink(directory, lab.path("link")).unwrap();
+    rename(lab.path("link"), lab.path(&format!("mount-{host}"))).unwrap();
+}
+
+/// Waits until the host has noticed. Returns the mount point.
+fn unmount(lab: &Lab, host: u32) -> std::path::PathBuf {
+    let bare = lab.path(&format!("bare-{host}"));
+    mount(lab, host, &bare);
+    let id = bare.join(format!("hosts/0/{host}.id"));
+    until("the host has looked at its mount point", || id.exists().then_some(()));
+    bare
+}
+
+#[test]
+fn two_volumes_that_go_away_one_after_the_other_need_no_order_when_they_are_back() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    for host in [2, 3] {
+        mount(&lab, host, &folder(&lab, host));
+        restart(&mut lab, host, Some(&format!("mount-{host}")));
+        lab.await_members(1, 3);
+    }
+    let id = archive_a_match(&lab, "kept");
+    lab.await_members(1, 3);
+    for host in [2, 3] {
+        let bare = unmount(&lab, host);
+        until("the host has judged its mount point", || {
+            let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+            let words = format!("Host {host} finds its folder empty");
+            let waits = cell.problems.iter().any(|it| it.contains(&words));
+            (waits || bare.join("cells/0/marks").exists()).then_some(())
+        });
+    }
+    [2, 3].into_iter().for_each(|host| mount(&lab, host, &folder(&lab, host)));
+    let later = archive_a_match(&lab, "later");
+    lab.await_members(1, 3);
+    until("the feed answers", || catch_up(&lab, String::new()));
+    [id, later].into_iter().for_each(|id| drop(replay(&lab.api(2), id)));
+}
+
+#[test]
+fn a_host_that_joins_after_a_loss_needs_no_order_if_its_volume_is_away_while_it_is_filled() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_a_match(&lab, "kept");
+    wipe(&mut lab, 3);
+    until("it is accepted", || lab.run(1, "admin accept-loss 3").status.success().then_some(()));
+    add_host_4(&mut lab);
+    until("it is removed", || lab.run(1, "admin remove 3").status.success().then_some(()));
+    lab.await_members(1, 3);
+
+    // The new host cannot be filled while this one is silent.
+    lab.kill(4);
+    mount(&lab, 5, &lab.path("volume"));
+    lab.plan(5, "host", &format!("{HASTY} {} --archive=mount-5", lab.as_peer(1)));
+    lab.start(5);
+    lab.await_problem(1, "Host 5 is checking that its archived matches");
+    until("it is known to be new", || catch_up(&lab, String::new()));
+    unmount(&lab, 5);
+    mount(&lab, 5, &lab.path("volume"));
+    lab.start(4);
+    lab.await_members(1, 4);
+    until("the feed answers", || catch_up(&lab, String::new()));
+    replay(&lab.api(5), id);
+}
