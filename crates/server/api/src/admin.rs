@@ -61,7 +61,7 @@ impl Rpc for AdminCommand {
                 ensure_stopped(node, id).await?;
                 // An order that fails may have reached some hosts, and then counts.
                 let outcome = node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await;
-                node.accept_lost_folder(id).await?;
+                node.accept_lost_folder(id, outcome.is_ok()).await?;
                 outcome?;
                 tracing::warn!(host = %id, "an operator has accepted the loss of a host's disk");
             }
@@ -192,7 +192,7 @@ async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
     if node.own_host(id).is_some() {
         crate::removal::check(node, id).await.map_err(nothing_changed)?;
         // An `accept-loss` whose node died may have told only the hosts' cores.
-        node.accept_lost_folder(id).await?;
+        node.accept_lost_folder(id, false).await?;
     }
     node.ensure_same_run(id, run).await?;
     if node.own_host(id).is_some() {

@@ -72,9 +72,9 @@ impl Node {
         }
     }
 
-    /// Tells the archive if an operator has accepted the loss of this host's disk. That covers what it shared with the one other
-    /// host that is known to be wiped, but not with one that is wiped later.
-    pub(crate) async fn accept_lost_folder(&self, host: NodeId) -> Result<()> {
+    /// Tells the archive if an operator has accepted the loss of this host's disk. An order that `is_new` also covers what
+    /// it shared with the one other host that is known to be wiped, unless a move may have left objects with that one alone.
+    pub(crate) async fn accept_lost_folder(&self, host: NodeId, is_new: bool) -> Result<()> {
         let version_if_lost = |(_, core): (_, &Overview)| {
             core.hosts.iter().find(|it| it.id == host && it.lost)?;
             core.versions.iter().find(|it| it.0 == host).map(|it| it.1)
@@ -87,9 +87,10 @@ impl Node {
         others.retain(|other| other.id != host);
         let others = Vec::from_iter(others.iter().map(|other| other.id));
         let mut hosts = archive.wiped_among(self, &others).await;
-        if hosts.len() >= COPIES_NEEDED {
+        if !is_new || hosts.len() >= COPIES_NEEDED {
             hosts.clear();
         }
+        hosts.retain(|&wiped| archive.is_copied_since_move(wiped));
         hosts.push(host);
         archive.write_off(&hosts, (u64::from(host.0) << 32) ^ version).await.map_err(failed)
     }

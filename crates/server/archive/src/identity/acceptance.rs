@@ -25,6 +25,11 @@ impl Archive {
         self.save_record().await
     }
 
+    /// Whether whatever the last move put in the folder of `host` has reached other hosts.
+    pub fn is_copied_since_move(&self, host: NodeId) -> bool {
+        self.identity.state().roster.is_copied_since_move(host)
+    }
+
     /// Those of `hosts` whose folders have no mark, and whose data directories remember none.
     pub async fn wiped_among(&self, cell: &impl Cell, hosts: &[NodeId]) -> Vec<NodeId> {
         let if_wiped = async |&host| {

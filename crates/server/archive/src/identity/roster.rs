@@ -139,6 +139,10 @@ impl Roster {
         }
     }
 
+    pub fn is_copied_since_move(&self, host: NodeId) -> bool {
+        self.copied_at.get(&host).map_or(0, |stage| stage.moves) >= self.moves
+    }
+
     /// The id of the only folder that `host` has had, as far as is known here.
     pub fn only_folder(&self, host: NodeId) -> Option<u64> {
         if let Folders::Only(id) = self.of(host).1 { Some(id) } else { None }

@@ -213,3 +213,42 @@ fn health_says_what_to_do_if_the_feed_waits_for_a_host_that_was_given_up() {
         catch_up(&lab, String::new()).filter(|_| cell.nodes.iter().all(|it| !it.repairing_archive))
     });
 }
+
+/// The archive moves into host 3's folder while host 4 is dead, and host 3 is then wiped.
+fn wipe_the_one_folder_of_a_move_beside_a_dead_host() -> Lab {
+    let flags = format!("{HASTY} --archive=shared");
+    let mut lab = Lab::new(false).with_cell(&flags);
+    archive_a_match(&lab, "older");
+    lab.plan(4, "host", &format!("{flags} {}", lab.as_peer(1)));
+    lab.start(4);
+    lab.await_members(1, 4);
+    lab.kill(4);
+    until("it is lost", || lab.run(1, "admin accept-loss 4").status.success().then_some(()));
+    until("no group counts on it", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        cell.groups.iter().flat_map(|group| &group.replicas).all(|it| it.0 != 4).then_some(())
+    });
+    (1..=3).for_each(|host| lab.kill(host));
+    for section in ["replays", "feed"] {
+        disk::copy(&lab.path("shared").join(section), &folder(&lab, 3).join(section)).unwrap();
+    }
+    for host in [1, 2] {
+        lab.server(host).arguments.push("--disk-reserve-mib=4000000000".into());
+    }
+    (1..=3).for_each(|host| restart(&mut lab, host, None));
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    lab.await_problem(1, "no room for more copies");
+    wipe(&mut lab, 3);
+    lab.start(3);
+    lab.await_problem(1, "has lost its archive folder");
+    lab
+}
+
+#[test]
+fn orders_about_a_host_that_was_lost_before_a_move_do_not_cover_the_one_folder_of_that_move() {
+    let mut lab = wipe_the_one_folder_of_a_move_beside_a_dead_host();
+    lab.run(1, "admin accept-loss 4");
+    until("it is removed", || lab.run(1, "admin remove 4").status.success().then_some(()));
+    lab.kill(3);
+    assert_its_loss_takes_an_order(lab, 3, 2);
+}
