@@ -1,13 +1,14 @@
 //! Reads results from a cursor, and never moves the cursor past a batch that it could not read.
 
 use crate::archive::failed;
+use crate::health::GetReport;
 use crate::http::Resource;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use bytes::Bytes;
-use ironfield_protocol::api::{FeedEvent, FeedPage};
+use ironfield_protocol::api::{FeedEvent, FeedPage, NodeState};
 use ironfield_protocol::{CellId, NodeId, frame};
 use ironfield_server_archive::{Batch, COPIES_NEEDED, Cell, Name, with_failure_domains};
 use serde::{Deserialize, Serialize};
@@ -87,7 +88,9 @@ impl Rpc for ReadResults {
         if events.is_empty() {
             held_up?;
             let silent = keepers.iter().zip(&lists).filter(|(_, list)| list.is_err());
-            ensure_nothing_is_hidden(node, silent.map(|(host, _)| host.id).collect()).await?;
+            let silent = Vec::from_iter(silent.map(|(host, _)| host.id));
+            ensure_nothing_is_hidden(node, &silent).await?;
+            ensure_others_are_current(node, &silent).await?;
         }
         let mut bytes = Vec::new();
         frame::put_value(&mut bytes, &cursor);
@@ -110,8 +113,28 @@ pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
     Ok(serde_json::to_vec(&page).expect("events serialise").into())
 }
 
+/// Fails if a host that gave no listing could have shared a batch with one that is still catching up.
+/// That one may be on a backup of its whole disk, whose folder looks current and lacks the batch.
+async fn ensure_others_are_current(node: &Node, silent: &[NodeId]) -> Result<()> {
+    if silent.is_empty() {
+        return Ok(());
+    }
+    let (lost, mut others) = (node.lost_hosts().await?, node.archive_keepers());
+    let Some(host) = silent.iter().find(|host| !lost.contains(host)) else { return Ok(()) };
+    others.retain(|other| !silent.contains(&other.id) && !lost.contains(&other.id));
+    for (other, report) in others.iter().zip(node.call_each(&others, &GetReport).await) {
+        if report?.status.state == NodeState::Unready {
+            return Err(Error::unavailable(format_args!(
+                "host {host} may have the next events, and is silent while host {} catches up",
+                other.id
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Fails if these hosts, which gave no listing, could have every copy of a batch between them.
-async fn ensure_nothing_is_hidden(node: &Node, silent: Vec<NodeId>) -> Result<()> {
+async fn ensure_nothing_is_hidden(node: &Node, silent: &[NodeId]) -> Result<()> {
     let archive = &node.host()?.archive;
     let holders = Vec::from_iter(silent.iter().filter(|&&it| archive.may_have_last_copies(it)));
     if silent.len() < COPIES_NEEDED && holders.is_empty() {
@@ -124,7 +147,7 @@ async fn ensure_nothing_is_hidden(node: &Node, silent: Vec<NodeId>) -> Result<()
     if are_too_few || silent.iter().all(|host| lost.contains(host)) {
         return Ok(());
     }
-    let silent = crate::health::listed(&silent);
+    let silent = crate::health::listed(silent);
     Err(Error::unavailable(format_args!("hosts {silent} may have the next events, and are silent")))
 }
 

@@ -9,7 +9,7 @@ use crate::lab::{Lab, text, until};
 use crate::wiped_hosts::{add_host_4, archive_without_host_1, wipe};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::MatchId;
-use ironfield_protocol::api::Cluster;
+use ironfield_protocol::api::{Cluster, FeedPage, NodeState};
 use std::fs::{remove_dir_all, rename};
 
 /// Hosts 2 and 3 archive a match. Host 2 then runs without its volume, and host 3 is accepted as lost.
@@ -251,4 +251,63 @@ fn orders_about_a_host_that_was_lost_before_a_move_do_not_cover_the_one_folder_o
     until("it is removed", || lab.run(1, "admin remove 4").status.success().then_some(()));
     lab.kill(3);
     assert_its_loss_takes_an_order(lab, 3, 2);
+}
+
+/// Hosts 2 and 3 archive a match, and host 3's whole disk is then put back as it was before. All are left stopped.
+fn restore_one_holder_from_a_backup() -> (Lab, MatchId) {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    archive_a_match(&lab, "older");
+    lab.await_members(1, 3);
+    lab.kill(3);
+    let parts = [(lab.path("data-3"), lab.path("old-data")), (folder(&lab, 3), lab.path("old"))];
+    parts.iter().for_each(|(part, backup)| disk::copy(part, backup).unwrap());
+    lab.start(3);
+    lab.await_members(1, 3);
+    let id = archive_without_host_1(&mut lab);
+    [2, 3].into_iter().for_each(|host| lab.kill(host));
+    parts.iter().for_each(|(part, backup)| disk::copy(backup, part).unwrap());
+    (lab, id)
+}
+
+#[test]
+fn the_feed_does_not_say_caught_up_while_one_holder_is_down_and_the_other_is_on_an_old_disk() {
+    let (mut lab, id) = restore_one_holder_from_a_backup();
+    [1, 3].into_iter().for_each(|host| lab.start(host));
+    for host in [1, 3] {
+        lab.await_problem(1, &format!("Host {host} is checking that its archived matches"));
+    }
+    assert_eq!(catch_up(&lab, String::new()), None, "host 2 has a result");
+    lab.start(2);
+    follow(&lab.api(1), &mut String::new(), result_of(id));
+
+    // A host that has only restarted hides nothing.
+    lab.await_members(1, 3);
+    [2, 3].into_iter().for_each(|host| lab.kill(host));
+    lab.start(3);
+    until("the feed answers", || catch_up(&lab, String::new()));
+}
+
+#[test]
+#[should_panic(expected = "only host 2 has the result")]
+fn the_feed_waits_for_a_silent_holder_until_an_old_disks_folder_has_been_filled() {
+    let (mut lab, id) = restore_one_holder_from_a_backup();
+    // They have no room for repairs, so the copying does not end.
+    for host in [1, 3] {
+        lab.server(host).arguments.push("--disk-reserve-mib=4000000000".into());
+    }
+    (1..=3).for_each(|host| lab.start(host));
+    until("every host has caught up", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        let is_up = |state| !matches!(state, NodeState::Unready | NodeState::Unreachable);
+        (cell.nodes.iter().filter(|it| is_up(it.state)).count() == 3).then_some(())
+    });
+    lab.kill(2);
+    let mut cursor = String::new();
+    while let Some(page) = lab.api(1).try_get::<FeedPage>(&format!("/v1/feed?cursor={cursor}")) {
+        assert!(!page.events.is_empty(), "only host 2 has the result");
+        if page.events.iter().any(result_of(id)) {
+            return;
+        }
+        cursor = page.cursor;
+    }
 }
