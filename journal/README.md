@@ -162,6 +162,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
+| [A quitter gets back in if its rival's edge fails just after the drop](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [After thousands of restarts, the feed refuses its own cursor](bug-the-feed-refuses-a-long-cursor.md) | open | a tester |
@@ -176,6 +177,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A cell admitted more than it could fail over within 2 s](bug-cell-admits-more-than-it-can-fail-over.md) | fixed | L4 |
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
+| [A cell that was founded again denied a match for a moment](bug-a-refounded-cell-denied-a-match-for-a-moment.md) | fixed | a tester |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
 | [A copied log could take a replica into a later era with no survey](bug-a-copied-log-led-into-a-later-era.md) | fixed |  |
@@ -224,6 +226,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A paused match did not end when every seat left](bug-a-paused-match-outlasted-its-players.md) | fixed | M11 |
 | [A player's one claim to its seat was spent on a stalled path](bug-a-claim-was-spent-on-a-stalled-path.md) | fixed | N8 |
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
+| [A promotion that was not known to be committed hid a lost majority](bug-a-pending-promotion-hid-a-lost-majority.md) | fixed | seed 90078758 of `--mix plain,losses,forget` |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
 | [A read error at the end of the log was taken for a torn write](bug-unreadable-end-was-taken-for-a-torn-write.md) | fixed | S2 |
 | [A reader that had fallen behind got no page from a slow bucket](bug-a-slow-bucket-gave-no-page-of-the-feed.md) | fixed | a tester |
@@ -232,6 +235,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A replacement went ahead without the pieces of a segment that it was sent](bug-a-learner-threw-pieces-away.md) | fixed | K8 |
 | [A replay that needed over 30 s to come from the bucket could never be downloaded](bug-a-slow-bucket-gave-no-replay.md) | fixed | S15 |
 | [A replay was called lost while the host that had it was down](bug-replay-was-called-lost-while-its-holder-was-down.md) | fixed |  |
+| [A request beyond its key's share was cut off after 20 s, and a stalled download never was](bug-two-limits-on-connections-were-not-as-documented.md) | fixed | a tester |
 | [A request to resume was lost in a failover](bug-a-request-to-resume-was-lost-in-a-failover.md) | fixed | a tester |
 | [A retired API key kept its connections, and strangers could then shut the API](bug-a-retired-key-kept-its-connections.md) | fixed | G4 |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
@@ -242,8 +246,10 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A silent bucket held up a replay that its replicas had](bug-a-silent-bucket-held-up-a-replay.md) | fixed | a tester |
 | [A slow link between servers carried turns, but could never be made again](bug-a-slow-link-was-never-made-again.md) | fixed | D7 |
 | [A thief kept a seat after every key was retired and the seat was reissued](bug-a-forged-ticket-outlasted-its-key.md) | fixed | G1 |
+| [A very late retry could create an archived match again](bug-a-late-retry-created-a-match-again.md) | fixed | a tester |
 | [A visible page never freed a match that it had closed](bug-page-keeps-closed-matches.md) | fixed | C8 |
 | [A withdrawn `accept-loss` was acted on again](bug-withdrawn-loss-was-acted-on.md) | fixed | R2 |
+| [A write-ahead log that was deleted under a running host was never noticed](bug-a-vanished-log-was-never-noticed.md) | fixed | a tester |
 | [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
 | [After a failover, an outcome overtook its seat's inputs](bug-an-outcome-overtook-inputs-after-a-failover.md) | fixed | a tester |
 | [After a move into one folder, nobody missed that folder](bug-the-only-folder-of-a-move-was-not-missed.md) | fixed | a tester |
@@ -258,6 +264,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [An edge behind an unsteady link kept its clients](bug-slow-edge-keeps-its-clients.md) | fixed | K11 |
 | [An edge served turns that were given up to a client that joined later](bug-an-edge-served-turns-that-were-given-up.md) | fixed | a tester |
 | [An edge that was cut off from the leader served a withdrawn forgery, and fed a revoked pass](bug-a-cut-off-edge-served-what-was-revoked.md) | fixed | K5, A7 |
+| [An edge thread that was short of time stayed just full, and its turns were late](bug-a-full-thread-left-no-time-to-spare.md) | fixed |  |
 | [An heir with folders never copied what it had inherited](bug-an-heir-never-copied-what-it-inherited.md) | fixed | a tester |
 | [An order about a retired cell's match got a 404](bug-orders-denied-a-retired-cells-match.md) | fixed | a tester |
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
@@ -283,8 +290,10 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Hostile matches could delay an honest match's flag](bug-hostile-matches-delayed-an-honest-flag.md) | fixed | by reading |
 | [Hosts that each took the other for superseded never heard each other again](bug-two-superseded-hosts-never-heard-each-other.md) | fixed |  |
 | [Hosts that were out of descriptors declared intact turns lost](bug-a-shortage-of-descriptors-passed-for-lost-turns.md) | fixed |  |
+| [Matches were archived under the mount point of a volume that had just gone](bug-matches-were-archived-under-a-mount-point.md) | fixed | a tester |
 | [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
+| [On a busy cell, spectators waited a minute for their matchmaker's search](bug-spectators-waited-a-minute-for-a-search.md) | fixed |  |
 | [On a busy machine, one key's crowd held up every other call to the API](bug-a-crowd-delayed-another-key.md) | fixed | N3 |
 | [On a path with a small MTU, a client never joined and never tried TLS](bug-small-mtu-never-leads-to-tls.md) | fixed | D4 |
 | [On a shared core, overdue spectators and handshakes starved](bug-overdue-work-starves-on-a-shared-core.md) | fixed | B4 |
@@ -319,6 +328,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The TypeScript SDK took an outcome that it could never send](bug-typescript-took-an-outcome-too-late.md) | fixed | C10 |
 | [The TypeScript SDK uploaded blocks that the reference LZ4 library refuses](bug-typescript-uploaded-invalid-lz4.md) | fixed | C9 |
 | [The archive could not tell a wiped host from a new one](bug-a-wiped-host-passes-for-a-new-one.md) | fixed | S10, S18 |
+| [The earlier of two orders prevailed if the later side needed no new era](bug-an-order-that-began-no-era-gave-way.md) | fixed | a tester |
 | [The feed said that it had caught up while the holders of its newest results were down](bug-the-feed-said-caught-up-too-soon.md) | fixed | S18 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
 | [The loss of a batch that the bucket still listed could not be accepted](bug-a-listed-batch-could-not-be-given-up.md) | fixed | S8 |

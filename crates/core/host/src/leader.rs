@@ -59,6 +59,7 @@ impl Leader {
             maintenance: Maintenance::new(cx),
             handover: None,
             serial: 0,
+            loss_logged: 0,
             live_rooms: 0,
             turns_per_s: 0,
             uploading: 0,
@@ -181,6 +182,7 @@ impl Leader {
 impl Leading<'_> {
     /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
+        self.log_accepted_loss();
         self.close_turns();
         self.tick_calls();
         self.tick_maintenance(uncompacted_bytes);

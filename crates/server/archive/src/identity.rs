@@ -114,6 +114,7 @@ impl Identity {
         let own = Whereabouts {
             place,
             mark: Lookup::Unreadable,
+            folder: None,
             record,
             right_at,
             retention,
@@ -191,6 +192,11 @@ impl Identity {
 }
 
 impl Archive {
+    /// Whether this host has told its cell of any earlier founding that the archive shows.
+    pub fn has_checked_founding(&self) -> bool {
+        self.identity.state().has_checked_founding
+    }
+
     /// Whether a loss or a move may have left `host` with the only copy of an object.
     pub fn may_have_last_copies(&self, host: NodeId) -> bool {
         self.store.is_folder() && self.identity.state().roster.may_have_last_copies(host)
@@ -218,7 +224,7 @@ impl Archive {
         let found = timeout(MARK_TIMEOUT, look).await;
         let State { own, roster, .. } = &mut *self.identity.state();
         let Ok(Ok((mark, id))) = found else { return own.mark = Lookup::Unreadable };
-        own.mark = mark.map_or(Lookup::Absent, Lookup::Found);
+        (own.mark, own.folder) = (mark.map_or(Lookup::Absent, Lookup::Found), id);
         if self.store.is_folder() && roster.note(self.store.host, id) {
             self.identity.wake.notify_one();
         }

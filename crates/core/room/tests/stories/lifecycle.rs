@@ -97,6 +97,80 @@ fn neither_a_failover_nor_a_stall_lets_a_dropped_seat_in_ahead_of_its_rivals_ans
 }
 
 #[test]
+fn a_dropped_seat_waits_out_its_rivals_failover_and_no_more_however_often_the_leader_stalls() {
+    let mut table = back_after_a_drop();
+    let dropped = table.room.turns() - 1;
+    for _ in 0..10 {
+        table.run(8);
+        table.stall(2);
+    }
+    assert_eq!(table.when(|event| matches!(event, Event::Joined { .. })), [dropped + 31]);
+}
+
+/// A duel whose seat 1 has just been dropped, and is back.
+fn back_after_a_drop() -> Table {
+    let mut table = prompt(MatchSpec { drop_after_s: 10, ..spec(2) });
+    table.vanish(1);
+    while table.room.status().seats[1].presence != Presence::Dropped {
+        table.run(1);
+    }
+    table.join(1);
+    table
+}
+
+#[test]
+fn the_input_of_a_seat_that_has_just_been_dropped_is_answered_within_two_seconds() {
+    let mut table = back_after_a_drop();
+    table.act(1, Action::Input { seq: 1, payload: b"" });
+    table.run(15);
+    assert_eq!(table.inputs().len(), 1);
+}
+
+/// A known bug: see `journal/bug-a-rivals-slow-answer-lets-a-quitter-back.md`.
+#[test]
+#[should_panic(expected = "the quitter is back")]
+fn a_dropped_seat_does_not_get_in_ahead_of_an_answer_that_meets_a_frozen_edge() {
+    let mut table = back_after_a_drop();
+    table.run(15);
+    table.join(0);
+    table.act(0, Action::Leave);
+    table.run(1);
+    assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }), "the quitter is back");
+}
+
+#[test]
+fn a_quitter_does_not_get_back_in_by_seconding_a_pause() {
+    for answer in [Action::Leave, Action::Finish, Action::WantPause(false)] {
+        let mut table = back_after_a_drop();
+        (0..2).for_each(|seat| table.act(seat, Action::WantPause(true)));
+        table.run(5);
+        assert_eq!(table.room.phase(), Phase::Paused);
+        table.act(1, Action::WantPause(false));
+        table.act(0, answer);
+        table.run(5);
+        assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }), "{answer:?}");
+    }
+}
+
+#[test]
+fn a_seat_that_crashes_again_before_it_has_joined_must_be_ready_again() {
+    let mut table = back_after_a_drop();
+    table.run(5);
+    table.sequencer.attach(table.now, Seat(1));
+    table.run(50);
+    assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }));
+}
+
+#[test]
+fn a_match_ends_in_time_though_most_of_its_outcomes_owe_inputs() {
+    let mut table = prompt(spec(3));
+    table.finish_with(0, b"0 won");
+    (1..3).for_each(|seat| table.sequencer.report_outcome(Seat(seat), b"0 won", true));
+    table.run(102);
+    assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+}
+
+#[test]
 fn a_seat_that_missed_the_start_joins_only_once_its_new_connection_is_ready() {
     let mut table = Table::waiting(MatchSpec { start_timeout_s: 5, ..spec(2) });
     table.seat_everyone();
