@@ -349,7 +349,8 @@ impl Recovery {
         let own = answer(self.group, self.log.as_ref(), self.repair.damage(), false, cx);
         answers.insert(cx.me(), own);
         let mut survey = Survey { me: cx.me(), answers };
-        self.prevailing_order = survey.set_aside_earlier_orders(cx.unix_s);
+        let lost_at = |host| cx.cell.register.decisions.loss_unix_s(host);
+        self.prevailing_order = survey.set_aside_earlier_orders(cx.unix_s, lost_at);
         Some(survey)
     }
 

@@ -123,7 +123,9 @@ impl Spec {
         require(source.host == me.host || answers[source.slot()].is_some())?;
         require(answers.iter().any(Option::is_some))?;
         let mut survey = self.survey(me, answers);
-        let prevailing_order = survey.set_aside_earlier_orders(state.unix_s());
+        // The model keeps no date for each host, so it goes on wherever any dates would let a server.
+        let lost_at = |_| u64::MAX;
+        let prevailing_order = survey.set_aside_earlier_orders(state.unix_s(), lost_at);
         let best = survey.best()?;
         let is_lost = |host: &NodeId| me.disk.orders.is_lost(host.0 as usize);
         let absence =

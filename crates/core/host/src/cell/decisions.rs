@@ -52,6 +52,11 @@ impl Decisions {
         self.loss_dates.insert(host, (self.version(host), unix_s));
     }
 
+    /// When this host's loss was last accepted, even if that has been withdrawn. Zero if it never was.
+    pub fn loss_unix_s(&self, host: NodeId) -> u64 {
+        self.loss_dates.get(&host).map_or(0, |&(_, unix_s)| unix_s)
+    }
+
     /// When the last of the losses that stand was accepted. It dates the eras that follow.
     pub fn last_loss_unix_s(&self) -> u64 {
         let standing = self.loss_dates.iter().filter(|it| self.verdict(*it.0) == Verdict::Lost);

@@ -30,11 +30,23 @@ impl LatestEra {
 impl Survey {
     /// Leaves out the logs of higher eras that give way to a log with a later order. If there were any,
     /// returns the date of that order, by which a new era must outrank them.
-    pub fn set_aside_earlier_orders(&mut self, now_unix_s: u64) -> Option<u64> {
+    ///
+    /// That order may be about any host. So a log gives way only if its own host was accepted as lost after
+    /// the last order that it followed. `lost_at` says when that was.
+    pub fn set_aside_earlier_orders(
+        &mut self,
+        now_unix_s: u64,
+        lost_at: impl Fn(NodeId) -> u64,
+    ) -> Option<u64> {
         let lineages = self.holdings().map(|(_, held)| &held.lineage);
         let latest = lineages.max_by_key(|lineage| lineage.last_order())?.clone();
-        let gives_way = |held: &mut Holding| latest.prevails_over(&held.lineage, now_unix_s);
-        let set_aside = self.answers.values_mut().filter_map(|it| it.holding.take_if(gives_way));
+        let gives_way = |host, held: &Holding| {
+            latest.prevails_over(&held.lineage, now_unix_s)
+                && lost_at(host) > held.lineage.last_order()
+        };
+        let answers = self.answers.iter_mut();
+        let set_aside =
+            answers.filter_map(|(&host, it)| it.holding.take_if(|held| gives_way(host, held)));
         (set_aside.count() > 0).then(|| latest.last_order())
     }
 

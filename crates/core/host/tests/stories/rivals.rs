@@ -432,3 +432,40 @@ fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {
     assert!(cell.overview(a).hosts.iter().all(|host| host.heard));
     assert_eq!(cell.raft_leaders(id).len(), 1);
 }
+
+/// Two voters are accepted as lost, and the third goes on with two spares. Those three stop, and so does the
+/// last spare. Then the two are started. Returns the first side, the second, and that spare.
+fn part_beside_a_spare() -> (Cell, MatchId, Vec<NodeId>, [NodeId; 2], NodeId) {
+    let mut cell = Cell::new(6);
+    cell.unix_s = NOW_S;
+    let (id, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    let frozen = [b, c].map(|host| (host, cell.set_aside(host)));
+    cell.run_ms(1000);
+    [b, c].into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(10_000);
+    let first: Vec<_> = cell.possible_members(a, id).into_iter().collect();
+    let spare = (1..=6).map(NodeId).find(|it| !first.contains(it) && ![b, c].contains(it)).unwrap();
+    first.iter().chain([&spare]).for_each(|&host| cell.stop(host));
+    frozen.into_iter().for_each(|(host, process)| cell.wake(host, process));
+    cell.run_ms(2000);
+    (cell, id, first, [b, c], spare)
+}
+
+/// The host must keep its turns, and an operator must be asked.
+fn assert_is_not_replaced(cell: &mut Cell, id: MatchId, host: NodeId, spare: NodeId) {
+    let before = cell.disks[&host].clone();
+    cell.run_ms(15_000);
+    assert!(has_all(&cell.disks[&host], &before), "turns are lost");
+    let mut running = (1..=6).map(NodeId).filter(|&it| it != spare);
+    assert!(running.any(|host| view(cell, host, id).is_some_and(|it| it.rival.is_some())));
+}
+
+#[test]
+fn a_stale_log_does_not_prevail_by_the_loss_of_a_spare() {
+    let (mut cell, id, first, second, spare) = part_beside_a_spare();
+    cell.call(second[0], Call::AcceptLoss(spare)).unwrap();
+    cell.run_ms(3000);
+    first.iter().for_each(|&host| cell.start(host));
+    assert_is_not_replaced(&mut cell, id, first[0], spare);
+}
