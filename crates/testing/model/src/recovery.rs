@@ -143,7 +143,8 @@ impl Spec {
         require(!survey.may_lack_a_committed_entry() || is_excused)?;
         require(!survey.awaits_an_election() || !self.keeps(Rule::BetterLogAwaitsAnElection))?;
         require(
-            !survey.has_a_rival_log(state.unix_s()) || !self.keeps(Rule::RivalLogStopsTheGroup),
+            !survey.has_a_rival_log(state.unix_s(), lost_at)
+                || !self.keeps(Rule::RivalLogStopsTheGroup),
         )?;
         require(best.members.contains(node(me.host)))?;
         require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;

@@ -81,12 +81,15 @@ impl Lineage {
     /// Whether this log went on after an order of its own, which may have come later than that of the
     /// `higher` log. That is so if the other's date has yet to come, if this log was in use after it, or if
     /// the dates of either cannot be right. It is also so if the other has only taken up this one's last order.
-    pub fn is_rival_of(&self, higher: &Lineage, now_unix_s: u64) -> bool {
+    /// And the other's order may be about any host, so it counts only if this log's host was accepted as lost, at
+    /// `lost_unix_s`, after this log's last order.
+    pub fn is_rival_of(&self, higher: &Lineage, now_unix_s: u64, lost_unix_s: u64) -> bool {
         let (ordered_at, (era, in_use_at)) = (date_of_era(higher.newest()), self.checkpoint);
         let is_doubtful = |own_order: u64, theirs: u64| {
             [self, higher].iter().any(|it| it.is_disputed || it.is_misdated)
                 || is_well_before(now_unix_s, theirs)
                 || own_order.saturating_add(1) >= theirs
+                || lost_unix_s <= self.last_order()
         };
         self.has_an_order_beyond(higher) && is_doubtful(self.ordered_at, higher.last_order())
             || higher.has_bypassed(self.committed)
@@ -120,6 +123,9 @@ mod tests {
     use super::*;
     use crate::raft::position::new_era;
 
+    /// The lower log's host was accepted as lost after every order.
+    const LOST_SINCE: u64 = u64::MAX;
+
     /// A log with a committed entry in the era of an order at each of these times.
     fn after(orders: impl IntoIterator<Item = u64>) -> Lineage {
         let mut lineage = Lineage::default();
@@ -132,8 +138,8 @@ mod tests {
     #[test]
     fn an_earlier_state_of_a_log_is_no_rival_whatever_the_clocks_say() {
         for higher in [after([100, 200]), after(100..200)] {
-            assert!(!after([]).checkpointed(900).is_rival_of(&higher, 0));
-            assert!(!after([100]).checkpointed(900).is_rival_of(&higher, 0));
+            assert!(!after([]).checkpointed(900).is_rival_of(&higher, 0, LOST_SINCE));
+            assert!(!after([100]).checkpointed(900).is_rival_of(&higher, 0, LOST_SINCE));
         }
     }
 
@@ -147,8 +153,10 @@ mod tests {
         higher.note_order(200);
         higher.extend(Position { term: new_era(0, 200, 9), index: 1 }, true);
         for lower in [logged, after([200])] {
-            assert!(lower.is_rival_of(&higher, 300) && !lower.prevails_over(&higher, 300));
-            assert!(!lower.is_rival_of(&after([100, 210]), 300));
+            assert!(
+                lower.is_rival_of(&higher, 300, LOST_SINCE) && !lower.prevails_over(&higher, 300)
+            );
+            assert!(!lower.is_rival_of(&after([100, 210]), 300, LOST_SINCE));
         }
     }
 
@@ -159,7 +167,7 @@ mod tests {
         past.note_order(200);
         higher.extend(Position { term: 2, index: 9 }, false);
         higher.extend(Position { term: new_era(0, 100, 0), index: 1 }, false);
-        assert!(!past.is_rival_of(&higher, 300) && !past.prevails_over(&higher, 300));
+        assert!(!past.is_rival_of(&higher, 300, LOST_SINCE) && !past.prevails_over(&higher, 300));
     }
 
     #[test]
@@ -168,15 +176,15 @@ mod tests {
         for earlier in [after([]).checkpointed(90), disputed] {
             let mut log = earlier.checkpointed(50);
             log.extend(Position { term: new_era(0, 100, 0), index: 1 }, true);
-            assert!(log.checkpointed(110).is_rival_of(&after([200]), 200));
+            assert!(log.checkpointed(110).is_rival_of(&after([200]), 200, LOST_SINCE));
         }
     }
 
     #[test]
     fn a_log_that_was_bypassed_is_a_rival_unless_it_was_idle_since_a_date_that_has_come() {
         let higher = after([100, 200]);
-        assert!(!after([100, 150]).checkpointed(200).is_rival_of(&higher, 200));
-        assert!(after([100, 150]).checkpointed(201).is_rival_of(&higher, 300));
-        assert!(after([100, 150]).checkpointed(160).is_rival_of(&higher, 170));
+        assert!(!after([100, 150]).checkpointed(200).is_rival_of(&higher, 200, LOST_SINCE));
+        assert!(after([100, 150]).checkpointed(201).is_rival_of(&higher, 300, LOST_SINCE));
+        assert!(after([100, 150]).checkpointed(160).is_rival_of(&higher, 170, LOST_SINCE));
     }
 }

@@ -143,7 +143,8 @@ impl Repair {
     /// it may not be.
     pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
         self.rival = None;
-        if !findings.survey.has_a_rival_log(cx.unix_s) {
+        let lost_at = |host| cx.cell.register.decisions.loss_unix_s(host);
+        if !findings.survey.has_a_rival_log(cx.unix_s, lost_at) {
             return self.judge_damage(findings, cx);
         }
         let Some(ordered_at) = self.loss_accepted else {

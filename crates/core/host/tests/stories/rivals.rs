@@ -180,11 +180,41 @@ fn an_order_does_not_prevail_if_the_dates_of_either_side_have_gone_backwards() {
     meet_two_days_later([DAY_S, DAY_S, DAY_S, 0]);
 }
 
+/// The first side's order did not name the second side's spare.
+#[test]
+fn an_order_on_a_fast_clock_does_not_prevail_over_a_host_that_it_did_not_name() {
+    meet_two_days_later([0, DAY_S, DAY_S, 0]);
+}
+
 /// Every disk and every clock is as if the second side's order had come first.
 #[test]
 #[should_panic(expected = "turns are lost")]
 fn an_order_on_a_fast_clock_does_not_prevail_though_all_were_down_until_its_date() {
-    meet_two_days_later([0, DAY_S, DAY_S, 0]);
+    let (mut cell, [a, b, c, spare]) = (Cell::new(3), ALL);
+    cell.unix_s = NOW_S;
+    let (id, _) = cell.play();
+    cell.stop_watching();
+    cell.disks.insert(spare, Disk::default());
+    cell.start(spare);
+    cell.run_ms(3000);
+    LATER.into_iter().for_each(|host| cell.stop(host));
+    cell.unix_s = NOW_S.saturating_add_signed(DAY_S);
+    cell.run_ms(1000);
+    LATER.into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+    cell.start(b);
+    cell.run_ms(5000);
+
+    EARLIER.into_iter().for_each(|host| cell.stop(host));
+    cell.unix_s = NOW_S;
+    LATER.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(1000);
+    EARLIER.into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(5000);
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+    LATER.into_iter().for_each(|host| cell.stop(host));
+    cell.unix_s = NOW_S.saturating_add_signed(2 * DAY_S);
+    ALL.into_iter().for_each(|host| cell.start(host));
+    assert_stops(&mut cell, id, 10_000);
 }
 
 /// Host 2 was in the first side's era, and is in the second's now. That shows which came later.
@@ -468,4 +498,25 @@ fn a_stale_log_does_not_prevail_by_the_loss_of_a_spare() {
     cell.run_ms(3000);
     first.iter().for_each(|&host| cell.start(host));
     assert_is_not_replaced(&mut cell, id, first[0], spare);
+}
+
+/// The later side has only logged its order, or has been restarted and begun an era with it.
+#[test]
+fn the_earlier_side_does_not_prevail_by_the_loss_of_a_spare() {
+    for is_restarted in [false, true] {
+        let (mut cell, id, first, second, spare) = part_beside_a_spare();
+        first.iter().for_each(|&host| drop(cell.call(second[0], Call::AcceptLoss(host)).unwrap()));
+        cell.run_ms(1000);
+        if is_restarted {
+            second.into_iter().for_each(|host| cell.start(host));
+        }
+        cell.run_ms(8000);
+        second.into_iter().for_each(|host| cell.stop(host));
+        first.iter().for_each(|&host| cell.start(host));
+        cell.run_ms(8000);
+        cell.call(first[0], Call::AcceptLoss(spare)).unwrap();
+        cell.run_ms(3000);
+        second.into_iter().for_each(|host| cell.start(host));
+        assert_is_not_replaced(&mut cell, id, second[0], spare);
+    }
 }
