@@ -180,11 +180,41 @@ fn an_order_does_not_prevail_if_the_dates_of_either_side_have_gone_backwards() {
     meet_two_days_later([DAY_S, DAY_S, DAY_S, 0]);
 }
 
+/// The first side's order did not name the second side's spare.
+#[test]
+fn an_order_on_a_fast_clock_does_not_prevail_over_a_host_that_it_did_not_name() {
+    meet_two_days_later([0, DAY_S, DAY_S, 0]);
+}
+
 /// Every disk and every clock is as if the second side's order had come first.
 #[test]
 #[should_panic(expected = "turns are lost")]
 fn an_order_on_a_fast_clock_does_not_prevail_though_all_were_down_until_its_date() {
-    meet_two_days_later([0, DAY_S, DAY_S, 0]);
+    let (mut cell, [a, b, c, spare]) = (Cell::new(3), ALL);
+    cell.unix_s = NOW_S;
+    let (id, _) = cell.play();
+    cell.stop_watching();
+    cell.disks.insert(spare, Disk::default());
+    cell.start(spare);
+    cell.run_ms(3000);
+    LATER.into_iter().for_each(|host| cell.stop(host));
+    cell.unix_s = NOW_S.saturating_add_signed(DAY_S);
+    cell.run_ms(1000);
+    LATER.into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+    cell.start(b);
+    cell.run_ms(5000);
+
+    EARLIER.into_iter().for_each(|host| cell.stop(host));
+    cell.unix_s = NOW_S;
+    LATER.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(1000);
+    EARLIER.into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(5000);
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+    LATER.into_iter().for_each(|host| cell.stop(host));
+    cell.unix_s = NOW_S.saturating_add_signed(2 * DAY_S);
+    ALL.into_iter().for_each(|host| cell.start(host));
+    assert_stops(&mut cell, id, 10_000);
 }
 
 /// Host 2 was in the first side's era, and is in the second's now. That shows which came later.
@@ -431,4 +461,62 @@ fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {
     cell.run_ms(5000);
     assert!(cell.overview(a).hosts.iter().all(|host| host.heard));
     assert_eq!(cell.raft_leaders(id).len(), 1);
+}
+
+/// Two voters are accepted as lost, and the third goes on with two spares. Those three stop, and so does the
+/// last spare. Then the two are started. Returns the first side, the second, and that spare.
+fn part_beside_a_spare() -> (Cell, MatchId, Vec<NodeId>, [NodeId; 2], NodeId) {
+    let mut cell = Cell::new(6);
+    cell.unix_s = NOW_S;
+    let (id, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    let frozen = [b, c].map(|host| (host, cell.set_aside(host)));
+    cell.run_ms(1000);
+    [b, c].into_iter().for_each(|host| drop(cell.call(a, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(10_000);
+    let first: Vec<_> = cell.possible_members(a, id).into_iter().collect();
+    let spare = (1..=6).map(NodeId).find(|it| !first.contains(it) && ![b, c].contains(it)).unwrap();
+    first.iter().chain([&spare]).for_each(|&host| cell.stop(host));
+    frozen.into_iter().for_each(|(host, process)| cell.wake(host, process));
+    cell.run_ms(2000);
+    (cell, id, first, [b, c], spare)
+}
+
+/// The host must keep its turns, and an operator must be asked.
+fn assert_is_not_replaced(cell: &mut Cell, id: MatchId, host: NodeId, spare: NodeId) {
+    let before = cell.disks[&host].clone();
+    cell.run_ms(15_000);
+    assert!(has_all(&cell.disks[&host], &before), "turns are lost");
+    let mut running = (1..=6).map(NodeId).filter(|&it| it != spare);
+    assert!(running.any(|host| view(cell, host, id).is_some_and(|it| it.rival.is_some())));
+}
+
+#[test]
+fn a_stale_log_does_not_prevail_by_the_loss_of_a_spare() {
+    let (mut cell, id, first, second, spare) = part_beside_a_spare();
+    cell.call(second[0], Call::AcceptLoss(spare)).unwrap();
+    cell.run_ms(3000);
+    first.iter().for_each(|&host| cell.start(host));
+    assert_is_not_replaced(&mut cell, id, first[0], spare);
+}
+
+/// The later side has only logged its order, or has been restarted and begun an era with it.
+#[test]
+fn the_earlier_side_does_not_prevail_by_the_loss_of_a_spare() {
+    for is_restarted in [false, true] {
+        let (mut cell, id, first, second, spare) = part_beside_a_spare();
+        first.iter().for_each(|&host| drop(cell.call(second[0], Call::AcceptLoss(host)).unwrap()));
+        cell.run_ms(1000);
+        if is_restarted {
+            second.into_iter().for_each(|host| cell.start(host));
+        }
+        cell.run_ms(8000);
+        second.into_iter().for_each(|host| cell.stop(host));
+        first.iter().for_each(|&host| cell.start(host));
+        cell.run_ms(8000);
+        cell.call(first[0], Call::AcceptLoss(spare)).unwrap();
+        cell.run_ms(3000);
+        second.into_iter().for_each(|host| cell.start(host));
+        assert_is_not_replaced(&mut cell, id, second[0], spare);
+    }
 }
