@@ -168,6 +168,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [After thousands of restarts, the feed refuses its own cursor](bug-the-feed-refuses-a-long-cursor.md) | open | a tester |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
+| [The feed said "caught up" beside one host on an old disk and one that was down](bug-the-feed-ended-beside-an-old-disk.md) | partly fixed | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
 | [A `spec` that was given as a list lost its seed](bug-a-spec-given-as-a-list-lost-its-seed.md) | fixed | a tester |
@@ -220,6 +221,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A lost segment was reported after its last match had been released](bug-a-lost-segment-was-sought-after-its-match.md) | fixed | seed 90026355 of `--damage` |
 | [A match that went on from a replay inherited its divergences](bug-a-resumed-match-inherited-its-flags.md) | fixed | a tester |
 | [A name that DNS did not answer for stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
+| [A new host was taken to have the last copies from a loss before it joined](bug-a-new-host-was-blamed-for-an-earlier-loss.md) | fixed | a tester |
 | [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
 | [A node that booted with its clock in 1970 never joined](bug-a-node-in-1970-never-joined.md) | fixed | G7 |
 | [A node that started with a wrong clock kept it for life](bug-a-wrong-clock-was-kept-for-life.md) | fixed | D3 |
@@ -333,6 +335,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The feed said that it had caught up while the holders of its newest results were down](bug-the-feed-said-caught-up-too-soon.md) | fixed | S18 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
 | [The loss of a batch that the bucket still listed could not be accepted](bug-a-listed-batch-could-not-be-given-up.md) | fixed | S8 |
+| [The loss of a spare let a stale log prevail](bug-the-loss-of-a-spare-let-a-stale-log-prevail.md) | fixed | bug-an-order-that-began-no-era-gave-way.md |
+| [The loss of a spare let the earlier side prevail](bug-the-loss-of-a-spare-let-the-earlier-side-prevail.md) | fixed | a tester |
 | [The read-only key could hold a node's whole API up](bug-a-kept-connection-held-the-api-up.md) | fixed | G3 |
 | [The read-only key stalled every match of a cell](bug-listings-stalled-every-match.md) | fixed | X7 |
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
@@ -344,6 +348,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Two cheats of eight had a forgery served, and those who loaded it were not told](bug-a-minority-had-a-forgery-served.md) | fixed | K2 |
 | [Two processes shared one incarnation through the restart marker](bug-two-processes-shared-a-marker.md) | fixed | R3 |
 | [Two reissues at once both gave a valid pass](bug-two-reissues-both-gave-a-pass.md) | fixed | M12 |
+| [Two volumes that were away for seconds needed `accept-archive`](bug-two-volumes-that-came-back-needed-an-order.md) | fixed | a tester |
 | [Two wiped or restored disks beside a lagging third forked every match](bug-two-forgetful-disks-forked-a-match.md) | fixed | R1, A1 |
 | [Uploads whose callers hung up took 4 GiB, and stopped the feed for every key](bug-abandoned-uploads-took-every-thread.md) | fixed | G2 |
 | [While DNS was down, no link between servers could be made again](bug-no-link-was-made-while-dns-was-down.md) | fixed | D2 |
@@ -359,5 +364,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`health` passed when one more host, or one machine, could not go](bug-health-passed-when-no-host-could-go.md) | fixed | L9 |
 | [`leave` never finished for a seat that had already left](bug-leave-never-finishes.md) | fixed | C4 |
 | [`pause?limit_s=2` got a 200, and paused the match for an hour](bug-a-query-was-ignored.md) | fixed | K13 |
+| [`remove` of a long-lost host accepted the loss of the only folder of a move](bug-an-old-order-covered-the-only-folder-of-a-move.md) | fixed | a tester |
 | [`retire-cell` trusted an heir that had changed](bug-retire-cell-trusted-an-heir-that-had-changed.md) | fixed | a tester |
 | [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |
