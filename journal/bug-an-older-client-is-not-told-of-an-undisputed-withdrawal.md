@@ -18,7 +18,7 @@ Such a client knows three ways to be told, and none will do.
 
 ## Fix
 
-None is possible while such a client must keep working. Take two matches of three seats. In both, seats 0 and 1 vouch for a snapshot while seat 2 is away, the client
+None is possible while such a client must keep working, and keep P13 (late joiners catch up). Take two matches of three seats. In both, seats 0 and 1 vouch for a snapshot while seat 2 is away, the client
 loads it, and an official then revokes their passes. In one the snapshot is true, and in the other it is forged. The server never runs the game, so the two differ only in bytes
 that it cannot judge, and it must send the client the same messages in both. In the first the client must play on, and no flag may be raised. The older protocol has no other
 message that makes a client drop its world and play on. So it keeps its world in the second too.
