@@ -124,7 +124,7 @@ impl Spec {
         require(answers.iter().any(Option::is_some))?;
         let mut survey = self.survey(me, answers);
         // The model keeps no date for each host, so it goes on wherever any dates would let a server.
-        let lost_at = |_| u64::MAX;
+        let lost_at = |_, _| u64::MAX;
         let prevailing_order = survey.set_aside_earlier_orders(state.unix_s(), lost_at);
         let best = survey.best()?;
         let is_lost = |host: &NodeId| me.disk.orders.is_lost(host.0 as usize);

@@ -23,6 +23,8 @@ pub struct Decisions {
     /// For each host whose loss has been accepted, the version of the last such order and its time by the
     /// wall clock. A later order replaces it even with an earlier time, since a clock may have been mended.
     loss_dates: BTreeMap<NodeId, (u64, u64)>,
+    /// For each host whose loss has been withdrawn, that order's version, and when it was first withdrawn.
+    withdrawals: BTreeMap<NodeId, (u64, u64)>,
 }
 
 impl Decisions {
@@ -52,9 +54,19 @@ impl Decisions {
         self.loss_dates.insert(host, (self.version(host), unix_s));
     }
 
-    /// When this host's loss was last accepted, even if that has been withdrawn. Zero if it never was.
-    pub fn loss_unix_s(&self, host: NodeId) -> u64 {
-        self.loss_dates.get(&host).map_or(0, |&(_, unix_s)| unix_s)
+    /// Notes the time, if a loss of this host stands. Call it just before that is withdrawn.
+    pub fn date_withdrawal(&mut self, host: NodeId, unix_s: u64) {
+        if self.verdict(host) == Verdict::Lost {
+            self.withdrawals.insert(host, (self.version(host), unix_s));
+        }
+    }
+
+    /// When this host's loss was last accepted. Zero if it never was, or if that was withdrawn before `as_of`.
+    pub fn loss_unix_s(&self, host: NodeId, as_of: u64) -> u64 {
+        let Some(&(version, unix_s)) = self.loss_dates.get(&host) else { return 0 };
+        let withdrawal = self.withdrawals.get(&host).filter(|it| it.0 >= version);
+        // An era's date may be a second later than its order's.
+        if withdrawal.is_some_and(|it| it.1.saturating_add(1) < as_of) { 0 } else { unix_s }
     }
 
     /// When the last of the losses that stand was accepted. It dates the eras that follow.
@@ -65,8 +77,9 @@ impl Decisions {
 
     /// Withdraws an accepted loss when the host is heard again. The host may save turns again, so
     /// groups must wait for it like any other. It stays given up.
-    pub fn on_heard(&mut self, host: NodeId) {
+    pub fn on_heard(&mut self, host: NodeId, unix_s: u64) {
         if self.verdict(host) == Verdict::Lost {
+            self.date_withdrawal(host, unix_s);
             self.decide(host, Verdict::GivenUp);
         }
     }
@@ -86,6 +99,10 @@ impl Decisions {
             let ours = self.loss_dates.entry(host).or_insert(theirs);
             *ours = theirs.max(*ours);
         }
+        for (host, theirs) in other.withdrawals {
+            let ours = self.withdrawals.entry(host).or_insert(theirs);
+            *ours = std::cmp::max_by_key(*ours, theirs, |it| (it.0, std::cmp::Reverse(it.1)));
+        }
         for (host, theirs) in other.hosts {
             let ours = self.hosts.entry(host).or_insert(theirs);
             *ours = theirs.max(*ours);
@@ -104,7 +121,7 @@ mod tests {
         let mut new = Decisions::default();
         new.decide(HOST, Verdict::Lost);
         let mut old = new.clone();
-        new.on_heard(HOST);
+        new.on_heard(HOST, 0);
         new.merge(old.clone());
         old.merge(new.clone());
         assert_eq!([old.verdict(HOST), new.verdict(HOST)], [Verdict::GivenUp; 2]);

@@ -40,7 +40,7 @@ impl Host {
         register.incarnations.merge([(from, sender.incarnation)]);
         register.first_heard.entry(from).or_insert(sender.incarnation);
         register.ages.note(from, sender.incarnation, sender.age);
-        register.decisions.on_heard(from);
+        register.decisions.on_heard(from, self.cx.unix_s);
         true
     }
 

@@ -143,7 +143,7 @@ impl Repair {
     /// it may not be.
     pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
         self.rival = None;
-        let lost_at = |host| cx.cell.register.decisions.loss_unix_s(host);
+        let lost_at = |host, as_of| cx.cell.register.decisions.loss_unix_s(host, as_of);
         if !findings.survey.has_a_rival_log(cx.unix_s, lost_at) {
             return self.judge_damage(findings, cx);
         }

@@ -466,6 +466,13 @@ fn hosts_that_each_take_the_other_for_superseded_come_to_hear_each_other() {
 /// Two voters are accepted as lost, and the third goes on with two spares. Those three stop, and so does the
 /// last spare. Then the two are started. Returns the first side, the second, and that spare.
 fn part_beside_a_spare() -> (Cell, MatchId, Vec<NodeId>, [NodeId; 2], NodeId) {
+    part_beside_a_spare_after(|_, _, _| {})
+}
+
+/// The same, where `meanwhile` is given the first side and the spare before they stop.
+fn part_beside_a_spare_after(
+    meanwhile: impl FnOnce(&mut Cell, &[NodeId], NodeId),
+) -> (Cell, MatchId, Vec<NodeId>, [NodeId; 2], NodeId) {
     let mut cell = Cell::new(6);
     cell.unix_s = NOW_S;
     let (id, [a, b, c]) = cell.play();
@@ -476,6 +483,7 @@ fn part_beside_a_spare() -> (Cell, MatchId, Vec<NodeId>, [NodeId; 2], NodeId) {
     cell.run_ms(10_000);
     let first: Vec<_> = cell.possible_members(a, id).into_iter().collect();
     let spare = (1..=6).map(NodeId).find(|it| !first.contains(it) && ![b, c].contains(it)).unwrap();
+    meanwhile(&mut cell, &first, spare);
     first.iter().chain([&spare]).for_each(|&host| cell.stop(host));
     frozen.into_iter().for_each(|(host, process)| cell.wake(host, process));
     cell.run_ms(2000);
@@ -494,6 +502,25 @@ fn assert_is_not_replaced(cell: &mut Cell, id: MatchId, host: NodeId, spare: Nod
 #[test]
 fn a_stale_log_does_not_prevail_by_the_loss_of_a_spare() {
     let (mut cell, id, first, second, spare) = part_beside_a_spare();
+    cell.call(second[0], Call::AcceptLoss(spare)).unwrap();
+    cell.run_ms(3000);
+    first.iter().for_each(|&host| cell.start(host));
+    assert_is_not_replaced(&mut cell, id, first[0], spare);
+}
+
+#[test]
+fn a_stale_log_does_not_prevail_by_a_loss_that_was_withdrawn_before_its_order() {
+    let (mut cell, id, first, second, spare) = part_beside_a_spare_after(|cell, first, spare| {
+        first.iter().for_each(|&host| cell.stop(host));
+        cell.run_ms(8000);
+        for &host in first {
+            cell.call(spare, Call::AcceptLoss(host)).unwrap();
+            cell.call(spare, Call::GiveUp { host, given_up: false }).unwrap();
+        }
+        first.iter().for_each(|&host| cell.start(host));
+        cell.run_ms(8000);
+    });
+    cell.run_ms(6000);
     cell.call(second[0], Call::AcceptLoss(spare)).unwrap();
     cell.run_ms(3000);
     first.iter().for_each(|&host| cell.start(host));
