@@ -20,7 +20,7 @@ In another run, the two breaches of P10 (keeps the rate) that we read, of 127, c
 
 An independent tester broke both. A turn's write to a client that had hung up now came before the read, and failed, so its last `Finish`, `Leave` or input was lost
 in 40 cases of 40. Nothing is written to such a client until it has been read. And two stalls of 110 ms began pairs on a thread with time to spare, so one slice now counts for 20 ms at most.
-The full-size runs were made before those two changes.
+The full-size runs were made before those two changes. As before, a client that exits without waiting for an answer may lose its last words, if the edge's socket to it was full.
 
 [The runs](bug-bursts-over-tls-break-promises-about-time.md) were on machines that differed, so they show only roughly what this gains. `burst-tls` still broke P10 in two runs of three.
 

@@ -18,6 +18,8 @@ While a host that is not lost is silent, a page is empty only if no other host i
 **What is left.** A host is ready once its groups have caught up, which may be before its folder has been filled. If the other holder stops in between, the page is still
 empty too early. No result is lost, and the cursor does not pass it. To wait until every host has compared its folder would stop the feed after any restart beside a dead host.
 
+A second tester got the empty page back by draining both hosts, which hid that they were not ready. A draining host now counts as not ready.
+
 ## Test
 
 `the_feed_does_not_say_caught_up_while_one_holder_is_down_and_the_other_is_on_an_old_disk`. What is left is shown by

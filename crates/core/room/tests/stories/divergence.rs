@@ -159,6 +159,18 @@ fn turns_wait_for_a_scan_that_keeps_failing_but_not_for_ever() {
     }
 }
 
+/// A known bug: see `journal/bug-a-scan-that-waits-makes-a-flag-late.md`.
+#[test]
+#[should_panic(expected = "the flag is overdue")]
+fn turns_wait_for_a_scan_that_neither_ends_nor_fails() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(1000);
+    table.disk_answers = false;
+    table.report(1, 10, WRONG);
+    table.run(80);
+    assert!(table.room.turns() <= 1041, "the flag is overdue");
+}
+
 #[test]
 fn a_half_speed_player_is_flagged_once_and_rarely_touches_the_disk() {
     let mut table = all_but_the_last_report(3);

@@ -8,7 +8,7 @@ use crate::{Error, Node, Result};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use bytes::Bytes;
-use ironfield_protocol::api::{FeedEvent, FeedPage, NodeState};
+use ironfield_protocol::api::{FeedEvent, FeedPage};
 use ironfield_protocol::{CellId, NodeId, frame};
 use ironfield_server_archive::{Batch, COPIES_NEEDED, Cell, Name, with_failure_domains};
 use serde::{Deserialize, Serialize};
@@ -123,7 +123,7 @@ async fn ensure_others_are_current(node: &Node, silent: &[NodeId]) -> Result<()>
     let Some(host) = silent.iter().find(|host| !lost.contains(host)) else { return Ok(()) };
     others.retain(|other| !silent.contains(&other.id) && !lost.contains(&other.id));
     for (other, report) in others.iter().zip(node.call_each(&others, &GetReport).await) {
-        if report?.status.state == NodeState::Unready {
+        if !report?.core.is_some_and(|core| core.ready) {
             return Err(Error::unavailable(format_args!(
                 "host {host} may have the next events, and is silent while host {} catches up",
                 other.id

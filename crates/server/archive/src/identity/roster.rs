@@ -79,7 +79,11 @@ impl Roster {
 
     pub fn write_off(&mut self, hosts: &[NodeId], loss: u64) {
         if self.losses.insert(loss) {
-            hosts.iter().for_each(|&host| self.begin_life(host));
+            for &host in hosts {
+                self.begin_life(host);
+                // Whatever it alone had has just been given up.
+                self.note_copied(host, self.stage());
+            }
         }
     }
 
@@ -211,6 +215,16 @@ mod tests {
         assert!(!other.merge(&own) && own.merge(&other) && own.of(host).1 == Folders::None);
         own.note(host, Some(7));
         assert!(!own.merge(&other) && own.only_folder(host) == Some(7));
+    }
+
+    #[test]
+    fn a_host_has_no_last_copies_from_its_own_loss() {
+        let (host, mut roster) = (NodeId(1), Roster::default());
+        roster.write_off(&[host], 1);
+        roster.note(host, None);
+        assert!(!roster.may_have_last_copies(host));
+        roster.write_off(&[NodeId(2)], 2);
+        assert!(roster.may_have_last_copies(host));
     }
 
     #[test]

@@ -277,7 +277,12 @@ fn the_feed_does_not_say_caught_up_while_one_holder_is_down_and_the_other_is_on_
         lab.await_problem(1, &format!("Host {host} is checking that its archived matches"));
     }
     assert_eq!(catch_up(&lab, String::new()), None, "host 2 has a result");
-    lab.start(2);
+    for host in [1, 3] {
+        lab.run_ok(host, &format!("admin drain {host}"));
+    }
+    assert_eq!(catch_up(&lab, String::new()), None, "a drain makes no host current");
+    [1, 3].into_iter().for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| lab.start(host));
     follow(&lab.api(1), &mut String::new(), result_of(id));
 
     // A host that has only restarted hides nothing.
