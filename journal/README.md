@@ -160,6 +160,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
+| [A divergence is flagged late while its leader is out of descriptors](bug-a-scan-that-waits-makes-a-flag-late.md) | open |  |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A quitter gets back in if its rival's edge fails just after the drop](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
@@ -200,6 +201,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A host that remembered an abandoned era unseated every later leader](bug-an-abandoned-era-unseated-every-leader.md) | fixed | bug-a-returning-host-reuses-an-era.md |
 | [A host that returned after its loss was accepted could commit a second log in one era](bug-a-returning-host-reuses-an-era.md) | fixed | two seeds |
 | [A host that was moved to another address was never dialed again](bug-a-moved-host-was-never-dialed.md) | fixed | N7 |
+| [A host was taken to have the last copies from its own loss](bug-a-host-was-blamed-for-its-own-loss.md) | fixed |  |
 | [A host whose data disk hung could not be stopped](bug-a-hung-disk-kept-a-host-from-exiting.md) | fixed | S3 |
 | [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
 | [A joiner who needed a lost segment was never told why it got no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | fixed |  |
@@ -217,6 +219,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A loser ended an undecided match by filling it](bug-a-loser-filled-a-match.md) | fixed | M7 |
 | [A loser kept a decided match of three open for ever](bug-a-loser-held-a-match-open.md) | fixed | K10 |
 | [A loser who had quit came back after the winner had left, and won](bug-a-quitter-came-back-and-won.md) | fixed | M1 |
+| [A loss that had been withdrawn let a stale log prevail](bug-a-withdrawn-loss-let-a-stale-log-prevail.md) | fixed | a tester |
 | [A lost segment was awaited for ever from a host that had left its group](bug-lost-segment-was-awaited-from-a-former-holder.md) | fixed |  |
 | [A lost segment was reported after its last match had been released](bug-a-lost-segment-was-sought-after-its-match.md) | fixed | seed 90026355 of `--damage` |
 | [A match that went on from a replay inherited its divergences](bug-a-resumed-match-inherited-its-flags.md) | fixed | a tester |
