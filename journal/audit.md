@@ -1165,3 +1165,71 @@ They also recorded these, with checks of their own.
 | The runbook's procedures | c03d941d | 16 | 11 held, 3 were void through the script, and 1 had no verdict. 1 **broke**: an early empty page after a move into folders |
 | Accepted losses | 0f2a5566 | 225 | 224 held. 1 probably met the edge's cache of another era |
 | The archive | 2f41ddbf | 3 | All held |
+
+## The check of the promises, at cd433a0e
+
+An independent review repeated [the check](../audit/promises/README.md), unchanged, with a new seed, eight scenarios at a time and each once. Of 44, 40 held and **four broke**.
+No turn forked, none was lost that the script had not destroyed, and no answer was wrong. Other work ran beside it, and *Load* is as above.
+`reboot`, whose known issue CI runs, and `doctor` were not run.
+
+| Scenario | Seed | Load | Verdict | Explained by | Late turns set aside |
+|---|---|---|---|---|---|
+| `api-port` | 901 | 22 to 30 | Held |  |  |
+| `cells` | 901 | 13 to 61 | Held |  |  |
+| `crowd` | 901 | 16 to 30 | Held |  |  |
+| `cut-edges` | 901 | 22 to 32 | Held |  |  |
+| `descriptors` | 901 | 17 to 28 | **Broke** P17 | (b) |  |
+| `edge` | 901 | 22 to 30 | Held |  |  |
+| `far` | 901 | 13 to 61 | Held |  |  |
+| `flaky-bucket` | 901 | 22 to 28 | Held |  |  |
+| `full-disks` | 901 | 14 to 21 | Held |  |  |
+| `given-up` | 901 | 17 to 23 | Held |  |  |
+| `hung-disk` | 901 | 17 to 27 | Held |  |  |
+| `lasting` | 901 | 13 to 61 | Held |  |  |
+| `lone-copy` | 901 | 22 to 26 | Held |  |  |
+| `lossy` | 901 | 23 to 32 | Held |  |  |
+| `lossy-host` | 901 | 16 to 24 | Held |  |  |
+| `mixed` | 901 | 23 to 34 | **Broke** Q2 | (c) |  |
+| `move-archive` | 901 | 17 to 23 | Held |  |  |
+| `move-host` | 901 | 26 to 30 | Held |  |  |
+| `names` | 901 | 16 to 26 | Held |  |  |
+| `one` | 901 | 13 to 61 | Held |  |  |
+| `orders` | 901 | 22 to 33 | Held |  |  |
+| `private` | 901 | 25 to 35 | Held |  |  |
+| `rack` | 901 | 16 to 26 | Held |  |  |
+| `read-errors` | 901 | 17 to 27 | Held |  |  |
+| `removals` | 901 | 14 to 20 | Held |  |  |
+| `reports` | 901 | 14 to 22 | Held |  |  |
+| `retire` | 901 | 14 to 19 | Held |  |  |
+| `return` | 901 | 16 to 25 | Held |  |  |
+| `rotation` | 901 | 16 to 30 | Held |  |  |
+| `settings` | 901 | 14 to 34 | **Broke** Q1 | (a) |  |
+| `seven` | 901 | 13 to 61 | **Broke** Q1, Q11 | (a) |  |
+| `sick` | 901 | 13 to 61 | Held |  |  |
+| `slow-links` | 901 | 22 to 30 | Held |  |  |
+| `snapshots` | 901 | 14 to 21 | Held |  |  |
+| `stale` | 901 | 16 to 26 | Held |  |  |
+| `stormy-moves` | 901 | 23 to 28 | Held |  |  |
+| `three` | 901 | 13 to 61 | Held |  |  |
+| `transfers` | 901 | 13 to 61 | Held |  |  |
+| `twins` | 901 | 14 to 21 | Held |  |  |
+| `two-old` | 901 | 19 to 26 | Held |  |  |
+| `two-wiped` | 901 | 17 to 26 | Held |  |  |
+| `unreadable-log` | 901 | 21 to 26 | Held |  |  |
+| `upgrade` | 901 | 23 to 32 | Held |  |  |
+| `wrong-disks` | 901 | 14 to 18 | Held |  |  |
+
+The causes were found from the records and by reading the code. No fix was tried to confirm them.
+
+- (a) **A host is blamed for its own accepted loss.** It came back after `accept-loss`, and lost its folder again within 4 s. `health` then spoke of another host's loss, and asked for
+  `accept-archive` until the run ended. In `seven` the feed's reader did not get every result. The roster counts an accepted loss against every host that has not checked its copies since, even the one that was lost.
+- (b) **A shortage of descriptors delays a flag.** No node could open a file for 12 s, and a late report was flagged after 108 turns, against 40. Since 944f6ff1 a read waits out a shortage.
+  So the scan never fails, and only a failed scan is passed to the followers or holds turns back.
+- (c) **SIGTERM on a hung disk ends with status 2.** The host gave up on its last writes after 10 s, and said so. That is deliberate, but Q2 promises status 0 and makes no exception for it.
+
+### Other runs
+
+These were not made by this review.
+
+- The earlier review's reproductions that need no quiet machine were run at 716c7fa6. Of 128, 125 passed, `reboot` showed its known issue, and two set no scene as written.
+- The simulator ran 100,800 new seeds on builds up to d5aed06a. Three failed, and all were traced and mended. It ran 20,000 more at the merge of that commit, and all passed.
