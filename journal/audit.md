@@ -1236,4 +1236,4 @@ These were not made by this review.
 
 Afterwards, the host that was [blamed for its own loss](bug-a-host-was-blamed-for-its-own-loss.md) was mended, and [the late flag](bug-a-scan-that-waits-makes-a-flag-late.md) became a known issue.
 The status 2 after SIGTERM on a hung disk is deliberate, and is now in the runbook. Q2 and `mixed` are unchanged, so they still count it.
-The whole check has not been repeated since. Of 4,000 mixed seeds at 6211fe44, [one failed](bug-two-backups-beside-a-returning-witness.md).
+`seven` with seed 901 then held at 6211fe44, run by the fix's author. The whole check has not been repeated since. Of 4,000 mixed seeds at 6211fe44, [one failed](bug-two-backups-beside-a-returning-witness.md).
