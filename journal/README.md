@@ -161,6 +161,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A divergence is flagged late while its leader is out of descriptors](bug-a-scan-that-waits-makes-a-flag-late.md) | open |  |
+| [A host is taken to have the last copies from its own loss](bug-a-host-was-blamed-for-its-own-loss.md) | open |  |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A quitter gets back in if its rival's edge fails just after the drop](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
@@ -202,7 +203,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A host that remembered an abandoned era unseated every later leader](bug-an-abandoned-era-unseated-every-leader.md) | fixed | bug-a-returning-host-reuses-an-era.md |
 | [A host that returned after its loss was accepted could commit a second log in one era](bug-a-returning-host-reuses-an-era.md) | fixed | two seeds |
 | [A host that was moved to another address was never dialed again](bug-a-moved-host-was-never-dialed.md) | fixed | N7 |
-| [A host was taken to have the last copies from its own loss](bug-a-host-was-blamed-for-its-own-loss.md) | fixed |  |
 | [A host whose data disk hung could not be stopped](bug-a-hung-disk-kept-a-host-from-exiting.md) | fixed | S3 |
 | [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
 | [A joiner who needed a lost segment was never told why it got no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | fixed |  |

@@ -1234,6 +1234,6 @@ These were not made by this review.
 - The earlier review's reproductions that need no quiet machine were run at 716c7fa6. Of 128, 125 passed, `reboot` showed its known issue, and two set no scene as written.
 - The simulator ran 100,800 new seeds on builds up to d5aed06a. Three failed, and all were traced and mended. It ran 20,000 more at the merge of that commit, and all passed.
 
-Afterwards, the host that was [blamed for its own loss](bug-a-host-was-blamed-for-its-own-loss.md) was mended, and [the late flag](bug-a-scan-that-waits-makes-a-flag-late.md) became a known issue.
+Afterwards, the host that was [blamed for its own loss](bug-a-host-was-blamed-for-its-own-loss.md) and [the late flag](bug-a-scan-that-waits-makes-a-flag-late.md) became known issues.
 The status 2 after SIGTERM on a hung disk is deliberate, and is now in the runbook. Q2 and `mixed` are unchanged, so they still count it.
-`seven` with seed 901 then held at 6211fe44, run by the fix's author. The whole check has not been repeated since. Of 4,000 mixed seeds at 6211fe44, [one failed](bug-two-backups-beside-a-returning-witness.md).
+`seven` with seed 901 held at 6211fe44, with a fix of the first that was then undone. The whole check has not been repeated since. Of 4,000 mixed seeds at 6211fe44, [one failed](bug-two-backups-beside-a-returning-witness.md).

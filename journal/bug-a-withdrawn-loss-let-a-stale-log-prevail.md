@@ -14,10 +14,12 @@ A log gave way if its host had been accepted as lost since that log's last order
 ## Fix
 
 The register dates each withdrawal. A loss counts only if it still stood at the other log's last order. Otherwise the logs are rivals, and an operator chooses.
+A second tester withdrew a loss at a host that had missed it, which left no date. Such a loss does not count at all.
 
 ## Test
 
-`a_stale_log_does_not_prevail_by_a_loss_that_was_withdrawn_before_its_order`. The model keeps no dates of losses, and does not check this rule.
+`a_stale_log_does_not_prevail_by_a_loss_that_was_withdrawn_before_its_order`, `a_loss_that_was_overridden_with_no_date_does_not_count`.
+The model keeps no dates of losses, and does not check this rule.
 
 ## Cost
 

@@ -56,8 +56,8 @@ impl Decisions {
 
     /// Notes the time, if a loss of this host stands. Call it just before that is withdrawn.
     pub fn date_withdrawal(&mut self, host: NodeId, unix_s: u64) {
-        if self.verdict(host) == Verdict::Lost {
-            self.withdrawals.insert(host, (self.version(host), unix_s));
+        if let Some(&(version, Verdict::Lost)) = self.hosts.get(&host) {
+            self.withdrawals.insert(host, (version, unix_s));
         }
     }
 
@@ -66,7 +66,10 @@ impl Decisions {
         let Some(&(version, unix_s)) = self.loss_dates.get(&host) else { return 0 };
         let withdrawal = self.withdrawals.get(&host).filter(|it| it.0 >= version);
         // An era's date may be a second later than its order's.
-        if withdrawal.is_some_and(|it| it.1.saturating_add(1) < as_of) { 0 } else { unix_s }
+        let stood_then = withdrawal.is_some_and(|it| it.1.saturating_add(1) >= as_of);
+        // A host that never heard of the loss may have overridden it, and so given no date.
+        let stands = withdrawal.is_none() && self.verdict(host) == Verdict::Lost;
+        if stood_then || stands { unix_s } else { 0 }
     }
 
     /// When the last of the losses that stand was accepted. It dates the eras that follow.
@@ -115,6 +118,17 @@ mod tests {
     use super::*;
 
     const HOST: NodeId = NodeId(3);
+
+    #[test]
+    fn a_loss_that_was_overridden_with_no_date_does_not_count() {
+        let (mut decisions, mut unaware) = (Decisions::default(), Decisions::default());
+        decisions.decide(HOST, Verdict::Lost);
+        decisions.date_loss(HOST, 100);
+        assert_eq!(decisions.loss_unix_s(HOST, 200), 100);
+        unaware.decide_after(1, HOST, Verdict::InService);
+        decisions.merge(unaware);
+        assert_eq!(decisions.loss_unix_s(HOST, 200), 0);
+    }
 
     #[test]
     fn an_old_copy_does_not_bring_back_a_loss_that_was_withdrawn() {
