@@ -22,5 +22,5 @@ after an accepted loss.
 
 ## Cost
 
-In a group that is over two hours old, a create that is interrupted by a failover, or for five seconds, may get one more 503. It gets those for as long as the archive cannot be read.
+At first, [every interrupted create in an old group waited for the archive](bug-an-interrupted-create-waited-for-the-archive.md). Now only one that is over an hour old does.
 The layout of a group's state changed.

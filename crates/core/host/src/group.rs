@@ -7,6 +7,7 @@ pub mod history;
 pub mod idempotency;
 pub mod relays;
 pub mod state;
+mod vintage;
 
 use crate::api::call::{GroupView, RECENT_ELECTIONS, Role};
 use crate::context::Context;

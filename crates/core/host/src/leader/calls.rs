@@ -24,9 +24,15 @@ const RESERVATION: Duration = Duration::from_secs(5);
 impl Leading<'_> {
     /// Gives out an unused match id in this group, and holds a place for it for a few seconds.
     pub fn allocate(&mut self) -> MatchId {
-        let id = MatchId::new(self.cx.config.cell, self.consensus.group, self.cx.rng.u64(..));
-        self.leader.reserved.insert(id, self.cx.now + RESERVATION);
-        id
+        loop {
+            let id = MatchId::new(self.cx.config.cell, self.consensus.group, self.cx.rng.u64(..));
+            let id = self.state.vintage().marked(id);
+            if matches!(self.state.find(id), Err(Refusal::NoSuchMatch))
+                && self.leader.reserved.insert(id, self.cx.now + RESERVATION).is_none()
+            {
+                return id;
+            }
+        }
     }
 
     /// Takes the archive's answer about a match whose creation was refused until it came.
@@ -65,7 +71,7 @@ impl Leading<'_> {
                     )));
                 }
                 registration.check(spec).map_err(|why| Refusal::Invalid(why.to_string()))?;
-                // An id that this leader has not just given out may come from a late retry.
+                // An old id may come from a late retry, unless the archive has just denied that.
                 if self.state.may_have_forgotten(id) && !self.leader.reserved.contains_key(&id) {
                     self.cx.ask_archive(id, self.leader.term);
                     return Err(Refusal::Unavailable);

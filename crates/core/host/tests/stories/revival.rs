@@ -93,3 +93,21 @@ fn a_create_that_is_retried_after_its_group_has_forgotten_the_match_does_not_mak
     assert_eq!(retry(id), Err(Refusal::Archived));
     assert!(retry(never_made).is_ok());
 }
+
+/// With an archive in folders, the death that interrupts a create also keeps the archive from answering.
+#[test]
+fn a_create_that_a_death_interrupts_needs_no_archive_however_old_its_group_is() {
+    let mut cell = Cell::configured(3, |config| {
+        (config.compact_every, config.disband_after) = (crate::ms(60_000), crate::ms(86_400_000));
+    });
+    let (first, [leader, a, b]) = cell.play();
+    cell.call(leader, Call::End(first)).unwrap();
+    cell.idle_s(10_700);
+    let Ok(Reply::Id(id)) = cell.call(leader, Call::Allocate) else { panic!("no id") };
+    assert_eq!(id.group(), first.group());
+    cell.idle_s(3500);
+    cell.stop(leader);
+    cell.archive_is_down = true;
+    cell.run_ms(2000);
+    assert!(matches!(answers(&mut cell, [a, b], create(id))[..], [Ok(_)]));
+}
