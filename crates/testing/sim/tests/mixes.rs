@@ -87,9 +87,7 @@ fn a_destroyed_hosts_log_of_a_higher_era_does_not_name_the_members() {
     play("plain,losses,forget", [90_122_174]);
 }
 
-/// A known bug: see `journal/bug-two-backups-beside-a-returning-witness.md`.
 #[test]
-#[should_panic(expected = "is back without it")]
-fn two_backups_wait_for_a_witness_that_has_just_returned_from_its_loss() {
+fn a_witness_that_was_cut_off_heeds_the_late_frames_of_a_restored_host() {
     play("restarts,forget,losses", [970_022_095]);
 }

@@ -22,6 +22,8 @@ impl Host {
             cov_mark::hit!(message_from_another_cell_dropped);
             return false;
         }
+        // A late frame of a superseded incarnation may be the only sign that its successor's disk is old.
+        register.ages.note(from, sender.incarnation, sender.age);
         if sender.incarnation < register.incarnations.of(from) {
             cov_mark::hit!(message_from_a_superseded_incarnation_dropped);
             let me = self.cx.config.id;
@@ -39,7 +41,6 @@ impl Host {
         }
         register.incarnations.merge([(from, sender.incarnation)]);
         register.first_heard.entry(from).or_insert(sender.incarnation);
-        register.ages.note(from, sender.incarnation, sender.age);
         register.decisions.on_heard(from, self.cx.unix_s);
         true
     }

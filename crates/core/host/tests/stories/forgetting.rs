@@ -88,6 +88,23 @@ fn two_backups_that_the_third_host_heard_later_stop_their_group_though_all_have_
     }
 }
 
+/// What the two had sent to the third was held up, and comes after their next incarnations have spoken.
+#[test]
+fn late_frames_of_a_superseded_incarnation_show_that_its_disk_is_old() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, c]) = cell.play();
+    cell.stalled.insert(c);
+    let backups = [a, b].map(|host| cell.disks[&host].clone());
+    cell.run_ms(1000);
+    cell.stalled.clear();
+    cell.cut_links.push([a, b]);
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
+    cell.run_ms(50);
+    cell.cut_links.clear();
+    cell.release();
+    assert_waits_for_the_order(&mut cell, &hosts, id);
+}
+
 #[test]
 fn a_host_outside_the_group_is_a_witness_too() {
     let mut cell = Cell::new(4);
