@@ -13,14 +13,13 @@ A log gave way if its host had been accepted as lost since that log's last order
 
 ## Fix
 
-The register dates each withdrawal. A loss counts only if it still stood at the other log's last order. Otherwise the logs are rivals, and an operator chooses.
-A second tester withdrew a loss at a host that had missed it, which left no date. Such a loss does not count at all.
+A loss counts only if the other log has committed it. Otherwise the logs are rivals, and an operator chooses.
+We first dated each withdrawal in the register, which left holes. [A later fix](bug-a-side-gave-way-to-an-order-that-did-not-cover-it.md) replaced that.
 
 ## Test
 
 `a_stale_log_does_not_prevail_by_a_loss_that_was_withdrawn_before_its_order`, `a_loss_that_was_overridden_with_no_date_does_not_count`.
-The model keeps no dates of losses, and does not check this rule.
 
 ## Cost
 
-The register has one more table.
+None of its own.

@@ -13,11 +13,11 @@ A leader logs the date of any accepted loss in the cell. A survey took that entr
 
 ## Fix
 
-A survey sets a log of a higher era aside only if the register shows that its own host was accepted as lost after that log's last order. Otherwise the logs are rivals, and an operator chooses.
+A survey sets a log of a higher era aside only if the other log shows that its own host was accepted as lost after that log's last order. Otherwise the logs are rivals, and an operator chooses.
 
 ## Test
 
-`a_stale_log_does_not_prevail_by_the_loss_of_a_spare`. The model keeps no date for each host, so it does not check this rule.
+`a_stale_log_does_not_prevail_by_the_loss_of_a_spare`.
 
 ## Cost
 

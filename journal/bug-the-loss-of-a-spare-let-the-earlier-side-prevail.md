@@ -18,7 +18,7 @@ A lost host that has followed no such order is an earlier state, and gives way a
 
 ## Test
 
-`the_earlier_side_does_not_prevail_by_the_loss_of_a_spare`. The model keeps no date for each host, so it does not check this rule.
+`the_earlier_side_does_not_prevail_by_the_loss_of_a_spare`.
 
 The story of [the fast clock](bug-fast-clock-lets-an-earlier-order-prevail.md) that was expected to fail now stops for an operator, as `an_order_on_a_fast_clock_does_not_prevail_over_a_host_that_it_did_not_name`.
 That issue remains if the order names every host of the other side, which is what its expected failure now does.

@@ -231,7 +231,11 @@ impl Group {
                     self.consensus.apply_change(at, change, cx);
                     Outcome::Nothing
                 }
-                Body::LossAccepted(_) => Outcome::Nothing,
+                Body::LossAccepted(_) => {
+                    // The log's lineage counts the order only if that is known to be committed.
+                    self.consensus.save_commit(cx);
+                    Outcome::Nothing
+                }
                 Body::Command(command) if command.is_empty() => Outcome::Nothing,
                 Body::Command(command) => {
                     bytes += command.len();

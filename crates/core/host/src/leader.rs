@@ -59,7 +59,7 @@ impl Leader {
             maintenance: Maintenance::new(cx),
             handover: None,
             serial: 0,
-            loss_logged: 0,
+            losses_logged: Default::default(),
             live_rooms: 0,
             turns_per_s: 0,
             uploading: 0,
@@ -182,7 +182,7 @@ impl Leader {
 impl Leading<'_> {
     /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
-        self.log_accepted_loss();
+        self.log_accepted_losses();
         self.close_turns();
         self.tick_calls();
         self.tick_maintenance(uncompacted_bytes);

@@ -349,8 +349,7 @@ impl Recovery {
         let own = answer(self.group, self.log.as_ref(), self.repair.damage(), false, cx);
         answers.insert(cx.me(), own);
         let mut survey = Survey { me: cx.me(), answers };
-        let lost_at = |host, as_of| cx.cell.register.decisions.loss_unix_s(host, as_of);
-        self.prevailing_order = survey.set_aside_earlier_orders(cx.unix_s, lost_at);
+        self.prevailing_order = survey.set_aside_earlier_orders(cx.unix_s);
         Some(survey)
     }
 

@@ -60,7 +60,8 @@ pub enum Verdict {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Orders {
     verdicts: [Verdict; HOSTS],
-    date: u8,
+    /// When each host's loss was last accepted.
+    dates: [u8; HOSTS],
 }
 
 impl Orders {
@@ -76,7 +77,7 @@ impl Orders {
 
     pub fn merge(&mut self, other: Orders) {
         self.verdicts = std::array::from_fn(|host| self.verdicts[host].max(other.verdicts[host]));
-        self.date = self.date.max(other.date);
+        self.dates = std::array::from_fn(|host| self.dates[host].max(other.dates[host]));
     }
 }
 
@@ -91,7 +92,7 @@ impl Spec {
 
         let date = next.date;
         let me = next.edit(id);
-        (me.disk.orders.verdicts[lost], me.disk.orders.date) = (Verdict::Lost, date);
+        (me.disk.orders.verdicts[lost], me.disk.orders.dates[lost]) = (Verdict::Lost, date);
         if self.keeps(Rule::AcceptedLossSupersedes) {
             let number = me.register[lost].number + 1;
             me.register[lost] = Incarnation { number, random: i8::MIN };
@@ -103,22 +104,23 @@ impl Spec {
     /// The same order, with a date that no right clock shows before the search ends.
     pub(crate) fn accept_loss_early(&self, state: &State, id: Id, peer: Id) -> Option<State> {
         let mut next = self.accept_loss(state, id, peer)?;
-        next.edit(id).disk.orders.date += 4;
+        next.edit(id).disk.orders.dates[state.get(peer)?.slot()] += 4;
         Some(next)
     }
 
     /// The entry that this leader must write before a turn, if its log does not show the last order.
     pub(crate) fn order_to_log(&self, me: &Process) -> Option<Body> {
-        let Orders { verdicts, date } = me.disk.orders;
+        let Orders { verdicts, dates } = me.disk.orders;
         require(verdicts.contains(&Verdict::Lost) && self.keeps(Rule::OrderWithNoEraIsLogged))?;
-        require(me.disk.term < first_term_at(unix_s_of(date)))?;
-        let body = Body::LossAccepted(date);
+        let standing = |host| if me.disk.orders.is_lost(host) { dates[host] } else { 0 };
+        let body = Body::LossAccepted(std::array::from_fn(standing));
         me.disk.log.entries.iter().all(|entry| entry.body != body).then_some(body)
     }
 
     /// The first term of the era that this process would begin after `term`.
     pub(crate) fn new_era(&self, me: &Process, term: u8) -> u8 {
-        let date = if self.keeps(Rule::EraIsDatedByItsOrder) { me.disk.orders.date } else { 0 };
+        let last = me.disk.orders.dates.into_iter().max();
+        let date = last.filter(|_| self.keeps(Rule::EraIsDatedByItsOrder)).unwrap_or(0);
         next_era(term.max(ERAS_PER_DATE * date * TERMS_PER_ERA))
     }
 

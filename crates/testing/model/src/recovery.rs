@@ -123,9 +123,7 @@ impl Spec {
         require(source.host == me.host || answers[source.slot()].is_some())?;
         require(answers.iter().any(Option::is_some))?;
         let mut survey = self.survey(me, answers);
-        // The model keeps no date for each host, so it goes on wherever any dates would let a server.
-        let lost_at = |_, _| u64::MAX;
-        let prevailing_order = survey.set_aside_earlier_orders(state.unix_s(), lost_at);
+        let prevailing_order = survey.set_aside_earlier_orders(state.unix_s());
         let best = survey.best()?;
         let is_lost = |host: &NodeId| me.disk.orders.is_lost(host.0 as usize);
         let absence =
@@ -143,8 +141,7 @@ impl Spec {
         require(!survey.may_lack_a_committed_entry() || is_excused)?;
         require(!survey.awaits_an_election() || !self.keeps(Rule::BetterLogAwaitsAnElection))?;
         require(
-            !survey.has_a_rival_log(state.unix_s(), lost_at)
-                || !self.keeps(Rule::RivalLogStopsTheGroup),
+            !survey.has_a_rival_log(state.unix_s()) || !self.keeps(Rule::RivalLogStopsTheGroup),
         )?;
         require(best.members.contains(node(me.host)))?;
         require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;

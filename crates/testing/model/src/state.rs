@@ -47,8 +47,8 @@ pub enum Body {
     Turn {
         author: Id,
     },
-    /// The date of an accepted loss.
-    LossAccepted(u8),
+    /// The date of each host's accepted loss, or zero if none stands.
+    LossAccepted([u8; HOSTS]),
     AddLearner(Id, Incarnation),
     Promote(Id, Register),
     Remove(Id),
@@ -79,10 +79,11 @@ impl Log {
         let mut lineage = Lineage::default();
         for index in 1..=self.entries.len() {
             lineage.extend(self.position(index), index <= self.commit);
-            if let Body::LossAccepted(date) = self.entries[index - 1].body
+            if let Body::LossAccepted(dates) = self.entries[index - 1].body
                 && index <= self.commit
             {
-                lineage.note_order(unix_s_of(date));
+                let lost = (0..).zip(dates).filter(|&(_, date)| date > 0);
+                lineage.note_order(&lost.map(|it| (node(it.0), unix_s_of(it.1))).collect());
             }
         }
         lineage

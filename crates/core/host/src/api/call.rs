@@ -254,8 +254,8 @@ pub struct GroupView {
     pub recent_elections: u32,
     /// Whether it waits for a part of its log that may be on no disk.
     pub log_lost: bool,
-    /// Set with `log_lost` if two parts of the cell have each gone on after a loss, and the clocks cannot
-    /// tell which order came last. It is a host with the log that `AcceptDamage` would keep.
+    /// Set with `log_lost` if two parts of the cell have each gone on after a loss, and no order shows
+    /// which is to give way. It is a host with the log that `AcceptDamage` would keep.
     pub rival: Option<NodeId>,
     /// Whether it has gone on after a loss, and cannot learn which of its matches are archived.
     pub waits_for_archive: bool,

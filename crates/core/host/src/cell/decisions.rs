@@ -15,6 +15,9 @@ pub enum Verdict {
     InService,
 }
 
+/// Hosts whose loss has been accepted, each with the time of that order by the wall clock.
+pub type Losses = BTreeMap<NodeId, u64>;
+
 /// One host's copy of the cell's decisions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decisions {
@@ -23,8 +26,6 @@ pub struct Decisions {
     /// For each host whose loss has been accepted, the version of the last such order and its time by the
     /// wall clock. A later order replaces it even with an earlier time, since a clock may have been mended.
     loss_dates: BTreeMap<NodeId, (u64, u64)>,
-    /// For each host whose loss has been withdrawn, that order's version, and when it was first withdrawn.
-    withdrawals: BTreeMap<NodeId, (u64, u64)>,
 }
 
 impl Decisions {
@@ -54,35 +55,21 @@ impl Decisions {
         self.loss_dates.insert(host, (self.version(host), unix_s));
     }
 
-    /// Notes the time, if a loss of this host stands. Call it just before that is withdrawn.
-    pub fn date_withdrawal(&mut self, host: NodeId, unix_s: u64) {
-        if let Some(&(version, Verdict::Lost)) = self.hosts.get(&host) {
-            self.withdrawals.insert(host, (version, unix_s));
-        }
-    }
-
-    /// When this host's loss was last accepted. Zero if it never was, or if that was withdrawn before `as_of`.
-    pub fn loss_unix_s(&self, host: NodeId, as_of: u64) -> u64 {
-        let Some(&(version, unix_s)) = self.loss_dates.get(&host) else { return 0 };
-        let withdrawal = self.withdrawals.get(&host).filter(|it| it.0 >= version);
-        // An era's date may be a second later than its order's.
-        let stood_then = withdrawal.is_some_and(|it| it.1.saturating_add(1) >= as_of);
-        // A host that never heard of the loss may have overridden it, and so given no date.
-        let stands = withdrawal.is_none() && self.verdict(host) == Verdict::Lost;
-        if stood_then || stands { unix_s } else { 0 }
-    }
-
-    /// When the last of the losses that stand was accepted. It dates the eras that follow.
-    pub fn last_loss_unix_s(&self) -> u64 {
+    /// The accepted losses that stand.
+    pub fn losses(&self) -> Losses {
         let standing = self.loss_dates.iter().filter(|it| self.verdict(*it.0) == Verdict::Lost);
-        standing.map(|(_, &(_, unix_s))| unix_s).max().unwrap_or(0)
+        standing.map(|(&host, &(_, unix_s))| (host, unix_s)).collect()
+    }
+
+    /// When the last of them was accepted. It dates the eras that follow.
+    pub fn last_loss_unix_s(&self) -> u64 {
+        self.losses().into_values().max().unwrap_or(0)
     }
 
     /// Withdraws an accepted loss when the host is heard again. The host may save turns again, so
     /// groups must wait for it like any other. It stays given up.
-    pub fn on_heard(&mut self, host: NodeId, unix_s: u64) {
+    pub fn on_heard(&mut self, host: NodeId) {
         if self.verdict(host) == Verdict::Lost {
-            self.date_withdrawal(host, unix_s);
             self.decide(host, Verdict::GivenUp);
         }
     }
@@ -102,10 +89,6 @@ impl Decisions {
             let ours = self.loss_dates.entry(host).or_insert(theirs);
             *ours = theirs.max(*ours);
         }
-        for (host, theirs) in other.withdrawals {
-            let ours = self.withdrawals.entry(host).or_insert(theirs);
-            *ours = std::cmp::max_by_key(*ours, theirs, |it| (it.0, std::cmp::Reverse(it.1)));
-        }
         for (host, theirs) in other.hosts {
             let ours = self.hosts.entry(host).or_insert(theirs);
             *ours = theirs.max(*ours);
@@ -124,10 +107,10 @@ mod tests {
         let (mut decisions, mut unaware) = (Decisions::default(), Decisions::default());
         decisions.decide(HOST, Verdict::Lost);
         decisions.date_loss(HOST, 100);
-        assert_eq!(decisions.loss_unix_s(HOST, 200), 100);
+        assert_eq!(decisions.losses(), [(HOST, 100)].into());
         unaware.decide_after(1, HOST, Verdict::InService);
         decisions.merge(unaware);
-        assert_eq!(decisions.loss_unix_s(HOST, 200), 0);
+        assert_eq!(decisions.losses(), Losses::new());
     }
 
     #[test]
@@ -135,7 +118,7 @@ mod tests {
         let mut new = Decisions::default();
         new.decide(HOST, Verdict::Lost);
         let mut old = new.clone();
-        new.on_heard(HOST, 0);
+        new.on_heard(HOST);
         new.merge(old.clone());
         old.merge(new.clone());
         assert_eq!([old.verdict(HOST), new.verdict(HOST)], [Verdict::GivenUp; 2]);

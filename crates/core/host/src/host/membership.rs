@@ -43,11 +43,8 @@ impl Host {
     /// the sender's. A rival of the sender's log is dropped only once a survey has allowed that.
     pub(super) fn on_dismissed(&mut self, id: GroupId, at: Position, theirs: &Lineage) {
         let Some(replica) = self.replicas.get(id) else { return };
-        let lost_at =
-            self.cx.cell.register.decisions.loss_unix_s(self.cx.me(), theirs.last_order());
-        if replica
-            .log()
-            .is_some_and(|log| log.lineage().is_rival_of(theirs, self.cx.unix_s, lost_at))
+        let (me, unix_s) = (self.cx.me(), self.cx.unix_s);
+        if replica.log().is_some_and(|log| log.lineage().is_rival_of(theirs, me, unix_s))
             && !matches!(replica, Replica::Recovering(recovery) if recovery.has_given_way())
         {
             return;

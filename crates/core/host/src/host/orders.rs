@@ -64,9 +64,6 @@ impl Host {
             cov_mark::hit!(late_order_refused);
             return Err(Refusal::Invalid(format!("a later order about host {host} came first")));
         }
-        if verdict != Verdict::Lost {
-            decisions.date_withdrawal(host, self.cx.unix_s);
-        }
         decisions.decide_after(version, host, verdict);
         if verdict == Verdict::Lost {
             decisions.date_loss(host, self.cx.unix_s);

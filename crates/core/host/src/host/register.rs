@@ -41,7 +41,7 @@ impl Host {
         }
         register.incarnations.merge([(from, sender.incarnation)]);
         register.first_heard.entry(from).or_insert(sender.incarnation);
-        register.decisions.on_heard(from, self.cx.unix_s);
+        register.decisions.on_heard(from);
         true
     }
 

@@ -53,12 +53,13 @@ impl Leading<'_> {
         }
     }
 
-    /// Logs the date of an accepted loss, which may have begun no era. The lost hosts may have gone on after an
-    /// earlier order, and their era would otherwise replace the turns that follow this one.
-    pub(super) fn log_accepted_loss(&mut self) {
-        let unix_s = self.cx.cell.register.decisions.last_loss_unix_s();
-        if ![0, self.leader.loss_logged].contains(&unix_s) && self.consensus.propose_loss(unix_s) {
-            self.leader.loss_logged = unix_s;
+    /// Logs the accepted losses, which may have begun no era. The lost hosts may have gone on after an order
+    /// of their own, and this entry shows which hosts the turns that follow it were saved without.
+    pub(super) fn log_accepted_losses(&mut self) {
+        let losses = self.cx.cell.register.decisions.losses();
+        let is_new = |(host, unix_s)| self.leader.losses_logged.get(host) != Some(unix_s);
+        if losses.iter().any(is_new) && self.consensus.propose_losses(&losses) {
+            self.leader.losses_logged = losses;
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a leader holds for the length of its term. The other files of `leader` act on it.
 
 use crate::cell::Cell;
+use crate::cell::decisions::Losses;
 use crate::context::Context;
 use crate::group::command::Slot;
 use crate::group::state::State;
@@ -39,8 +40,8 @@ pub struct Leader {
     pub(super) handover: Option<Handover>,
     /// A counter that numbers the feeds and attachments of this term.
     pub(super) serial: u64,
-    /// The date of the last accepted loss that this leader has logged.
-    pub(super) loss_logged: u64,
+    /// The accepted losses that this leader has last logged.
+    pub(super) losses_logged: Losses,
     /// The number of rooms that have not ended, as of the last review.
     pub(super) live_rooms: usize,
     pub(super) turns_per_s: u32,

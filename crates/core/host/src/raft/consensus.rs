@@ -6,6 +6,7 @@
 
 mod pacing;
 
+use crate::cell::decisions::Losses;
 use crate::context::Context;
 use crate::group::command::Command;
 use crate::ids::BatchNumber;
@@ -448,9 +449,9 @@ impl Consensus {
         Some(self.node.raft.raft_log.last_index())
     }
 
-    /// Appends the time at which a loss was accepted. Returns whether it could.
-    pub fn propose_loss(&mut self, unix_s: u64) -> bool {
-        self.can_propose() && self.node.propose(unix_s.to_le_bytes().into(), Vec::new()).is_ok()
+    /// Appends the accepted losses that stand. Returns whether it could.
+    pub fn propose_losses(&mut self, losses: &Losses) -> bool {
+        self.can_propose() && self.node.propose(Format::FIRST.tagged(losses), Vec::new()).is_ok()
     }
 
     pub fn can_propose(&self) -> bool {
@@ -491,15 +492,19 @@ impl Consensus {
         if self.node.apply_conf_change(&change.to_raft()).is_ok() {
             self.members.apply(at, &change);
             cx.cell.register.incarnations.merge(self.members.incarnations.iter());
-            // The commit index is otherwise saved only with the next entry. An idle group has none,
-            // and after a power cut would wait for the host that it had removed.
-            cx.wal.append(self.group, self.log(), self.log().hard_state, &[]);
+            // After a power cut the group would otherwise wait for the host that it had removed.
+            self.save_commit(cx);
         }
         // A host can be elected with its own removal still in its log. The crate would let it lead.
         if self.is_leader() && !self.node.raft.promotable() {
             cov_mark::hit!(leader_applied_its_own_removal);
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);
         }
+    }
+
+    /// Saves the commit index. It is otherwise saved only with the next entry, and an idle group has none.
+    pub fn save_commit(&self, cx: &mut Context) {
+        cx.wal.append(self.group, self.log(), self.log().hard_state, &[]);
     }
 
     /// Whether a majority has lately answered this leader. Answers that were queued while this

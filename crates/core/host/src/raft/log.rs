@@ -1,5 +1,6 @@
 //! One replica's copy of its group's log, in memory: a checkpoint, and the entries after it.
 
+use crate::cell::decisions::Losses;
 use crate::ids::SegmentNumber;
 use crate::raft::lineage::Lineage;
 use crate::raft::members::{Change, Members};
@@ -35,8 +36,8 @@ pub enum Body {
     /// its term.
     Command(Bytes),
     Members(Change),
-    /// An operator accepted a loss at this time of the wall clock.
-    LossAccepted(u64),
+    /// The accepted losses that stood, as far as the leader knew.
+    LossAccepted(Losses),
 }
 
 /// The group's state just after a `Compact`, when every turn so far is in a segment.
@@ -172,8 +173,8 @@ impl Log {
         for entry in self.after(self.checkpoint.at.index).take_while(|it| it.at.index <= index) {
             let is_committed = entry.at.index <= self.hard_state.commit;
             lineage.extend(entry.at, is_committed);
-            if let (Body::LossAccepted(unix_s), true) = (&entry.body, is_committed) {
-                lineage.note_order(*unix_s);
+            if let (Body::LossAccepted(losses), true) = (&entry.body, is_committed) {
+                lineage.note_order(losses);
             }
         }
         lineage
@@ -213,8 +214,8 @@ impl Entry {
                 Body::Members(change.expect("this process encoded it"))
             }
             _ if !entry.context.is_empty() => {
-                let unix_s = entry.context[..].try_into().expect("this process encoded it");
-                Body::LossAccepted(u64::from_le_bytes(unix_s))
+                let losses = Format::FIRST.read_tagged(&entry.context).map(|(_, losses)| losses);
+                Body::LossAccepted(losses.expect("this process encoded it"))
             }
             _ => Body::Command(entry.data.clone()),
         };
@@ -226,7 +227,7 @@ impl Entry {
         let mut entry = eraftpb::Entry { term, index, ..Default::default() };
         match &self.body {
             Body::Command(command) => entry.data = command.clone(),
-            Body::LossAccepted(unix_s) => entry.context = unix_s.to_le_bytes().to_vec().into(),
+            Body::LossAccepted(losses) => entry.context = Format::FIRST.tagged(losses).into(),
             Body::Members(change) => {
                 entry.entry_type = EntryType::EntryConfChange;
                 entry.context = Format::FIRST.tagged(change).into();

@@ -30,19 +30,12 @@ impl LatestEra {
 impl Survey {
     /// Leaves out the logs of higher eras that give way to a log with a later order. If there were any,
     /// returns the date of that order, by which a new era must outrank them.
-    ///
-    /// That order may be about any host. So a log gives way only if its own host was accepted as lost after
-    /// the last order that it followed. `lost_at` says when that was, if it still stood at the later order.
-    pub fn set_aside_earlier_orders(
-        &mut self,
-        now_unix_s: u64,
-        lost_at: impl Fn(NodeId, u64) -> u64,
-    ) -> Option<u64> {
+    pub fn set_aside_earlier_orders(&mut self, now_unix_s: u64) -> Option<u64> {
         let lineages = self.holdings().map(|(_, held)| &held.lineage);
         let latest = lineages.max_by_key(|lineage| lineage.last_order())?.clone();
         let gives_way = |host, held: &Holding| {
-            latest.prevails_over(&held.lineage, now_unix_s)
-                && lost_at(host, latest.last_order()) > held.lineage.last_order()
+            latest.has_an_order_beyond(&held.lineage)
+                && held.lineage.gives_way_to(&latest, host, now_unix_s)
         };
         let answers = self.answers.iter_mut();
         let set_aside =

@@ -32,8 +32,8 @@ impl Survey {
     }
 
     /// Whether the best log would replace one that may have followed a later order, and no operator has
-    /// accepted that. `lost_at` says when a host was last accepted as lost, if that stood at a given date.
-    pub fn has_a_rival_log(&self, now_unix_s: u64, lost_at: impl Fn(NodeId, u64) -> u64) -> bool {
+    /// accepted that.
+    pub fn has_a_rival_log(&self, now_unix_s: u64) -> bool {
         let Some(best) = self.best() else { return false };
         let is_forgiven = |host| {
             let incarnation = self.answers[&host].incarnation;
@@ -47,11 +47,7 @@ impl Survey {
             |&&host: &&NodeId| self.may_have_left_the_era(host, best) && !is_forgiven(host);
         best.members.voters.iter().filter(has_left).count() >= best.members.majority()
             || self.holdings().any(|(host, held)| {
-                held.lineage.is_rival_of(
-                    best.lineage,
-                    now_unix_s,
-                    lost_at(host, best.lineage.last_order()),
-                ) && !is_forgiven(host)
+                held.lineage.is_rival_of(best.lineage, host, now_unix_s) && !is_forgiven(host)
             })
     }
 

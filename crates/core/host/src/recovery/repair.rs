@@ -143,14 +143,13 @@ impl Repair {
     /// it may not be.
     pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
         self.rival = None;
-        let lost_at = |host, as_of| cx.cell.register.decisions.loss_unix_s(host, as_of);
-        if !findings.survey.has_a_rival_log(cx.unix_s, lost_at) {
+        if !findings.survey.has_a_rival_log(cx.unix_s) {
             return self.judge_damage(findings, cx);
         }
         let Some(ordered_at) = self.loss_accepted else {
             cov_mark::hit!(orders_could_not_be_ranked);
             (self.blocked, self.rival) = (true, findings.survey.best().map(|best| best.holder));
-            tracing::error!(group = %findings.group, best = ?self.rival, "two sets of hosts have each gone on after a loss, and the clocks cannot tell which came last");
+            tracing::error!(group = %findings.group, best = ?self.rival, "two sets of hosts have each gone on after a loss, and no order shows which is to give way");
             return Verdict::AskAgain { at: cx.now + SEARCH_EVERY };
         };
         match self.judge_damage(findings, cx) {

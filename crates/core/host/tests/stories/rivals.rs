@@ -495,7 +495,8 @@ fn assert_is_not_replaced(cell: &mut Cell, id: MatchId, host: NodeId, spare: Nod
     let before = cell.disks[&host].clone();
     cell.run_ms(15_000);
     assert!(has_all(&cell.disks[&host], &before), "turns are lost");
-    let mut running = (1..=6).map(NodeId).filter(|&it| it != spare);
+    let hosts: Vec<_> = cell.disks.keys().copied().collect();
+    let mut running = hosts.into_iter().filter(|&it| it != spare);
     assert!(running.any(|host| view(cell, host, id).is_some_and(|it| it.rival.is_some())));
 }
 
@@ -546,4 +547,63 @@ fn the_earlier_side_does_not_prevail_by_the_loss_of_a_spare() {
         second.into_iter().for_each(|host| cell.start(host));
         assert_is_not_replaced(&mut cell, id, second[0], spare);
     }
+}
+
+#[test]
+fn a_stale_log_does_not_prevail_by_a_loss_that_was_withdrawn_and_never_reached_it() {
+    let (mut cell, id, first, second, spare) = part_beside_a_spare();
+    cell.call(second[0], Call::AcceptLoss(spare)).unwrap();
+    cell.run_ms(3000);
+    second.into_iter().for_each(|host| cell.stop(host));
+    cell.start(spare);
+    cell.run_ms(3000);
+    for &host in &first {
+        cell.call(spare, Call::AcceptLoss(host)).unwrap();
+        cell.call(spare, Call::GiveUp { host, given_up: false }).unwrap();
+    }
+    first.iter().chain(&second).for_each(|&host| cell.start(host));
+    assert_is_not_replaced(&mut cell, id, first[0], spare);
+}
+
+/// The first side plays on after its loss was accepted. The second side's last order is later still.
+#[test]
+fn the_loss_of_a_spare_does_not_renew_an_order_that_the_other_side_has_outlived() {
+    let (mut cell, id, first, second, spare) = part_beside_a_spare();
+    first.iter().for_each(|&host| drop(cell.call(second[0], Call::AcceptLoss(host)).unwrap()));
+    cell.cut_links.extend(first.iter().flat_map(|&one| second.map(|other| [one, other])));
+    first.iter().for_each(|&host| cell.restart(host));
+    cell.run_ms(10_000);
+    assert_eq!(cell.raft_leaders(id).len(), 2);
+    first.iter().for_each(|&host| cell.stop(host));
+    cell.run_ms(2000);
+    cell.call(second[0], Call::AcceptLoss(spare)).unwrap();
+    cell.run_ms(3000);
+    cell.cut_links.clear();
+    first.iter().for_each(|&host| cell.start(host));
+    assert_is_not_replaced(&mut cell, id, first[0], spare);
+}
+
+/// Two voters have the third accepted as lost, which takes no era. Then the third has them accepted as lost,
+/// and goes on beside a spare. Both sides are playing when this returns.
+fn play_apart() -> (Cell, MatchId, [NodeId; 2], [NodeId; 2]) {
+    let mut cell = Cell::new(4);
+    cell.unix_s = NOW_S;
+    let (id, [a, b, c]) = cell.play();
+    let spare = ALL.into_iter().find(|it| ![a, b, c].contains(it)).unwrap();
+    cell.stop_watching();
+    cell.cut_links.extend([[a, c], [a, spare], [b, c], [b, spare]]);
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    cell.run_ms(8000);
+    [a, b].into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(10_000);
+    assert_eq!(cell.raft_leaders(id).len(), 2);
+    (cell, id, [a, b], [c, spare])
+}
+
+#[test]
+fn a_side_that_needed_no_era_keeps_the_turns_that_it_saved_after_the_others_order() {
+    let (mut cell, id, [a, _], _) = play_apart();
+    cell.cut_links.clear();
+    assert_is_not_replaced(&mut cell, id, a, NodeId(0));
 }

@@ -17,7 +17,7 @@ pub fn nothing_is_lost(evidence: &Evidence) -> Vec<String> {
         if view.rival.is_some() {
             let views = evidence.cores().flat_map(|(_, core)| &core.groups);
             let kept = views.filter(|it| it.id == group).filter_map(|it| it.rival).min();
-            problems.extend(kept.map(|kept| format!("Group {group} stands still: two sets of hosts have each gone on without the other, and their clocks cannot tell which loss was accepted last. To keep the turns of the set with host {kept}, run `ironfield admin accept-damage {group}`. To keep the others, start each host of that set with an empty disk.")));
+            problems.extend(kept.map(|kept| format!("Group {group} stands still: two sets of hosts have each gone on without the other, and no order shows which is to give way. To keep the turns of the set with host {kept}, run `ironfield admin accept-damage {group}`. To keep the others, start each host of that set with an empty disk.")));
         } else if view.log_lost {
             problems.insert(format!("Group {group} stands still: part of its log may be damaged or gone on every disk that saved it. {advice}"));
         }
