@@ -442,6 +442,9 @@ impl Recovery {
         }
         if self.repair.rival().is_some() {
             self.save_dispute(cx);
+            for host in survey.hosts_to_stop(cx.unix_s) {
+                cx.out.group(host, self.group, GroupMessage::Disputed);
+            }
         }
         self.requested = None;
         false

@@ -127,6 +127,8 @@ pub enum GroupMessage {
     Committed(Position),
     /// The founder of a new group asks the receiver to join it, with these members.
     Invite(Members),
+    /// The sender's log is a rival of the receiver's, so the receiver must stop and ask for it.
+    Disputed,
 }
 
 /// The kinds of Raft message that we use. The others, such as forwarded proposals, cannot be sent

@@ -20,8 +20,8 @@ impl Host {
         }
     }
 
-    /// Sends a replica back into recovery because `peer` is in a later era. Raft cannot take it there,
-    /// since that era may lack entries which this replica has committed.
+    /// Sends a replica back into recovery because `peer` is in a later era, or has a rival log. Raft cannot
+    /// take it to that era, which may lack entries which this replica has committed.
     pub(super) fn catch_up_with_era(&mut self, id: GroupId, peer: NodeId) {
         if !self.cx.cell.can_answer(self.cx.now, peer) {
             return;

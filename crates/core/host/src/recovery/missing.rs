@@ -35,20 +35,35 @@ impl Survey {
     /// accepted that.
     pub fn has_a_rival_log(&self, now_unix_s: u64) -> bool {
         let Some(best) = self.best() else { return false };
-        let is_forgiven = |host| {
-            let incarnation = self.answers[&host].incarnation;
-            let mut on_its_side = self.answers.values().filter(|answer| {
-                answer.holding.as_ref().is_some_and(|held| era(held.term) >= era(best.last.term))
-            });
-            on_its_side.any(|answer| answer.forgiven.of(host) == incarnation)
-        };
         // A majority of its voters has been in its era. So if most are in a lower one now, that came later.
-        let has_left =
-            |&&host: &&NodeId| self.may_have_left_the_era(host, best) && !is_forgiven(host);
+        let has_left = |&&host: &&NodeId| {
+            self.may_have_left_the_era(host, best) && !self.is_forgiven(host, best)
+        };
         best.members.voters.iter().filter(has_left).count() >= best.members.majority()
-            || self.holdings().any(|(host, held)| {
-                held.lineage.is_rival_of(best.lineage, host, now_unix_s) && !is_forgiven(host)
-            })
+            || self.holdings().any(|(host, _)| self.is_rival(host, best, now_unix_s))
+    }
+
+    /// The members of the best log, if this host's is its rival. They may be playing, and know of no other.
+    pub fn hosts_to_stop(&self, now_unix_s: u64) -> Vec<NodeId> {
+        let Some(best) = self.best().filter(|&it| self.is_rival(self.me, it, now_unix_s)) else {
+            return Vec::new();
+        };
+        best.members.all().filter(|&host| host != self.me).collect()
+    }
+
+    fn is_rival(&self, host: NodeId, best: BestLog, now_unix_s: u64) -> bool {
+        let held = self.answers.get(&host).and_then(|answer| answer.holding.as_ref());
+        held.is_some_and(|held| held.lineage.is_rival_of(best.lineage, host, now_unix_s))
+            && !self.is_forgiven(host, best)
+    }
+
+    /// Whether an operator has let the best log's side go on, after that incarnation of `host` had answered it.
+    fn is_forgiven(&self, host: NodeId, best: BestLog) -> bool {
+        let incarnation = self.answers[&host].incarnation;
+        let mut on_its_side = self.answers.values().filter(|answer| {
+            answer.holding.as_ref().is_some_and(|held| era(held.term) >= era(best.last.term))
+        });
+        on_its_side.any(|answer| answer.forgiven.of(host) == incarnation)
     }
 
     /// The extents of the replicas whose disks have lost something that still matters.

@@ -584,8 +584,9 @@ fn the_loss_of_a_spare_does_not_renew_an_order_that_the_other_side_has_outlived(
 }
 
 /// Two voters have the third accepted as lost, which takes no era. Then the third has them accepted as lost,
-/// and goes on beside a spare. Both sides are playing when this returns.
-fn play_apart() -> (Cell, MatchId, [NodeId; 2], [NodeId; 2]) {
+/// and goes on beside a spare. Both sides are playing when they meet.
+#[test]
+fn a_side_that_needed_no_era_keeps_the_turns_that_it_saved_after_the_others_order() {
     let mut cell = Cell::new(4);
     cell.unix_s = NOW_S;
     let (id, [a, b, c]) = cell.play();
@@ -598,12 +599,42 @@ fn play_apart() -> (Cell, MatchId, [NodeId; 2], [NodeId; 2]) {
     [a, b].into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
     cell.run_ms(10_000);
     assert_eq!(cell.raft_leaders(id).len(), 2);
-    (cell, id, [a, b], [c, spare])
-}
-
-#[test]
-fn a_side_that_needed_no_era_keeps_the_turns_that_it_saved_after_the_others_order() {
-    let (mut cell, id, [a, _], _) = play_apart();
     cell.cut_links.clear();
     assert_is_not_replaced(&mut cell, id, a, NodeId(0));
+}
+
+/// The first side is playing when the second returns, whose order came later but named only one of its hosts.
+#[test]
+fn a_side_that_is_playing_stops_for_a_rival_until_the_operator_has_chosen() {
+    for keeps_the_first in [true, false] {
+        let (mut cell, id, first, second, spare) = part_beside_a_spare();
+        cell.call(second[0], Call::AcceptLoss(first[0])).unwrap();
+        cell.run_ms(3000);
+        second.into_iter().for_each(|host| cell.stop(host));
+        first.iter().chain([&spare]).for_each(|&host| cell.restart(host));
+        cell.run_ms(8000);
+        assert_eq!(cell.raft_leaders(id).len(), 1);
+        second.into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(3000);
+        for _ in 0..12 {
+            assert_eq!(cell.raft_leaders(id), [], "one side plays on");
+            cell.run_ms(1000);
+        }
+        assert!(
+            view(&mut cell, second[0], id).unwrap().rival.is_some_and(|it| first.contains(&it))
+        );
+
+        let kept = cell.disks[if keeps_the_first { &first[0] } else { &second[0] }].clone();
+        if keeps_the_first {
+            (1..=6).for_each(|host| _ = cell.call(NodeId(host), Call::AcceptDamage(id.group())));
+        } else {
+            cell.disks.extend(first.iter().map(|&host| (host, Disk::default())));
+            first.iter().for_each(|&host| cell.start(host));
+        }
+        cell.run_ms(15_000);
+        let [leader] = cell.raft_leaders(id)[..] else { panic!("the group has no single leader") };
+        assert!(has_all(&cell.disks[&leader], &kept));
+        let views: Vec<_> = (1..=6).flat_map(|host| view(&mut cell, NodeId(host), id)).collect();
+        assert!(views.iter().all(|view| view.leader == Some(leader)), "{views:?}");
+    }
 }
