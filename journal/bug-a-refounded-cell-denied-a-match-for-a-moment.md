@@ -16,7 +16,8 @@ A request during which the host has checked its founding gets a 503 in place of 
 
 ## Test
 
-`a_cell_that_is_founded_again_on_its_archive_denies_no_match_until_that_is_accepted` now polls while the hosts start. The window is short, so it would catch the bug only now and then.
+`a_denial_is_withheld_if_the_founding_was_checked_during_the_lookup`. `a_cell_that_is_founded_again_on_its_archive_denies_no_match_until_that_is_accepted` also polls while real hosts start,
+but the window is short, so it would catch the bug only now and then.
 
 ## Cost
 

@@ -54,18 +54,29 @@ impl Rpc for End {
 
 async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatus> {
     let archive = &node.host()?.archive;
-    let had_checked_founding = archive.has_checked_founding();
-    let otherwise = match AtLeader(call).handle(node).await {
-        Ok(Ok(reply)) => return status_in(reply),
-        Ok(Err(refusal)) => gone(refusal),
-        Err(error) => error,
+    let lookup = async {
+        let otherwise = match AtLeader(call).handle(node).await {
+            Ok(Ok(reply)) => return status_in(reply),
+            Ok(Err(refusal)) => gone(refusal),
+            Err(error) => error,
+        };
+        let json = node.find_archived(Name::Status(id), otherwise).await?;
+        read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
     };
-    let json = node.find_archived(Name::Status(id), otherwise).await.map_err(|error| {
-        // The cell denied the match before it knew whether it had been founded before.
-        let is_stale = !had_checked_founding && archive.has_checked_founding();
-        if is_stale { Error::unavailable("this host is starting") } else { error }
-    })?;
-    read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
+    without_a_stale_denial(lookup, || archive.has_checked_founding()).await
+}
+
+/// Runs a lookup that asks the cell and then the archive. If the host checks its founding meanwhile, the
+/// cell may have denied the match before it knew that it had been founded before.
+async fn without_a_stale_denial<T>(
+    lookup: impl Future<Output = Result<T>>,
+    has_checked_founding: impl Fn() -> bool,
+) -> Result<T> {
+    let had_checked = has_checked_founding();
+    lookup.await.map_err(|error| match !had_checked && has_checked_founding() {
+        true => Error::unavailable("this host is starting"),
+        false => error,
+    })
 }
 
 /// The error to give if a match is not on its replicas, and turns out not to be in the archive
@@ -167,5 +178,25 @@ impl Rpc for List {
         page.matches.dedup_by_key(|status| status.id);
         page.matches.truncate(limit);
         Ok(page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::api::ProblemCode;
+    use std::cell::Cell;
+
+    #[tokio::test]
+    async fn a_denial_is_withheld_if_the_founding_was_checked_during_the_lookup() {
+        for (before, code) in [(false, ProblemCode::Unavailable), (true, ProblemCode::NotFound)] {
+            let has_checked = Cell::new(before);
+            let lookup = async {
+                has_checked.set(true);
+                Err::<(), _>(Error::not_found("there is no such match"))
+            };
+            let answer = without_a_stale_denial(lookup, || has_checked.get()).await;
+            assert_eq!(answer.unwrap_err().code(), code);
+        }
     }
 }
