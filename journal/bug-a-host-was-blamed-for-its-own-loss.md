@@ -1,6 +1,6 @@
-# A host is taken to have the last copies from its own loss
+# A host was taken to have the last copies from its own loss
 
-**State:** open. **Found by:** the check of the promises.
+**State:** fixed. **Found by:** the check of the promises.
 
 ## How it showed
 
@@ -8,19 +8,18 @@ In `seven` with seed 901, a host was accepted as lost, came back, and then lost 
 
 ## Cause
 
-By reading: each accepted loss marked every host as a possible holder of last copies, the lost one too.
+Each accepted loss marked every host as a possible holder of last copies, the lost one too.
 
 ## Fix
 
-We tried counting a host that is written off as copied. An independent tester then had one return whole with the last copies and lose its disk, which gave wrong 404s, so that was undone.
-It should count as copied only once it has been seen empty, or has checked its copies.
+The roster records whose folders each loss covers, and counts for a host only those that cover another. Its own loss takes no copy from any other host.
 
-The same tester got those 404s without that change, if the host dies within about 2.5 s of its return. Those replays had been accepted as lost once, and the order withdrawn.
+We first tried counting a host that is written off as copied. That also forgot the other hosts' losses, and gave wrong 404s when one returned whole with the last copies, so it was undone.
 
 ## Test
 
-`a_host_has_no_last_copies_from_its_own_loss` is expected to fail, and shows the cause.
+`a_host_that_returns_from_the_only_loss_and_is_wiped_is_filled_without_an_order`, `a_host_has_no_last_copies_from_its_own_loss`.
 
 ## Cost
 
-None.
+The roster's format changed, on disk and between hosts.

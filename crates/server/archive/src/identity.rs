@@ -157,8 +157,22 @@ impl Identity {
         self.state().own.record.as_ref().is_some_and(|record| record.place == FOLDERS)
     }
 
-    pub fn stage(&self) -> Stage {
-        self.state().roster.stage()
+    pub fn stage(&self, me: NodeId) -> Stage {
+        self.state().roster.stage(me)
+    }
+
+    /// Whether this host has yet to hear of a folder of `host` that may have last copies. If so, it asks at once.
+    pub fn lacks_folder_of(&self, host: NodeId) -> bool {
+        let is_lacking = self.state().roster.lacks_folder_of(host);
+        if is_lacking {
+            self.wake.notify_one();
+        }
+        is_lacking
+    }
+
+    /// Whether that folder would be missed, even after a restart of this host.
+    pub fn has_saved_folder_of(&self, host: NodeId) -> bool {
+        !self.lacks_folder_of(host) && !self.state().own.roster.lacks_folder_of(host)
     }
 
     /// Notes that all of this host's objects were on others too, at that stage.
@@ -325,7 +339,8 @@ impl Archive {
                 state.roster.hear(cell.me(), host, &answer.roster);
             }
             state.own.history = state.roster.history(cell.me(), cell.keepers());
-            state.empty_at = empty_folder.map(|id| (id, state.roster.stage())).or(state.empty_at);
+            let stage = state.roster.stage(cell.me());
+            state.empty_at = empty_folder.map(|id| (id, stage)).or(state.empty_at);
             // A host whose only folder was empty after a loss was left with no last copy by it.
             if let Some((id, stage)) = state.empty_at
                 && state.own.history == History::New(id)
@@ -333,7 +348,8 @@ impl Archive {
                 state.roster.note_copied(cell.me(), stage);
             }
             state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me());
-            state.own.is_beside_lost_host = members.iter().any(|it| lost.contains(&it.id));
+            state.own.is_beside_lost_host =
+                members.iter().any(|it| it.id != cell.me() && lost.contains(&it.id));
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();

@@ -28,6 +28,8 @@ use tokio::sync::Notify;
 /// and grows to the usual one.
 const ROUND_GAP_MIN: Duration = Duration::from_millis(50);
 const ROUND_GAP: Duration = Duration::from_secs(5);
+/// The longest gap while a host waits for the others to record its folder.
+const UNRECORDED_GAP: Duration = Duration::from_millis(250);
 
 const CANARY_EVERY: Duration = Duration::from_secs(1);
 
@@ -55,6 +57,8 @@ pub struct ProbeAnswer {
     unix_s: u64,
     /// Whether its folder has no room for repairs.
     is_full: bool,
+    /// Whether it has yet to hear of the asker's folder, which may have last copies.
+    lacks_folder: bool,
     reliance: Reliance,
 }
 
@@ -112,6 +116,14 @@ impl State {
         self.is_checked()
             && machines.len() >= COPIES_NEEDED
             && self.checked.keys().all(|id| !self.peers[id].is_silent)
+    }
+
+    /// Whether each host that answered the last probe would miss this host's folder. Until then nothing is
+    /// served or sent from it, since what is left in it could later be denied without anybody's order.
+    fn is_recorded(&self) -> bool {
+        let lacks_it =
+            |peer: &Peer| !peer.is_silent && peer.answer.as_ref().is_some_and(|it| it.lacks_folder);
+        !self.peers.is_empty() && !self.peers.values().any(lacks_it)
     }
 
     fn is_checked(&self) -> bool {
@@ -212,6 +224,10 @@ impl Monitor {
         self.state().view().as_ref().map(keepers_in)
     }
 
+    pub fn is_recorded(&self) -> bool {
+        self.state().is_recorded()
+    }
+
     pub fn begin_round(&self) {
         self.wake.notify_one();
     }
@@ -269,6 +285,7 @@ impl Archive {
     }
 
     pub fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
+        let lacks_folder = self.store.is_folder() && self.identity.lacks_folder_of(probe.from);
         let mut state = self.monitor.state();
         let known = state.peers.get(&probe.from);
         if known.is_some_and(|peer| peer.answer.as_ref().is_none_or(|it| it.epoch != probe.epoch)) {
@@ -281,6 +298,7 @@ impl Archive {
             checked_against,
             unix_s: ironfield_server_net::clock::own_unix().as_secs(),
             is_full: state.is_full,
+            lacks_folder,
             reliance: state.reliance(),
         }
     }
@@ -300,7 +318,7 @@ impl Archive {
     pub(crate) async fn keep_monitoring(&self, cell: &impl Cell) {
         let mut gap = ROUND_GAP_MIN;
         loop {
-            let stage = self.identity.stage();
+            let stage = self.identity.stage(cell.me());
             self.probe_all(cell, &with_failure_domains(cell.keepers())).await;
             let (began, told) = (Instant::now(), self.monitor.state().reliance());
             self.advance_feed_expiry(cell).ok();
@@ -326,6 +344,9 @@ impl Archive {
                 self.identity.note_copied(cell.me(), stage);
             }
             gap = if self.problem(cell).is_some() { ROUND_GAP.min(gap * 5 / 4) } else { ROUND_GAP };
+            if !self.monitor.is_recorded() {
+                gap = gap.min(UNRECORDED_GAP);
+            }
             // A check that keeps failing must not keep the disks busy.
             let has_failed = self.monitor.state().check_failure.is_some();
             let rest = if has_failed { gap.max(began.elapsed()) } else { gap };
@@ -377,7 +398,7 @@ impl Archive {
             if !self.store.is_folder() {
                 state.checked = view;
                 return Ok(());
-            } else if !state.is_sampled {
+            } else if !state.is_sampled || !state.is_recorded() {
                 return Ok(());
             }
             let machines: BTreeSet<_> =

@@ -9,11 +9,15 @@ use ironfield_protocol::NodeId;
 impl Archive {
     /// Finds an undamaged copy of an object, looking on this host first. Of the other hosts, only
     /// the first that has one sends it. The object is absent only if every host says so.
+    ///
+    /// A folder that comes back after its loss was accepted is not read until it would be missed again.
     pub async fn find(&self, cell: &impl Cell, name: Name) -> Lookup<Blob> {
         let mut outcome = match self.store.get(name).await {
-            Ok(Lookup::Found(blob)) => return Lookup::Found(blob),
+            Ok(Lookup::Found(blob)) if !self.store.is_folder() || self.monitor.is_recorded() => {
+                return Lookup::Found(blob);
+            }
             Ok(Lookup::Absent) => Lookup::Absent,
-            Ok(Lookup::Unreadable) | Err(_) => Lookup::Unreadable,
+            Ok(_) | Err(_) => Lookup::Unreadable,
         };
         let ask = |host| async move { (host, cell.checksum_of(host, name).await) };
         let mut answers: FuturesUnordered<_> =
@@ -23,6 +27,7 @@ impl Archive {
                 continue;
             }
             if let Ok(Lookup::Found(_)) = answer
+                && self.identity.has_saved_folder_of(host)
                 && let Some(blob) = fetch(cell, host, name, false).await
             {
                 return Lookup::Found(blob);

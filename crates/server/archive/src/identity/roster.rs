@@ -6,11 +6,13 @@
 //! so many have that one of them would be among those.
 //!
 //! The roster also remembers each loss of a folder that an operator has accepted. Any other host may then
-//! have the last copy of an object, until it has compared its folder with those that are left.
+//! have the last copy of an object, until it has compared its folder with those that are left. Its own loss leaves
+//! a host with no last copy, even if it returns with its folder: the other copies are still where they were.
 
 use ironfield_core_archive::{Keeper, with_failure_domains};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What is known of each host's folders, since the archive last moved.
@@ -22,13 +24,15 @@ pub struct Roster {
     folders: BTreeMap<NodeId, (Life, Folders)>,
     /// The hosts that have saved a roster with this host in it.
     witnesses: BTreeSet<NodeId>,
-    /// A number for each accepted loss, so that hosts which accept them apart count them all.
-    losses: BTreeSet<u64>,
+    /// A number for each accepted loss, so that hosts which accept them apart count them all, with the hosts
+    /// whose folders it covers.
+    losses: BTreeMap<u64, BTreeSet<NodeId>>,
     /// The latest [`Stage`] at which each host found all of its objects on other hosts too.
     copied_at: BTreeMap<NodeId, Stage>,
 }
 
-/// How many moves there have been, and how many losses since the last. Either may leave objects with one copy.
+/// How many moves there have been, and how many losses of other hosts' folders since the last. Either may leave
+/// a host with the only copy of an object.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stage {
     moves: u64,
@@ -78,13 +82,15 @@ impl Roster {
     }
 
     pub fn write_off(&mut self, hosts: &[NodeId], loss: u64) {
-        if self.losses.insert(loss) {
+        if let Entry::Vacant(entry) = self.losses.entry(loss) {
+            entry.insert(hosts.iter().copied().collect());
             hosts.iter().for_each(|&host| self.begin_life(host));
         }
     }
 
-    pub fn stage(&self) -> Stage {
-        Stage { moves: self.moves, losses: self.losses.len() as u64 }
+    pub fn stage(&self, host: NodeId) -> Stage {
+        let of_others = self.losses.values().filter(|lost| lost.iter().any(|&it| it != host));
+        Stage { moves: self.moves, losses: of_others.count() as u64 }
     }
 
     /// Notes that other hosts had all of this one's objects at that stage. Returns whether that is news.
@@ -95,8 +101,17 @@ impl Roster {
     }
 
     pub fn may_have_last_copies(&self, host: NodeId) -> bool {
-        self.of(host).1 != Folders::None
-            && self.copied_at.get(&host).copied().unwrap_or_default() < self.stage()
+        self.of(host).1 != Folders::None && !self.is_copied(host)
+    }
+
+    /// Whether `host` may have brought last copies in a folder that is not known here, and so would not be
+    /// missed. That is so when it returns whole after its loss was accepted.
+    pub fn lacks_folder_of(&self, host: NodeId) -> bool {
+        self.of(host).1 == Folders::None && !self.is_copied(host)
+    }
+
+    fn is_copied(&self, host: NodeId) -> bool {
+        self.copied_at.get(&host).copied().unwrap_or_default() >= self.stage(host)
     }
 
     fn of(&self, host: NodeId) -> (Life, Folders) {
@@ -120,7 +135,9 @@ impl Roster {
         let before = self.clone();
         self.begin_move(other.moves);
         if other.moves == self.moves {
-            self.losses.extend(&other.losses);
+            for (&loss, hosts) in &other.losses {
+                self.losses.entry(loss).or_default().extend(hosts);
+            }
             for (&host, &folders) in &other.folders {
                 self.add(host, folders);
             }
@@ -213,14 +230,15 @@ mod tests {
         assert!(!own.merge(&other) && own.only_folder(host) == Some(7));
     }
 
-    /// A known bug: see `journal/bug-a-host-was-blamed-for-its-own-loss.md`.
     #[test]
-    #[should_panic(expected = "it is blamed")]
     fn a_host_has_no_last_copies_from_its_own_loss() {
         let (host, mut roster) = (NodeId(1), Roster::default());
         roster.write_off(&[host], 1);
         roster.note(host, None);
         assert!(!roster.may_have_last_copies(host), "it is blamed");
+        let mut apart = Roster::default();
+        apart.write_off(&[NodeId(2), host], 1);
+        assert!(roster.merge(&apart) && roster.may_have_last_copies(host), "it covered another");
     }
 
     #[test]
@@ -233,10 +251,10 @@ mod tests {
         own.note(lost, None);
         own.begin_life(lost);
         assert!(own.may_have_last_copies(kept), "the lost host was filled, and then removed");
-        assert!(own.note_copied(kept, own.stage()) && !own.may_have_last_copies(kept));
+        assert!(own.note_copied(kept, own.stage(kept)) && !own.may_have_last_copies(kept));
         apart.write_off(&[lost], 2);
         assert!(own.merge(&apart) && own.may_have_last_copies(kept), "that is another loss");
-        let before_the_move = own.stage();
+        let before_the_move = own.stage(kept);
         own.begin_move(1);
         own.note(kept, None);
         own.note_copied(kept, before_the_move);

@@ -36,7 +36,7 @@ pub struct Whereabouts {
     pub(super) history: History,
     /// Whether another host's folder has been lost since this one's was last found to be copied.
     pub(super) may_have_last_copies: bool,
-    /// Whether a member's loss has been accepted. An order that was cut short may not have told the roster.
+    /// Whether another member's loss has been accepted. An order that was cut short may not have told the roster.
     pub(super) is_beside_lost_host: bool,
     /// The roster that it has on its disk.
     pub(super) roster: Roster,

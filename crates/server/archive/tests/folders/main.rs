@@ -4,5 +4,6 @@ mod cell;
 mod damage;
 #[path = "../../../storage/tests/platter/mod.rs"]
 mod platter;
+mod returns;
 mod syncs;
 mod write_once;

@@ -167,6 +167,32 @@ fn the_one_folder_of_a_move_is_missed_though_its_host_never_heard_of_the_order()
     assert_its_loss_takes_an_order(lab, 3, 2);
 }
 
+fn accept_loss(lab: &Lab, host: u32) {
+    let order = format!("admin accept-loss {host}");
+    until("it is lost", || text(&lab.run(1, &order)).contains("already accepted").then_some(()));
+}
+
+#[test]
+fn a_host_that_returns_from_the_only_loss_and_is_wiped_is_filled_without_an_order() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_a_match(&lab, "kept");
+    lab.await_members(1, 3);
+    lab.kill(3);
+    accept_loss(&lab, 3);
+    // While this host is silent, host 3 cannot check its copies.
+    lab.kill(2);
+    lab.start(3);
+    lab.await_problem(1, "Host 3 is checking that its archived matches");
+    until("host 1 has recorded its folder", || {
+        let record = std::fs::read_to_string(lab.path("data-1/archive-id")).ok()?;
+        record.contains(r#""3":[1,"Used"]"#).then_some(())
+    });
+    wipe(&mut lab, 3);
+    [2, 3].into_iter().for_each(|host| lab.start(host));
+    until("host 3 is filled", || folder(&lab, 3).join("cells").exists().then_some(()));
+    replay(&lab.api(3), id);
+}
+
 #[test]
 fn an_accept_loss_that_is_cut_short_and_repeated_covers_the_hosts_folder() {
     let mut lab = Lab::new(false).with_cell(HASTY);

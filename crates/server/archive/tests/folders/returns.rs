@@ -1,0 +1,28 @@
+//! A host that comes back with its folder, after an operator has accepted the loss of that.
+
+use crate::cell::{ID, in_a_cell, until};
+use ironfield_protocol::NodeId;
+use ironfield_server_archive::Name;
+
+#[tokio::test]
+async fn a_last_copy_is_served_again_only_once_its_folder_would_be_missed() {
+    in_a_cell(async |cell| {
+        let reader = cell.host(0);
+        reader.add(3).await.unwrap();
+        for host in [0, 2].map(|index| cell.host(index)) {
+            until("it has a copy", async || host.file("replay").exists()).await;
+            std::fs::remove_file(host.file("replay")).unwrap();
+        }
+        cell.silent.lock().unwrap().extend([1, 2]);
+        for host in [2, 1] {
+            reader.archive().write_off(&[NodeId(host)], host.into()).await.unwrap();
+        }
+        // The round of asking that the orders began must not find it back already.
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        cell.silent.lock().unwrap().remove(&1);
+        let find = async || reader.archive().find(&reader, Name::Replay(ID)).await.found();
+        until("it is served", async || find().await.is_some()).await;
+        assert!(reader.archive().may_have_last_copies(NodeId(1)), "it would pass for a new host");
+    })
+    .await;
+}

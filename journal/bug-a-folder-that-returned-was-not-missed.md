@@ -1,0 +1,26 @@
+# A folder that came back after its accepted loss was not missed if it went again at once
+
+**State:** fixed. **Found by:** an independent tester of the archive.
+
+## How it showed
+
+Both holders of some matches were accepted as lost. One returned whole, served replays, and lost its disk within about 2.5 s. It then passed for a new host, and those replays got a 404.
+
+## Cause
+
+An accepted loss makes the roster forget the host's folders. The others heard of the one that came back only in their next round of asking, up to 5 s later, but read from it at once.
+
+## Fix
+
+For the archive, the loss stands until the folder has been recorded again. No host reads from such a folder before it has saved that, and the host that has it neither serves nor sends
+from it while a host that answers its probe says that it has not heard. Either case begins a round of asking at once.
+
+If the host is wiped in the moment before that, what only it had gets a 404, as the operator's order allowed. No host that knew of the order has served it since.
+
+## Test
+
+`a_last_copy_is_served_again_only_once_its_folder_would_be_missed`.
+
+## Cost
+
+The answer to a probe has one more byte. After a start, a host serves from its own folder only once its first probes have been answered or have failed, and fetches from the others until then.
