@@ -45,6 +45,11 @@ impl Folder {
         self.owner.as_ref().map(|owner| &owner.1)
     }
 
+    /// Whether no host with this one's number has written to it.
+    pub fn is_unstamped(&self) -> io::Result<bool> {
+        Ok(!self.private.with_extension("stamp").try_exists()?)
+    }
+
     /// Deletes the working files of this host's last run.
     pub fn clear_private(&self) -> io::Result<()> {
         self.ensure_not_foreign()?;

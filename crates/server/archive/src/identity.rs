@@ -11,14 +11,16 @@
 
 mod absence;
 mod acceptance;
+mod backups;
 mod roster;
 mod verdict;
 
+pub use backups::Comparers;
 pub use verdict::Whereabouts;
 
 use crate::folder::Folder;
 use crate::store::{FOLDERS, Standing};
-use crate::{Archive, Blob, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
+use crate::{Archive, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
 use absence::Absence;
 use anyhow::bail;
 use futures_util::future::join_all;
@@ -85,6 +87,7 @@ struct Saved {
     roster: Roster,
     #[serde(default)]
     feed_expired_before: u64,
+    comparers: Comparers,
 }
 
 struct State {
@@ -101,6 +104,7 @@ struct State {
     absence: Absence,
     /// The id of a folder that held no object at that stage.
     empty_at: Option<(u64, Stage)>,
+    comparers: Comparers,
 }
 
 impl Identity {
@@ -132,7 +136,10 @@ impl Identity {
             roster: roster.clone(),
         };
         let problem = Some("is checking that its archive is the cell's".into());
+        // Without a record, nothing shows that the folder is not a backup.
+        let comparers = saved.as_ref().map_or(Comparers::none(), |it| it.comparers.clone());
         let state = State {
+            comparers,
             own,
             saved,
             roster,
@@ -236,6 +243,7 @@ impl Archive {
     }
 
     async fn look_at_store(&self) {
+        let is_unrecorded = self.identity.state().saved.is_none();
         let look = async {
             let before = self.store.in_folder(Folder::volume).await.ok();
             let mark = self.store.read_mark().await?;
@@ -244,11 +252,18 @@ impl Archive {
             // If the volume goes in between, it is the one that had the mark.
             let volume =
                 if needs_id { self.store.in_folder(Folder::volume).await.ok() } else { before };
-            anyhow::Ok((mark, id, volume))
+            let is_new_here =
+                is_unrecorded && self.store.in_folder(Folder::is_unstamped).await.unwrap_or(false);
+            anyhow::Ok((mark, id, volume, is_new_here))
         };
         let found = timeout(MARK_TIMEOUT, look).await;
-        let State { own, roster, absence, .. } = &mut *self.identity.state();
-        let Ok(Ok((mark, id, volume))) = found else { return own.mark = Lookup::Unreadable };
+        let State { own, roster, absence, comparers, .. } = &mut *self.identity.state();
+        let Ok(Ok((mark, id, volume, is_new_here))) = found else {
+            return own.mark = Lookup::Unreadable;
+        };
+        if is_new_here {
+            *comparers = Comparers::All;
+        }
         if let Some(volume) = volume {
             absence.note(volume, mark.as_deref() == Some(FOLDERS));
         }
@@ -523,13 +538,13 @@ impl Archive {
                 endpoint: endpoint.map(String::from),
                 roster: state.roster.clone(),
                 feed_expired_before: state.own.feed_expired_before,
+                comparers: state.comparers.clone(),
             };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
         };
         let Some(record) = record else { return Ok(()) };
-        let file = checksum::with_checksum(&serde_json::to_vec(&record)?);
-        let data = self.identity.home.data.clone();
-        blocking(move || save(&data, &file)).await?;
+        let (data, copy) = (self.identity.home.data.clone(), record.clone());
+        blocking(move || save(&data, &copy)).await?;
         let mut state = self.identity.state();
         (state.own.roster, state.saved) = (record.roster.clone(), Some(record));
         Ok(())
@@ -537,9 +552,10 @@ impl Archive {
 }
 
 /// Replaces the record atomically and durably.
-fn save(data: &Path, record: &Blob) -> io::Result<()> {
+fn save(data: &Path, record: &Saved) -> io::Result<()> {
+    let file = checksum::with_checksum(&serde_json::to_vec(record)?);
     let mut draft = tempfile::Builder::new().suffix(".draft").tempfile_in(data)?;
-    io::copy(&mut record.reader(), &mut draft)?;
+    io::copy(&mut file.reader(), &mut draft)?;
     draft.as_file().sync_all()?;
     draft.persist(data.join(RECORD_FILE))?;
     File::open(data)?.sync_all()

@@ -126,6 +126,14 @@ impl State {
         !self.peers.is_empty() && !self.peers.values().any(lacks_it)
     }
 
+    /// The hosts that have checked their objects against this host's folder as it is now.
+    fn comparers(&self) -> Vec<NodeId> {
+        let has_compared = |peer: &Peer| {
+            peer.answer.as_ref().is_some_and(|it| it.checked_against == Some(self.epoch))
+        };
+        self.peers.iter().filter(|(_, peer)| has_compared(peer)).map(|(&id, _)| id).collect()
+    }
+
     fn is_checked(&self) -> bool {
         self.view().is_some_and(|view| view == self.checked)
             && self.checked.values().any(|(epoch, _)| *epoch == self.epoch)
@@ -320,6 +328,8 @@ impl Archive {
         loop {
             let stage = self.identity.stage(cell.me());
             self.probe_all(cell, &with_failure_domains(cell.keepers())).await;
+            let comparers = self.monitor.state().comparers();
+            self.note_comparers(cell, comparers);
             let (began, told) = (Instant::now(), self.monitor.state().reliance());
             self.advance_feed_expiry(cell).ok();
             self.review_gaps(cell).await;

@@ -155,6 +155,11 @@ impl Restored {
         self.notes.marker = marker;
     }
 
+    /// Whether the marker shows that this disk is the one that the host last ran on, and not a backup of it.
+    pub fn is_proven(&self) -> bool {
+        self.notes.is_proven()
+    }
+
     /// Notes that this segment's file is on the disk.
     pub fn segment(&mut self, id: SegmentId) {
         self.segments.insert(id);

@@ -10,7 +10,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
 use ironfield_protocol::{CellId, NodeId, frame};
-use ironfield_server_archive::{Batch, COPIES_NEEDED, Cell, Name, with_failure_domains};
+use ironfield_server_archive::{Batch, COPIES_NEEDED, Cell, Comparers, Name, with_failure_domains};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -65,7 +65,7 @@ impl Rpc for ReadResults {
         }
         let mut listed: BTreeMap<Stream, BTreeSet<u64>> = BTreeMap::new();
         let mut held_up = Ok(());
-        for (stream, numbers) in lists.iter().flatten().flatten() {
+        for (stream, numbers) in lists.iter().flatten().flat_map(|list| &list.streams) {
             listed.entry(*stream).or_default().extend(numbers.iter().flatten());
             if numbers.is_none() {
                 held_up = Err(Error::unavailable("there was no time to list all of the feed"));
@@ -90,7 +90,7 @@ impl Rpc for ReadResults {
             let silent = keepers.iter().zip(&lists).filter(|(_, list)| list.is_err());
             let silent = Vec::from_iter(silent.map(|(host, _)| host.id));
             ensure_nothing_is_hidden(node, &silent).await?;
-            ensure_others_are_current(node, &silent).await?;
+            ensure_others_are_current(node, &silent, &lists).await?;
         }
         let mut bytes = Vec::new();
         frame::put_value(&mut bytes, &cursor);
@@ -113,14 +113,27 @@ pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
     Ok(serde_json::to_vec(&page).expect("events serialise").into())
 }
 
-/// Fails if a host that gave no listing could have shared a batch with one that is still catching up.
-/// That one may be on a backup of its whole disk, whose folder looks current and lacks the batch.
-async fn ensure_others_are_current(node: &Node, silent: &[NodeId]) -> Result<()> {
+/// Fails if a host that gave no listing could have shared a batch with one that may be on a backup of its whole
+/// disk, whose folder looks current and lacks the batch.
+async fn ensure_others_are_current(
+    node: &Node,
+    silent: &[NodeId],
+    lists: &[Result<Listing>],
+) -> Result<()> {
     if silent.is_empty() {
         return Ok(());
     }
     let (lost, mut others) = (node.lost_hosts().await?, node.archive_keepers());
-    let Some(host) = silent.iter().find(|host| !lost.contains(host)) else { return Ok(()) };
+    let mut awaited = silent.iter().filter(|host| !lost.contains(host));
+    let Some(host) = awaited.clone().next() else { return Ok(()) };
+    let is_owing = |&&host: &&NodeId| lists.iter().flatten().any(|it| !it.comparers.include(host));
+    if let Some(host) = awaited.find(is_owing) {
+        return Err(Error::unavailable(format_args!(
+            "host {host} may have the next events, and has been silent since another host rebooted or \
+             was restored; start it, or run `ironfield admin accept-loss {host}`"
+        )));
+    }
+    // A host may also learn only from the others that its disk is old.
     others.retain(|other| !silent.contains(&other.id) && !lost.contains(&other.id));
     for (other, report) in others.iter().zip(node.call_each(&others, &GetReport).await) {
         if !report?.core.is_some_and(|core| core.ready) {
@@ -186,13 +199,22 @@ pub struct ListBatches {
     cursor: Cursor,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Listing {
+    streams: Vec<(Stream, Option<Vec<u64>>)>,
+    /// Any other host may have batches that this one has lost without knowing.
+    comparers: Comparers,
+}
+
 impl Rpc for ListBatches {
     const NAME: &str = "batches";
-    type Response = Vec<(Stream, Option<Vec<u64>>)>;
+    type Response = Listing;
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
-        let store = node.host()?.archive.store();
-        store.next_batches(&self.cells, &self.cursor, BATCHES_PER_STREAM).await.map_err(failed)
+        let archive = &node.host()?.archive;
+        let comparers = archive.comparers();
+        let streams = archive.store().next_batches(&self.cells, &self.cursor, BATCHES_PER_STREAM);
+        Ok(Listing { streams: streams.await.map_err(failed)?, comparers })
     }
 }
 

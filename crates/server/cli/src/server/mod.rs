@@ -245,7 +245,11 @@ fn start_host(
     let rooms_max = config.replica.rooms_max;
     let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
     // A job that cannot be sent is dropped, which reports it as failed.
-    let core = ironfield_server_host::start(config, move |job| drop(jobs.blocking_send(job)))?;
+    let core = ironfield_server_host::start(
+        config,
+        || archive.doubt_folder(),
+        move |job| drop(jobs.blocking_send(job)),
+    )?;
     Ok(HostConfig { core, rooms_max, archive, archive_jobs })
 }
 

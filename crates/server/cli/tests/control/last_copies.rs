@@ -295,20 +295,18 @@ fn restore_one_holder_from_a_backup() -> (Lab, MatchId) {
     (lab, id)
 }
 
-#[test]
-fn the_feed_does_not_say_caught_up_while_one_holder_is_down_and_the_other_is_on_an_old_disk() {
+/// Starts hosts 1 and 3 beside the silent host 2, which has the only copy of a result.
+fn start_an_old_disk_beside_a_silent_holder() -> (Lab, MatchId) {
     let (mut lab, id) = restore_one_holder_from_a_backup();
     [1, 3].into_iter().for_each(|host| lab.start(host));
     for host in [1, 3] {
         lab.await_problem(1, &format!("Host {host} is checking that its archived matches"));
     }
     assert_eq!(catch_up(&lab, String::new()), None, "host 2 has a result");
-    for host in [1, 3] {
-        lab.run_ok(host, &format!("admin drain {host}"));
-    }
-    assert_eq!(catch_up(&lab, String::new()), None, "a drain makes no host current");
-    [1, 3].into_iter().for_each(|host| lab.kill(host));
-    (1..=3).for_each(|host| lab.start(host));
+    (lab, id)
+}
+
+fn assert_the_feed_recovers(mut lab: Lab, id: MatchId) {
     follow(&lab.api(1), &mut String::new(), result_of(id));
 
     // A host that has only restarted hides nothing.
@@ -319,7 +317,25 @@ fn the_feed_does_not_say_caught_up_while_one_holder_is_down_and_the_other_is_on_
 }
 
 #[test]
-#[should_panic(expected = "only host 2 has the result")]
+fn the_feed_does_not_say_caught_up_while_one_holder_is_down_and_the_other_is_on_an_old_disk() {
+    let (mut lab, id) = start_an_old_disk_beside_a_silent_holder();
+    lab.start(2);
+    assert_the_feed_recovers(lab, id);
+}
+
+#[test]
+fn a_drain_does_not_hide_from_the_feed_that_a_host_is_on_an_old_disk() {
+    let (mut lab, id) = start_an_old_disk_beside_a_silent_holder();
+    for host in [1, 3] {
+        lab.run_ok(host, &format!("admin drain {host}"));
+    }
+    assert_eq!(catch_up(&lab, String::new()), None, "a drain makes no host current");
+    [1, 3].into_iter().for_each(|host| lab.kill(host));
+    (1..=3).for_each(|host| lab.start(host));
+    assert_the_feed_recovers(lab, id);
+}
+
+#[test]
 fn the_feed_waits_for_a_silent_holder_until_an_old_disks_folder_has_been_filled() {
     let (mut lab, id) = restore_one_holder_from_a_backup();
     // They have no room for repairs, so the copying does not end.
@@ -327,12 +343,29 @@ fn the_feed_waits_for_a_silent_holder_until_an_old_disks_folder_has_been_filled(
         lab.server(host).arguments.push("--disk-reserve-mib=4000000000".into());
     }
     (1..=3).for_each(|host| lab.start(host));
-    until("every host has caught up", || {
+    await_caught_up(&lab, 3);
+    lab.kill(2);
+    assert_no_page_is_empty_before(&lab, id);
+
+    // A restart does not make it forget.
+    lab.kill(3);
+    lab.start(3);
+    await_caught_up(&lab, 2);
+    lab.await_problem(1, "Host 3 is checking that its archived matches");
+    assert_no_page_is_empty_before(&lab, id);
+    accept_loss(&lab, 2);
+    until("the feed answers", || catch_up(&lab, String::new()));
+}
+
+fn await_caught_up(lab: &Lab, hosts: usize) {
+    until("they have caught up", || {
         let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
         let is_up = |state| !matches!(state, NodeState::Unready | NodeState::Unreachable);
-        (cell.nodes.iter().filter(|it| is_up(it.state)).count() == 3).then_some(())
+        (cell.nodes.iter().filter(|it| is_up(it.state)).count() == hosts).then_some(())
     });
-    lab.kill(2);
+}
+
+fn assert_no_page_is_empty_before(lab: &Lab, id: MatchId) {
     let mut cursor = String::new();
     while let Some(page) = lab.api(1).try_get::<FeedPage>(&format!("/v1/feed?cursor={cursor}")) {
         assert!(!page.events.is_empty(), "only host 2 has the result");
