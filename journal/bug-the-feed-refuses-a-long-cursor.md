@@ -1,6 +1,6 @@
-# After thousands of restarts, the feed refuses its own cursor
+# After thousands of restarts, the feed refused its own cursor
 
-**State:** open. **Found by:** an independent tester of the clients.
+**State:** fixed. **Found by:** an independent tester of the clients.
 
 ## How it showed
 
@@ -12,15 +12,18 @@ The cursor has 14 bytes for each stream. Each run of a host that archives a matc
 
 ## Fix
 
-In part: both now take 64 KiB, which is about 4,600 streams, and as much as our HTTP library allows in a URL.
+Both now take 64 KiB, which is about 4,600 streams, and as much as our HTTP library allows in a URL.
 
-A cure needs a cursor of bounded size. Shorter numbers for streams could collide, and so skip results. A digest of the streams that are read would change
-whenever one expires, and all would be read again. What is left to try is to keep long cursors in the archive.
+A cursor that would pass 48 KiB is saved in the archive as a *bookmark*. The reader gets its name, and from then on carries only the positions that have changed.
+A bookmark expires with the feed, after all that it has passed. If it is lost sooner, events come again, and none is skipped.
+
+Shorter numbers for streams could collide, and so skip results. A digest of the streams that are read would change whenever one expires, and all would be read again.
 
 ## Test
 
-`the_feed_takes_its_cursor_after_thousands_of_restarts`. `the_feed_takes_its_cursor_however_many_restarts_there_were` is expected to fail.
+`the_feed_takes_its_cursor_after_thousands_of_restarts`, `the_feed_takes_its_cursor_however_many_restarts_there_were`. The second used to send a cursor of its own making,
+which no URL can hold. It now reads a feed of 5,000 streams with the cursors that it is given.
 
 ## Cost
 
-A request over HTTP/2 may hold 48 KiB more.
+A request over HTTP/2 may hold 48 KiB more. Beyond about 3,300 streams, each page reads a bookmark, and a page that must save one is a 503 while the archive takes no writes.

@@ -3,7 +3,7 @@
 //! ```text
 //! replays/<cell>/<group>/<match>.replay
 //! replays/<cell>/<group>/<match>.json          its last status
-//! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed
+//! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed, or in stream 0 a reader's bookmark
 //! cells/<cell>/mark                            in a bucket: what tells it from another
 //! cells/<cell>/marks/<cluster>                 in a folder: whose it is
 //! cells/<cell>/foundings/<number>              one for each time that the cell was founded

@@ -21,6 +21,7 @@
 #![forbid(unsafe_code)]
 
 mod anti_entropy;
+mod bookmarks;
 mod bucket;
 mod cell;
 mod checksum;
@@ -42,6 +43,7 @@ mod store;
 pub mod streaming;
 mod watchdog;
 
+pub use bookmarks::{Bookmark, Positions};
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
 pub use identity::{Comparers, Home, Inquiry, Whereabouts};

@@ -1,6 +1,7 @@
 //! Reads every object in the folder back, slowly and for ever, and replaces those that are damaged.
 
 use crate::anti_entropy::COPY_BYTES_PER_S;
+use crate::bookmarks::BOOKMARKS;
 use crate::layout::Partition;
 use crate::{Archive, Batch, Cell, Lookup, Name, Pacer, Result, read_json};
 use std::time::{Duration, Instant};
@@ -116,7 +117,7 @@ impl Archive {
             self.store.put_copy(name, blob, archived_unix_s).await?;
             metrics::counter!("ironfield_archive_copies_restored_total").increment(1);
         } else if self.is_disowned(name).await? {
-            tracing::warn!(?name, "dropping a damaged batch whose write had failed");
+            tracing::warn!(?name, "dropping a damaged batch that holds no event of its own");
             self.store.in_folder(move |folder| folder.delete(name)).await?;
             self.store.damaged().remove(&name);
         }
@@ -124,6 +125,7 @@ impl Archive {
     }
 
     /// Whether this is a batch that a later one passes over. Its events were then written again.
+    /// A bookmark has none, and can be spared too.
     async fn is_disowned(&self, name: Name) -> Result<bool> {
         let own = self.store.cell;
         let (Partition::Stream(cell, stream), Name::Batch { number, .. }) =
@@ -131,6 +133,9 @@ impl Archive {
         else {
             return Ok(false);
         };
+        if stream == BOOKMARKS {
+            return Ok(true);
+        }
         let later = self.store.batches(cell, stream, number + 1, 1).await?;
         let Some(&next) = later.first() else { return Ok(false) };
         let Some(file) = self.store.get(Name::batch(own, cell, stream, next)).await?.found() else {

@@ -4,6 +4,7 @@ mod foundings;
 mod tokens;
 mod writes;
 
+use crate::bookmarks::BOOKMARKS;
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
@@ -339,6 +340,7 @@ impl Store {
         for &cell in cells {
             streams.extend(self.streams(cell).await?.into_iter().map(|stream| (stream, cell)));
         }
+        streams.retain(|&(stream, _)| stream != BOOKMARKS);
         fastrand::shuffle(&mut streams);
         let deadline = tokio::time::Instant::now() + LISTING_TIME;
         let list = |(stream, cell): (u64, CellId)| async move {

@@ -7,6 +7,7 @@
 //! delivered at least once. The `ironfield-core-archive` crate writes the streams, and this module
 //! reads them.
 
+mod cursor;
 mod read;
 
 pub use read::{ListBatches, ReadResults, narrow};

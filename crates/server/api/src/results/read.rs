@@ -1,16 +1,17 @@
 //! Reads results from a cursor, and never moves the cursor past a batch that it could not read.
 
+use super::cursor::Cursor;
 use crate::archive::failed;
 use crate::health::GetReport;
 use crate::http::Resource;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
-use ironfield_protocol::{CellId, NodeId, frame};
-use ironfield_server_archive::{Batch, COPIES_NEEDED, Cell, Comparers, Name, with_failure_domains};
+use ironfield_protocol::{CellId, NodeId};
+use ironfield_server_archive::{
+    Batch, COPIES_NEEDED, Cell, Comparers, Name, Positions, with_failure_domains,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -24,9 +25,6 @@ const BATCHES_PER_STREAM: usize = 64;
 /// A stream's number, which is random, and the cell that wrote it.
 type Stream = (u64, CellId);
 
-/// The next batch to read in each stream.
-type Cursor = BTreeMap<u64, u64>;
-
 /// Asks a host for the next page of results. The response is a `FeedPage`, already encoded as JSON.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadResults {
@@ -36,15 +34,8 @@ pub struct ReadResults {
 }
 
 impl ReadResults {
-    /// Parses a cursor. An empty one starts at the oldest event that is still kept.
     pub fn from_cursor(cell: CellId, text: &str) -> Result<ReadResults> {
-        if text.is_empty() {
-            return Ok(ReadResults { cell, cursor: Cursor::new() });
-        }
-        let cursor = BASE64.decode(text).ok().and_then(|bytes| frame::decode(&bytes).ok());
-        cursor
-            .map(|cursor| ReadResults { cell, cursor })
-            .ok_or_else(|| Error::bad_request("that is not a cursor of this feed"))
+        Ok(ReadResults { cell, cursor: Cursor::parse(text)? })
     }
 }
 
@@ -55,7 +46,9 @@ impl Rpc for ReadResults {
     async fn handle(self, node: &Node) -> Result<Bytes> {
         let _slot = node.limits.take(Resource::Survey).await?;
         let deadline = Instant::now() + PAGE_TIME;
-        let (ReadResults { cell, mut cursor }, own) = (self, node.info.cell);
+        let (ReadResults { cell, cursor }, own) = (self, node.info.cell);
+        let mut place = cursor.open(node).await?;
+        let cursor = &mut place.positions;
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.
         let cells = if cell == own { [vec![own], node.inherited()].concat() } else { vec![cell] };
         let (archive, keepers) = (&node.host()?.archive, node.archive_keepers());
@@ -92,9 +85,7 @@ impl Rpc for ReadResults {
             ensure_nothing_is_hidden(node, &silent).await?;
             ensure_others_are_current(node, &silent, &lists).await?;
         }
-        let mut bytes = Vec::new();
-        frame::put_value(&mut bytes, &cursor);
-        let page = FeedPage { events, cursor: BASE64.encode(bytes) };
+        let page = FeedPage { events, cursor: place.into_text(node).await? };
         Ok(serde_json::to_vec(&page).expect("events serialise").into())
     }
 }
@@ -196,7 +187,7 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ListBatches {
     cells: Vec<CellId>,
-    cursor: Cursor,
+    cursor: Positions,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,7 +3,10 @@
 use crate::archive::{HASTY, follow, plan_s3, result_of, start_s3};
 use crate::archive_faults::{archive_a_match, folder, objects};
 use crate::lab::{Lab, until};
-use ironfield_protocol::api::FeedPage;
+use ironfield_protocol::api::{FeedEvent, FeedPage};
+use ironfield_protocol::turn::Divergence;
+use ironfield_protocol::{MatchId, SeatSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -160,9 +163,49 @@ fn the_feed_takes_its_cursor_after_thousands_of_restarts() {
     assert_cursor_is_taken(4000);
 }
 
-/// A known bug: see `journal/bug-the-feed-refuses-a-long-cursor.md`.
 #[test]
-#[should_panic(expected = "the cursor is too long")]
 fn the_feed_takes_its_cursor_however_many_restarts_there_were() {
-    assert_cursor_is_taken(5000);
+    const RUNS: u64 = 5000;
+    let lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
+    let divergence = Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: vec![] };
+    let write_batch = |run: u64, number: u64| {
+        let (label, divergence) = (format!("{run}-{number}"), divergence.clone());
+        let event = FeedEvent::Divergence { match_id: MatchId::default(), label, divergence };
+        let event = serde_json::to_string(&event).unwrap();
+        let shelf = lab.path(&format!("shared/feed/0/{}/0", u64::MAX - run));
+        fs::create_dir_all(&shelf).unwrap();
+        let batch = format!(r#"{{"previous":null,"events":[{event}]}}"#);
+        fs::write(lab.path("batch"), batch).unwrap();
+        fs::rename(lab.path("batch"), shelf.join(format!("{number}.json"))).unwrap();
+    };
+    // Reads to the end, from each host in turn, and returns the labels.
+    let read_on = |cursor: &mut String| {
+        let mut labels = Vec::new();
+        for host in (1..=3).cycle() {
+            assert!(cursor.len() < 60_000, "the cursor is too long");
+            let path = format!("/v1/feed?cursor={cursor}");
+            let page: FeedPage = until("a page", || lab.api(host).try_get(&path));
+            *cursor = page.cursor;
+            if page.events.is_empty() {
+                break;
+            }
+            labels.extend(page.events.into_iter().filter_map(|event| match event {
+                FeedEvent::Divergence { label, .. } => Some(label),
+                FeedEvent::Result { .. } => None,
+            }));
+        }
+        labels
+    };
+    (0..RUNS).for_each(|run| write_batch(run, 0));
+    let mut cursor = String::new();
+    let labels = read_on(&mut cursor);
+    assert_eq!([labels.len(), BTreeSet::from_iter(&labels).len()], [RUNS as usize; 2]);
+
+    // These two streams were read first and last.
+    [RUNS - 1, 0].into_iter().for_each(|run| write_batch(run, 1));
+    assert_eq!(read_on(&mut cursor), [format!("{}-1", RUNS - 1), "0-1".into()]);
+
+    // If the saved part of the cursor is lost, events come again and none is skipped.
+    fs::remove_dir_all(lab.path("shared/feed/0/0")).unwrap();
+    assert!(read_on(&mut cursor).contains(&format!("{}-0", RUNS - 2)));
 }
