@@ -50,7 +50,8 @@ impl DataDir {
         let format = format_file::check_format(root, newest)?;
         let failed = |error| OpenError::Io(root.to_owned(), error);
         fs::create_dir_all(root).map_err(failed)?;
-        let lock = File::create(root.join("lock")).map_err(failed)?;
+        // The lock is on the directory, since a file could be deleted and made again.
+        let lock = File::open(root).map_err(failed)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => OpenError::InUse(root.to_owned()),
             TryLockError::Error(error) => failed(error),

@@ -2,7 +2,6 @@
 //! of them it has lost. Repairing the loss is left to the host's core.
 //!
 //! ```text
-//! DATA/lock        held while a host runs
 //! DATA/identity    the cluster, cell and host that the directory belongs to
 //! DATA/wal/        the write-ahead log, shared by all groups
 //! DATA/segments/   compacted turns, one file for each group and compaction

@@ -291,6 +291,17 @@ fn a_power_cut_at_any_step_keeps_all_that_was_reported_saved() {
 }
 
 #[test]
+fn a_directory_stays_locked_whatever_files_are_deleted_from_it() {
+    let root = tempfile::tempdir().unwrap();
+    let open = || DataDir::open(root.path(), NodeId(1), Disk::default());
+    let _first = open().unwrap();
+    for entry in std::fs::read_dir(root.path()).unwrap() {
+        std::fs::remove_file(entry.unwrap().path()).ok();
+    }
+    assert!(matches!(open(), Err(OpenError::InUse(_))), "two processes have it");
+}
+
+#[test]
 fn a_directory_serves_one_process_and_one_host() {
     let root = tempfile::tempdir().unwrap();
     let open = |id| DataDir::open(root.path(), NodeId(id), Disk::default());
