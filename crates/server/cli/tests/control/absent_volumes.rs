@@ -52,6 +52,34 @@ fn two_volumes_that_go_away_one_after_the_other_need_no_order_when_they_are_back
     [id, later].into_iter().for_each(|id| drop(replay(&lab.api(2), id)));
 }
 
+/// A known bug: see `journal/bug-two-volumes-that-were-replaced-need-an-order.md`.
+#[test]
+#[should_panic(expected = "an operator is asked")]
+fn two_volumes_whose_mount_points_were_filled_need_no_order_when_they_are_back() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    archive_a_match(&lab, "kept");
+    let volume = |lab: &Lab, host| lab.path(&format!("volume-{host}"));
+    for host in [2, 3] {
+        lab.await_members(1, 3);
+        lab.kill(host);
+        std::fs::rename(folder(&lab, host), volume(&lab, host)).unwrap();
+        lab.start(host);
+    }
+    lab.await_members(1, 3);
+    for host in [2, 3] {
+        lab.kill(host);
+        std::fs::remove_dir_all(folder(&lab, host)).unwrap();
+        std::fs::rename(volume(&lab, host), folder(&lab, host)).unwrap();
+    }
+    [2, 3].into_iter().for_each(|host| lab.start(host));
+    let is_asked = until("the hosts have judged their volumes", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        let is_asked = cell.problems.iter().any(|it| it.contains("and so does another host"));
+        (is_asked || cell.problems.is_empty()).then_some(is_asked)
+    });
+    assert!(!is_asked, "an operator is asked");
+}
+
 #[test]
 fn a_host_that_joins_after_a_loss_needs_no_order_if_its_volume_is_away_while_it_is_filled() {
     let mut lab = Lab::new(false).with_cell(HASTY);
