@@ -97,7 +97,7 @@ impl Edge {
         out: &mut Vec<u8>,
     ) -> Option<Task> {
         out.clear();
-        // The write would fail, and the socket would be closed before the client's last words were read.
+        // The write would fail, so the client's last words are read first.
         let is_unread = |conn: &Conn| {
             conn.has_hung_up && conn.is_readable && matches!(conn.state, ConnState::Admitted(_))
         };

@@ -44,12 +44,14 @@ pub struct ClientStream {
     /// An error for the next read to return. It is held back so that the bytes before it are
     /// delivered first.
     failure: Option<io::Error>,
+    /// Whether a write has failed. Nothing more is sent, but what the client has said can be read.
+    is_broken: bool,
 }
 
 impl ClientStream {
     pub fn new(transport: Transport, is_websocket: bool) -> ClientStream {
         let websocket = is_websocket.then(|| Box::new(WebSocket::new()));
-        ClientStream { transport, websocket, unsent: Vec::new(), failure: None }
+        ClientStream { transport, websocket, unsent: Vec::new(), failure: None, is_broken: false }
     }
 
     /// Reads the client's next bytes. `None` means that there are none yet, and an error means that
@@ -62,6 +64,7 @@ impl ClientStream {
         self.failure.take().filter(|_| !discards).map_or(Ok(()), Err)?;
         let (read, raw_len) = self.transport.read(discards, &mut scratch.raw, &mut scratch.udp);
         let bytes = match or_wait(read)? {
+            None if raw_len == 0 && self.is_broken => return Err(ErrorKind::BrokenPipe.into()),
             None if raw_len == 0 => return Ok(None),
             Some(len) if !discards => &scratch.raw[..len],
             _ => &[],
@@ -76,7 +79,10 @@ impl ClientStream {
         Ok(Some(Received { raw_len, bytes: &scratch.filtered }))
     }
 
-    pub fn write(&mut self, bytes: &[u8], last: bool, scratch: &mut Scratch) -> io::Result<()> {
+    pub fn write(&mut self, bytes: &[u8], last: bool, scratch: &mut Scratch) {
+        if self.is_broken {
+            return;
+        }
         let bytes = match &mut self.websocket {
             None => bytes,
             Some(websocket) => {
@@ -85,16 +91,22 @@ impl ClientStream {
                 &scratch.filtered
             }
         };
-        let taken =
-            if self.unsent.is_empty() { self.transport.send(bytes, &mut scratch.udp)? } else { 0 };
-        self.unsent.extend_from_slice(&bytes[taken..]);
-        Ok(())
+        let is_clear = self.unsent.is_empty();
+        match if is_clear { self.transport.send(bytes, &mut scratch.udp) } else { Ok(0) } {
+            Ok(taken) => self.unsent.extend_from_slice(&bytes[taken..]),
+            Err(_) => self.is_broken = true,
+        }
     }
 
+    /// Sends what the socket takes. It gives an error only if too much is left.
     pub fn flush(&mut self, udp: &mut Option<Datagrams>) -> io::Result<()> {
-        let taken = self.transport.send(&self.unsent, udp)?;
-        self.unsent.drain(..taken);
-        match self.unsent.len() {
+        if !self.is_broken {
+            match self.transport.send(&self.unsent, udp) {
+                Ok(taken) => _ = self.unsent.drain(..taken),
+                Err(_) => self.is_broken = true,
+            }
+        }
+        match if self.is_broken { 0 } else { self.unsent.len() } {
             0 => self.unsent = Vec::new(),
             1..UNSENT_BYTES_MAX => {}
             _ => return Err(io::Error::other("the client asks for answers that it does not read")),
@@ -102,12 +114,16 @@ impl ClientStream {
         Ok(())
     }
 
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
     pub fn unsent_bytes(&self) -> usize {
         self.unsent.len()
     }
 
     pub fn is_full(&self) -> bool {
-        !self.unsent.is_empty() || self.transport.has_unsent()
+        !self.is_broken && (!self.unsent.is_empty() || self.transport.has_unsent())
     }
 }
 

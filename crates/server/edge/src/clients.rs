@@ -170,7 +170,7 @@ impl Clients {
         if let Some(victim) = edge.accept(now, arrived, id, source, socket) {
             if let Slot::Open(client @ Client { is_closing: false, .. }) = &mut self.slots[victim.0]
             {
-                client.stream.write(&ironfield_core_edge::refusal(), true, &mut self.scratch).ok();
+                client.stream.write(&ironfield_core_edge::refusal(), true, &mut self.scratch);
             }
             self.close(victim);
         }
@@ -250,8 +250,10 @@ impl Clients {
         if let Slot::Open(Client { stream, .. }) = &mut self.slots[id.0]
             && stream.is_full()
         {
-            let flushed = stream.flush(&mut self.scratch.udp);
-            self.after_write(now, id, flushed, edge);
+            match stream.flush(&mut self.scratch.udp) {
+                Ok(()) => self.after_write(now, id, edge),
+                Err(_) => self.report_and_close(now, id, edge),
+            }
         }
     }
 
@@ -308,16 +310,19 @@ impl Clients {
             client.is_closing = true;
             client.stream.transport.dismiss(&mut self.scratch.udp);
         }
-        let written = client.stream.write(bytes, is_last, &mut self.scratch);
-        self.after_write(now, id, written, edge);
+        client.stream.write(bytes, is_last, &mut self.scratch);
+        self.after_write(now, id, edge);
         while let Some(victim) = self.unsent.victim() {
             self.report_and_close(now, victim, edge);
         }
     }
 
-    fn after_write(&mut self, now: Time, id: ConnId, outcome: io::Result<()>, edge: &mut Edge) {
-        let (Ok(()), Slot::Open(client)) = (outcome, &mut self.slots[id.0]) else {
-            return self.report_and_close(now, id, edge);
+    fn after_write(&mut self, now: Time, id: ConnId, edge: &mut Edge) {
+        let client = match &mut self.slots[id.0] {
+            Slot::Open(client) if !client.stream.is_broken() => client,
+            // Its last words may still be unread. The read that finds no more closes it.
+            Slot::Open(Client { is_closing: false, .. }) => return self.retry(now, id, true, edge),
+            _ => return self.report_and_close(now, id, edge),
         };
         let (mut bytes, is_full) = (client.stream.unsent_bytes(), client.stream.is_full());
         if client.is_closing {

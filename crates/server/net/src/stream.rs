@@ -298,6 +298,9 @@ impl Write for Socket {
             ErrorKind::NotConnected if !self.ending => ErrorKind::WouldBlock.into(),
             _ => error,
         });
+        // A broken connection can be read to its end, though the poller has not reported it yet.
+        self.ending |= result.as_ref().is_err_and(|it| it.kind() != ErrorKind::WouldBlock);
+        self.readable |= self.ending;
         self.writable =
             !is_exhausted(&result, parts.iter().map(|part| part.len()).sum()) || self.ending;
         result

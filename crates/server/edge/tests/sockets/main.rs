@@ -282,6 +282,26 @@ fn a_hello_from_a_caller_that_has_hung_up_takes_nobodys_seat() {
     assert_eq!(player.get(), Got::Turn(OLD_TURNS));
 }
 
+/// Closing a socket that has unread bytes resets it, so the edge's next write fails.
+#[test]
+#[cfg(target_os = "linux")]
+fn the_last_words_of_a_player_whose_socket_is_full_are_heard() {
+    for (plaintext, is_websocket) in [(true, false), (false, false), (true, true), (false, true)] {
+        let site = site(|config| (config.threads, config.plaintext) = (1, plaintext));
+        let Addresses { tcp, tls, websocket, .. } = site.edge.addresses();
+        let address = if is_websocket { websocket } else { tcp.filter(|_| plaintext).or(tls) };
+        let keys = (!plaintext).then_some(&site.config.keys);
+        let mut leaver = site.player(Peer::connect(address.unwrap(), keys, is_websocket), 0, 0);
+        let mut stayer = site.player(site.tcp(), 1, OLD_TURNS);
+        // This gives its socket time to fill. A busy machine can only make the test weaker.
+        std::thread::sleep(Duration::from_millis(500));
+        let inputs = (1..=12).map(|seq| Action::Input { seq, payload: &[7; 1000] });
+        leaver.say_all(&Vec::from_iter(inputs.chain([Action::Finish]).map(ClientMessage::Act)));
+        drop(leaver);
+        (OLD_TURNS..=OLD_TURNS + 12).for_each(|turn| assert_eq!(stayer.get(), Got::Turn(turn)));
+    }
+}
+
 #[test]
 fn empty_websocket_messages_are_metered() {
     let site = site(|config| config.threads = 1);

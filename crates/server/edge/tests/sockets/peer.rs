@@ -60,8 +60,13 @@ impl Peer {
     }
 
     pub fn say(&mut self, message: &ClientMessage) {
+        self.say_all(std::slice::from_ref(message));
+    }
+
+    /// Sends the messages in one write.
+    pub fn say_all(&mut self, messages: &[ClientMessage]) {
         let mut bytes = Vec::new();
-        frame::put(&mut bytes, message);
+        messages.iter().for_each(|message| frame::put(&mut bytes, message));
         match &mut self.transport {
             Transport::Stream(stream) => stream.write_all(&bytes).unwrap(),
             Transport::WebSocket(socket) => socket.send(bytes.into()).unwrap(),
