@@ -1,6 +1,6 @@
-# A divergence is flagged late while its leader is out of descriptors
+# A divergence was flagged late while its leader was out of descriptors
 
-**State:** open. **Found by:** the check of the promises.
+**State:** fixed. **Found by:** the check of the promises.
 
 ## How it showed
 
@@ -8,17 +8,18 @@ No node could open a file for 12 s. A late report for an old turn differed, and 
 
 ## Cause
 
-By reading: a reader now [waits out a shortage](bug-a-shortage-of-descriptors-passed-for-lost-turns.md), so the scan of old reports neither ends nor fails. Only a scan that has failed is
-given to the followers, or holds turns back. That fix stays, since its bug could lose a replay.
+A reader [waits out a shortage](bug-a-shortage-of-descriptors-passed-for-lost-turns.md), so the scan of old reports neither ended nor failed. Only a scan that had failed was
+given to the followers, or held turns back. A read that hangs, or a long queue of scans, did the same.
 
 ## Fix
 
-Not tried yet. A scan that is unanswered for some turns could count as failed, without its segment counting as damaged.
+Whatever the reason, a scan that has had no answer for 10 turns goes to the followers too, and so does one that the leader cannot begin. Once a late report has waited for
+35 turns, the match waits for the answer, for 10 s at most.
 
 ## Test
 
-`turns_wait_for_a_scan_that_neither_ends_nor_fails` is expected to fail.
+`turns_wait_for_a_scan_that_neither_ends_nor_fails`, `the_wait_for_a_scan_counts_towards_its_flags_deadline` and `followers_answer_for_a_leader_whose_scan_hangs`.
 
 ## Cost
 
-None.
+A slow scan is run three times. A match whose scan is slow on all three replicas now stands still, even if the report turns out to agree.

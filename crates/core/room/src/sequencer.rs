@@ -282,7 +282,7 @@ impl Sequencer {
         if matches!(self.record.state.phase, Phase::Loading | Phase::Ended) {
             return false;
         }
-        if self.detector.scans.holds_turns_back(now) {
+        if self.detector.scans.holds_turns_back(now, self.record.state.turns) {
             cov_mark::hit!(turns_wait_for_old_reports_to_be_repaired);
             return false;
         }

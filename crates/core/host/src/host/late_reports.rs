@@ -3,7 +3,8 @@
 //!
 //! A repair takes longer the more is damaged, but P17 (divergence flagged) has a deadline. So a
 //! leader whose scan fails does not only wait for the repair. It also sends the scan to its
-//! followers, which have the same segments, and takes whichever result comes first.
+//! followers, which have the same segments, and takes whichever result comes first. It does the same
+//! with a scan that is merely slow.
 
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
@@ -60,15 +61,12 @@ impl Host {
             failures = sequencer.scan_failed(now);
         });
         if failures.is_power_of_two()
-            && let Some(group) = self.replicas.get(job.room.group()).and_then(Replica::active)
+            && let Some(mut leading) = self.replicas.leading(job.room.group(), &mut self.cx)
         {
             if failures > 1 {
                 cov_mark::hit!(report_scan_delegated_again);
             }
-            let request = PeerMessage::ScanReports { term, job };
-            for follower in group.consensus.members.all().filter(|&it| it != self.cx.config.id) {
-                self.cx.out.peer(follower, &request);
-            }
+            leading.delegate_scan(job);
         }
     }
 

@@ -3,7 +3,7 @@
 
 use ironfield_core_host::*;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::upstream::{FeedId, ToEdge, ToHost, Urgency};
+use ironfield_protocol::upstream::{Epoch, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{CellId, InputSeq, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -74,6 +74,8 @@ pub struct Cell {
     /// These hosts' logs work, but their segments wait in `unwritten` until `write_segments`.
     pub slow_segments: BTreeSet<NodeId>,
     unwritten: Vec<(NodeId, Job)>,
+    /// These hosts' scans of old reports neither end nor fail.
+    pub hung_scans: BTreeSet<NodeId>,
     /// While this is set, no host can store a peer's copy of a damaged segment.
     pub repairs_fail: bool,
     pub archive_is_down: bool,
@@ -101,6 +103,7 @@ pub struct Cell {
     pub attached: Vec<FeedId>,
     /// The first input number that came with each of those.
     pub first_seqs: Vec<InputSeq>,
+    pub epochs: Vec<Epoch>,
     /// The feeds that were told of a displaced connection, once for each time.
     pub displaced: Vec<FeedId>,
     /// The feeds that were told of a revoked pass, once for each time.
@@ -397,6 +400,7 @@ impl Cell {
             Effect::Job(job @ Job::WriteSegment { .. }) if self.slow_segments.contains(&from) => {
                 self.unwritten.push((from, job))
             }
+            Effect::Job(Job::ScanReports { .. }) if self.hung_scans.contains(&from) => {}
             Effect::Job(job) => self.work(from, job),
             Effect::Reply(_, reply) => self.replies.push_back(reply),
             Effect::Adopt(_) => {}
@@ -423,7 +427,8 @@ impl Cell {
             }
             ToEdge::TurnsLost { from, .. } => self.lost_pages.push(from),
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
-            ToEdge::Attached { feed, first_seq, .. } => {
+            ToEdge::Attached { feed, first_seq, epoch, .. } => {
+                self.epochs.push(epoch);
                 self.attached.push(feed);
                 self.first_seqs.push(first_seq);
             }

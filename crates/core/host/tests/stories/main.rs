@@ -11,6 +11,7 @@ mod forgetting;
 mod founding;
 mod identity;
 mod lagging;
+mod late_reports;
 mod lost_segments;
 mod officials;
 mod placement;
