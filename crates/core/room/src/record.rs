@@ -11,6 +11,7 @@ use crate::state::Attendance;
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::frame::Malformed;
+use ironfield_protocol::upstream::Epoch;
 use ironfield_protocol::{
     InputSeq, Outcome, PassGeneration, Seat, SeatSet, StateHash, TurnNumber, frame,
 };
@@ -35,6 +36,8 @@ pub(crate) enum Note {
     League(LeagueNote),
     /// A new connection of this seat is told to number its inputs from here.
     FirstSeq(Seat, InputSeq),
+    /// A connection with this epoch has taken the seat, so none with a lower one may.
+    Seated(Seat, Epoch),
 }
 
 /// A fact about a match's result, or about what its officials have done.

@@ -28,7 +28,7 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::upstream::{StoredSnapshot, Withdrawal};
+use ironfield_protocol::upstream::{Epoch, StoredSnapshot, Withdrawal};
 use ironfield_protocol::{
     InputSeq, MatchSpec, Outcome, PackedDigest, Seat, SeatSet, Time, TurnNumber,
 };
@@ -143,6 +143,18 @@ impl Sequencer {
             self.record.note(Note::FirstSeq(seat, first_seq));
         }
         first_seq
+    }
+
+    /// The highest epoch that has held the seat, under any leader, before the match ended.
+    pub fn epoch(&self, seat: Seat) -> Option<Epoch> {
+        self.record.state.epochs.get(&seat).copied()
+    }
+
+    /// Saves the epoch of the connection that has just been attached, along with its first number.
+    pub fn save_epoch(&mut self, seat: Seat, epoch: Epoch) {
+        if self.epoch(seat) < Some(epoch) && self.record.state.phase != Phase::Ended {
+            self.record.note(Note::Seated(seat, epoch));
+        }
     }
 
     /// Appends to `out` a record of the notes that would otherwise wait for the next tick, or

@@ -10,10 +10,12 @@ use crate::{SEATS, size};
 use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event, Input};
+use ironfield_protocol::upstream::Epoch;
 use ironfield_protocol::{
     InputSeq, Link, MatchSpec, PassGeneration, Seat, SeatSet, StateHash, TurnNumber,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// Which seats are connected, and what each has asked for. This is saved, so that players need not
 /// repeat their requests to a new leader.
@@ -79,6 +81,8 @@ pub(crate) struct MatchState {
     pub final_hashes: Vec<(Seat, StateHash)>,
     /// For each seat, the last input number that a connection was told to start from.
     pub first_seq: [Option<InputSeq>; SEATS],
+    /// The highest epoch that has held each seat.
+    pub epochs: BTreeMap<Seat, Epoch>,
     pub snapshot_votes: SnapshotVotes,
     pub policy: Policy,
     pub officials: Officials,
@@ -111,6 +115,7 @@ impl MatchState {
             left_at: Vec::new(),
             final_hashes: Vec::new(),
             first_seq: [None; SEATS],
+            epochs: BTreeMap::new(),
             snapshot_votes: SnapshotVotes::default(),
             policy: Policy::default(),
             officials: Officials::default(),
@@ -138,6 +143,7 @@ impl MatchState {
                 self.league_note(note);
                 self.await_the_absent_if_ordered();
             }
+            Note::Seated(seat, epoch) => _ = self.epochs.insert(seat, epoch),
             Note::FirstSeq(seat, seq) => {
                 if let Some(first) = self.first_seq.get_mut(seat.index()) {
                     *first = Some(seq);

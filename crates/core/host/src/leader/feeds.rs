@@ -168,13 +168,17 @@ impl Leading<'_> {
     fn attach(&mut self, slot: Slot, seat: Seat, holder: Holder, epoch: Option<Epoch>) {
         self.leader.serial += 1;
         let is_new = epoch.is_none();
-        let epoch = epoch.unwrap_or(Epoch { term: self.leader.term, count: self.leader.serial });
+        let fresh = Epoch { term: self.leader.term, count: self.leader.serial };
         let mut welcome = None;
         let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
         else {
             return;
         };
         let place = &mut subscribers.places[seat.index()];
+        place.epoch = place.epoch.max(sequencer.epoch(seat));
+        // A new connection always wins, even over an epoch from a history that has been given up.
+        let next = place.epoch.map(|it| Epoch { count: it.count.saturating_add(1), ..it });
+        let epoch = epoch.unwrap_or(next.map_or(fresh, |next| next.max(fresh)));
         // A connection may be attached through two feeds, both before and after it has an epoch.
         // Its edge has given up the feed with the lower id, even if that one's `Attach` arrives last.
         let is_overtaken = place.holder.is_some_and(|current| {
@@ -186,6 +190,7 @@ impl Leading<'_> {
             Some(holder)
         } else {
             let first_seq = sequencer.attach(self.cx.now, seat);
+            sequencer.save_epoch(seat, epoch);
             let Holder { feed, conn } = holder;
             welcome = Some(ToEdge::Attached { feed: feed.id, seat, conn, epoch, first_seq });
             place.epoch = Some(epoch);

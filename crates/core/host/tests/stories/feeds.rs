@@ -2,7 +2,9 @@
 
 use crate::cell::Cell;
 use ironfield_protocol::Seat;
+use ironfield_protocol::client::Action;
 use ironfield_protocol::limits::WINDOW_INPUTS;
+use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
 
 fn attach(feed: u64, seat: u8) -> ToHost<'static> {
@@ -52,6 +54,39 @@ fn a_player_is_not_displaced_by_its_own_attach_on_a_feed_that_its_edge_has_given
         }
         assert_eq!(cell.displaced, [old]);
     }
+}
+
+/// The edge of the old connection never heard that it was displaced, and sends the next leader all
+/// that it has not seen saved.
+#[test]
+fn a_displaced_connection_has_no_say_at_the_next_leader() {
+    let mut cell = Cell::new(3);
+    let (match_id, [first, next, _]) = cell.play();
+    let (seat, urgency, generation) = (Seat(0), Urgency::Player, Default::default());
+    let attach_with = |cell: &mut Cell, host, feed, conn, epoch| {
+        let feed = FeedId(feed);
+        cell.tell(host, &ToHost::Open { feed, match_id, from: None, urgency });
+        cell.tell(host, &ToHost::Attach { feed, seat, conn, epoch, generation });
+    };
+    for conn in [0, 1] {
+        attach_with(&mut cell, first, 1000 + conn, conn, None);
+        cell.run_ms(200);
+    }
+    let [old, new] = cell.epochs[..] else { panic!("{:?}", cell.epochs) };
+    cell.stop(first);
+    cell.run_ms(2000);
+    assert_eq!(cell.raft_leaders(match_id), [next]);
+
+    attach_with(&mut cell, next, 2000, 0, Some(old));
+    cell.tell(next, &ToHost::Act { feed: FeedId(2000), seat, action: Action::Leave });
+    cell.run_ms(500);
+    attach_with(&mut cell, next, 2001, 1, Some(new));
+    cell.run_ms(500);
+    let is_left = |event| matches!(event, Event::Left { .. });
+    let has_left = cell.turns.iter().any(|it| Turn::parse(&it.1).unwrap().events().any(is_left));
+    assert!(!has_left, "a displaced connection gave the seat up");
+    assert_eq!(cell.attached, [1000, 1001, 2001].map(FeedId));
+    assert_eq!(cell.displaced, [1000, 2000].map(FeedId));
 }
 
 /// An edge asks only once, and ignores a player's inputs until it has the answer.
