@@ -46,6 +46,11 @@ pub enum Ousted {
          directory, or with an empty one"
     )]
     OtherCell(Mismatch),
+    #[error(
+        "node {0} is a host, whose disk may have data that no other has; give this gateway an id \
+         of its own, or first run `ironfield admin remove {0}`"
+    )]
+    IdOfAHost(NodeId),
     #[error("{0}")]
     NumberTaken(String),
     #[error("cell {0} has been retired, and its number cannot be used again")]

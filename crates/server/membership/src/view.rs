@@ -267,9 +267,13 @@ impl View {
         true
     }
 
-    /// Takes the id from `silent`, unless a later rival has appeared meanwhile.
+    /// Takes the id from `silent`, unless a later rival has appeared meanwhile. A gateway may not take
+    /// a host's, or the cell would stop waiting for what that host's disk holds.
     pub(crate) fn outbid(&mut self, silent: &Entry) -> bool {
         let Some(rival) = self.rival.take_if(|rival| rival == silent) else { return false };
+        if rival.is_host() && !rival.removed && !self.me.is_host() {
+            return self.oust(Ousted::IdOfAHost(rival.info.id));
+        }
         (self.me.version, self.me.replaces) = (rival.version.saturating_add(1), Some(rival.run));
         self.me.has_moved |=
             rival.has_moved || rival.info.peer_address != self.me.info.peer_address;

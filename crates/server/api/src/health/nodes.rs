@@ -37,7 +37,9 @@ fn problem(report: &NodeReport, evidence: &Evidence) -> Option<String> {
         // To a host that cannot be reached, all the others look dead.
         let sound = evidence.cores().filter(|(id, _)| unable_to_reach(*id, evidence).is_empty());
         let mut views = sound.flat_map(|(_, core)| &core.hosts);
-        views.any(|host| host.id == id && host.health == health)
+        // A gateway may have the id of a host that was given up and removed.
+        report.status.info.peer_address.is_some()
+            && views.any(|host| host.id == id && host.health == health)
     };
     let problem = match report.status.state {
         _ if is_seen_as(Health::GivenUp) => "has been given up",

@@ -1,6 +1,9 @@
 //! Who is who: a second process with a node's id, and a start on somebody else's directory.
 
+use crate::archive::HASTY;
+use crate::archive_faults::archive_a_match;
 use crate::lab::{Lab, until};
+use crate::removal::{give_up, grow};
 use crate::upgrades::assert_refuses_its_disk;
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::Cluster;
@@ -33,6 +36,29 @@ fn a_second_process_with_a_living_nodes_id_stops_and_changes_nothing() {
     }
     lab.await_members(2, 4);
     assert_eq!(lab.api(2).create("k", json!({})).status.id, made);
+}
+
+/// As a gateway, the node could be removed with no thought for what the host's disk holds.
+#[test]
+fn a_gateway_takes_a_dead_hosts_id_only_once_that_host_is_removed() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    archive_a_match(&lab, "kept");
+    grow(&mut lab, &[4]);
+    lab.kill(3);
+    lab.plan(5, "gateway", &format!("--id 3 {}", lab.as_peer(1)));
+    lab.start(5);
+    until("the gateway stops", || {
+        assert_ne!(api_of(&lab, 4, 3), Some(lab.url(5)), "a gateway has taken a host's place");
+        (!lab.server(5).process.as_mut().unwrap().is_running()).then_some(())
+    });
+    lab.await_error(5, "node 3 is a host");
+
+    give_up(&lab, &[3]);
+    lab.run_ok(4, "admin accept-loss 3");
+    until("it is removed", || lab.run(4, "admin remove 3").status.success().then_some(()));
+    (1..=2).for_each(|id| lab.await_members(id, 3));
+    lab.start(5);
+    lab.await_members(4, 4);
 }
 
 #[test]
