@@ -225,32 +225,17 @@ class Backend:
 
         async def about(room):
             await self.insist("status", room, "GET", room.path)
-            if self.cell.disbands_early:
-                retries.append(self.spawn(self.retry_until_disbanded(room)))
-            elif room.keeps_its_key():
+            if room.keeps_its_key():
                 await self.insist(*room.creation())
             for what in ("replay", "replay", "result"):
                 await self.insist(*room.download(what))
 
-        rooms, retries = [room for room in self.rooms.values() if room.id], []
+        rooms = [room for room in self.rooms.values() if room.id]
         await gather(self.follow_feed("fresh"), *(self.each(about, rooms[lane::8]) for lane in range(8)))
-        await gather(*retries)
         after = ""
         while after is not None:
             _, page = await self.insist("list", None, "GET", f"/v1/matches?search=audit{after}")
             after = page["next"] and f"&after={page['next']}"
-
-    async def retry_until_disbanded(self, room):
-        """The runbook warns that a retried create may get a 503 if its group was disbanded within the hour.
-
-        So that 503 will do, but only once a cell with no problems no longer lists the group.
-        """
-        while (reply := await self.ask(*room.creation()))[0] in (None, 503):
-            if "too few working hosts" in str(reply[1]):
-                code, view = await self.cell.http(self.random.choice(self.cell.nodes), "GET", "/v1/cluster")
-                if code == 200 and not view["problems"] and room.group() not in [g["id"] for g in view["groups"]]:
-                    return note("disbanded", room=room.name)
-            await sleep(1)
 
     @staticmethod
     async def each(work, rooms):

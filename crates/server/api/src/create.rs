@@ -11,7 +11,7 @@ use crate::{Error, Node, Result, passes};
 use ironfield_core_host::{
     Call, Creation, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply, Step,
 };
-use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase};
+use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, PassGeneration, Seat, frame};
 use ironfield_server_membership::Stage;
@@ -94,6 +94,12 @@ impl Node {
                 }
                 Step::Created(status) => return Ok(*status),
                 Step::Archived(id) => return self.call_cell(id.cell(), &Inspect(id)).await,
+                Step::Refused(refusal @ Refusal::Disbanded(id)) => {
+                    return match self.call_cell(id.cell(), &Inspect(id)).await {
+                        Err(error) if error.code() == ProblemCode::NotFound => Err(refusal.into()),
+                        answer => answer,
+                    };
+                }
                 Step::Refused(refusal) => {
                     if let (Some(cell), Some(why)) = (keys_out_of_reach, &failure) {
                         return Err(no_key_group(cell, why));

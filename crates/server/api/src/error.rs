@@ -55,6 +55,7 @@ impl From<Refusal> for Error {
         let code = match refusal {
             Refusal::NotLeader { .. } | Refusal::Unavailable => ProblemCode::Unavailable,
             Refusal::LogLost(_) | Refusal::NoTrace(_) => ProblemCode::Unavailable,
+            Refusal::LoadingInterrupted | Refusal::Disbanded(_) => ProblemCode::Unavailable,
             Refusal::TurnsLost => ProblemCode::Conflict,
             Refusal::Full => ProblemCode::Overloaded,
             Refusal::NoSuchMatch => ProblemCode::NotFound,

@@ -152,6 +152,14 @@ pub enum Refusal {
         "the match has no replay: some of its turns are damaged or missing on every disk that could be read"
     )]
     TurnsLost,
+    /// The match was given up while it was loading. Its creation must begin again.
+    #[error("the replay's turns were given up before the last had come; send the request again")]
+    LoadingInterrupted,
+    /// The id that a creation was given is of a group that is gone. The archive may have the match.
+    #[error(
+        "match {0} was never made, or is no longer in the archive, and its group has been disbanded; send the request again with a new Idempotency-Key"
+    )]
+    Disbanded(MatchId),
     #[error("the match has not ended")]
     NotEnded,
     #[error("that idempotency key was used for a different request")]

@@ -209,8 +209,8 @@ impl Creation {
 
             (Create(_), Ok(Reply::Status(status))) => Step::Created(status),
             (Create(id), Err(Refusal::Archived)) => Step::Archived(id),
-            // The group was disbanded before the match was created in it. A retry will work, so the
-            // caller must not get a final 404.
+            (Create(id), Err(Refusal::NoSuchMatch)) => Step::Refused(Refusal::Disbanded(id)),
+            // The caller must not get a final 404.
             (_, Err(Refusal::NoSuchMatch) | Ok(_)) => Step::Refused(Refusal::Unavailable),
             (_, Err(refusal)) => Step::Refused(refusal),
         }

@@ -66,6 +66,8 @@ pub enum Command<'a> {
     FindKey(KeyRequest),
     /// The segments without which an operator has said to go on. It replaces the earlier list.
     GiveUpSegments(BTreeSet<SegmentNumber>),
+    /// Removes a match whose recorded turns have stopped coming, unless the last has come by now.
+    GiveUpLoading(MatchId),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

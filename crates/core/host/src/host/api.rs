@@ -55,7 +55,9 @@ impl Host {
     fn call_group(&mut self, group: GroupId, id: CallId, call: Call) {
         let cx = &mut self.cx;
         if cx.cell.tombstones().contains(group) {
-            return cx.out.reply(id, Err(Refusal::NoSuchMatch));
+            let is_loading = matches!(call, Call::Preload { .. });
+            let why = if is_loading { Refusal::LoadingInterrupted } else { Refusal::NoSuchMatch };
+            return cx.out.reply(id, Err(why));
         }
         let is_held = self.replicas.wake(group).is_some();
         if let Some(mut leading) = self.replicas.leading(group, cx) {

@@ -156,10 +156,10 @@ impl Leading<'_> {
                 Retirement::Ended { at, try_archive_at: now + ARCHIVE_RETRY_AFTER }
             }
             Retirement::Archived { ended_at } if now - ended_at >= self.cx.config.linger => {
-                self.release(hosted.id)?
+                self.release(Command::Release(hosted.id))?
             }
             Retirement::Loading(at) if now - at >= LOAD_GIVEN_UP_AFTER => {
-                self.release(hosted.id)?
+                self.release(Command::GiveUpLoading(hosted.id))?
             }
             unchanged => unchanged,
         };
@@ -167,8 +167,8 @@ impl Leading<'_> {
         Some(next)
     }
 
-    fn release(&mut self, id: MatchId) -> Option<Retirement> {
-        self.consensus.propose(&Command::Release(id), self.cx).map(|_| Retirement::Released)
+    fn release(&mut self, command: Command) -> Option<Retirement> {
+        self.consensus.propose(&command, self.cx).map(|_| Retirement::Released)
     }
 
     /// Notes that the archive has this match, so that it can be released after lingering.

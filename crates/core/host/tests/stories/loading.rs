@@ -1,0 +1,55 @@
+//! A create from a replay is interrupted, and is tried again just as its leader gives the match up.
+
+use crate::cell::Cell;
+use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, frame};
+use std::time::Duration;
+
+const LEADER: NodeId = NodeId(1);
+
+/// A cell with a match that is still to be loaded, and the calls that create it and load two turns.
+fn interrupted() -> (Cell, MatchId, [Call; 3]) {
+    let mut original = Cell::new(3);
+    original.play();
+    let mut cell = Cell::new(3);
+    let Ok(Reply::Id(id)) = cell.call(LEADER, Call::Allocate) else { panic!("no id") };
+    let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
+    let (label, registration) = Default::default();
+    let create = Call::Create { id, spec, label, recorded: true, registration };
+    cell.call(LEADER, create.clone()).unwrap();
+    let preload = |turn: usize| {
+        let mut turns = Vec::new();
+        frame::put_bytes(&mut turns, &original.turns[turn].1);
+        Call::Preload { id, turns: turns.into(), last: turn == 1 }
+    };
+    (cell, id, [create, preload(0), preload(1)])
+}
+
+#[test]
+fn a_match_whose_last_piece_comes_as_its_time_runs_out_is_kept() {
+    let (mut cell, id, [_, first, last]) = interrupted();
+    cell.call(LEADER, first).unwrap();
+    cell.idle_s(599);
+    cell.run_ms(900);
+    // The piece is still being saved when the leader next reviews its rooms.
+    cell.sync_time = Duration::from_millis(700);
+    cell.call(LEADER, last).unwrap();
+    cell.sync_time = Duration::ZERO;
+    cell.run_ms(5000);
+    let status = cell.call(LEADER, Call::Inspect(id));
+    assert!(matches!(status, Ok(Reply::Status(it)) if it.room.turns > 2), "the match is gone");
+}
+
+#[test]
+fn a_piece_of_a_match_that_was_given_up_meanwhile_may_be_tried_again() {
+    let (mut cell, _, [create, first, last]) = interrupted();
+    cell.call(LEADER, first.clone()).unwrap();
+    // Another match keeps the group from being disbanded.
+    cell.play();
+    cell.stop_watching();
+    cell.idle_s(601);
+    assert_eq!(cell.call(LEADER, last.clone()).err(), Some(Refusal::LoadingInterrupted));
+    cell.call(LEADER, create).unwrap();
+    assert_eq!(cell.call(LEADER, last.clone()).err(), Some(Refusal::LoadingInterrupted));
+    [first, last].into_iter().for_each(|piece| _ = cell.call(LEADER, piece).unwrap());
+}
