@@ -80,6 +80,8 @@ TITLES = {
     "Q91": "slow transfers are cut off",
 }
 TIMING = {"P7": 2000, "P8": 2100, "P10": 250, "P11": 250, "P12": 250, "Q19": 300}  # and what each allows, in ms
+REFUSED_START = re.compile(r"error: cannot (start the host|use the data directory).*Input/output error")
+HUNG_STOP = "error: the disk does not answer"
 
 
 def lines_of(path):
@@ -146,13 +148,30 @@ class Verdict:
             return self.late(promise, f"{text} (t={sent:.0f}, for {saved - sent:.0f} ms)", sent, saved, saved - sent)
         self.results[promise]["breaches"].append(text)
 
+    def is_due_to_its_disk(self, stop):
+        """The runbook's two exits with status 2. Each is allowed only if its very fault was injected in that host."""
+
+        def was_injected(how, since, until):
+            faults = (f for f in self.of["fault"] if "rule" in f and f["nodes"] == [stop["node"]])
+            return any(
+                f["rule"]["how"] == how and f["rule"]["part"] != "archive" and f["t"] < until and since < f["until"]
+                for f in faults
+            )
+
+        if stop["code"] != 2:
+            return False
+        if stop["asked"] == "SIGTERM" and stop["words"].startswith(HUNG_STOP):
+            # A host whose disk answered again must have finished within a second.
+            return was_injected("hang", stop["until"] - 1000, stop["until"])
+        return bool(REFUSED_START.match(stop["words"])) and was_injected("fail", stop["started"], stop["until"])
+
     def check_nodes(self):
         for stop in self.of["exit"]:
             # A process that has only just begun has no handler for SIGTERM yet.
             fine = {"SIGKILL": (-9,), "SIGTERM": (0, -15), None: ()}[stop["asked"]]
             self.expect(
                 "Q2",
-                stop["code"] in fine,
+                stop["code"] in fine or self.is_due_to_its_disk(stop),
                 f"node {stop['node']}, asked by {stop['asked']}, ended with status "
                 f"{stop['code']} (t={stop['t']:.0f}) {stop.get('words', '')}",
             )

@@ -24,6 +24,12 @@ def edit_turns(history, room, change):
             line["inputs"] = change(line["n"], line["inputs"])
 
 
+def blame_disk(calls, asked, words, how, node=1, until=20_000):
+    """Host 1 blames its disk for an exit, beside a fault that is of another host, time or kind."""
+    calls.append({"e": "exit", "t": 1, "until": 11_000, "started": 0, "node": 1, "code": 2, "asked": asked, "words": words})
+    calls.append({"e": "fault", "t": 0, "until": until, "what": how, "nodes": [node], "rule": {"how": how, "part": ""}})
+
+
 def swap_inputs(history, _):
     a, b = [line for line in history if line["e"] == "ack" and line["room"] == "eight" and line["input"][0] == 0][10:12]
     edit_turns(
@@ -112,6 +118,9 @@ DOSES = [
     ("P17", unflag),
     ("P18", lambda h, c: h.remove(first(reversed(h), e="turn", room="eight", c="replay"))),
     ("Q2", lambda h, c: c.append({"e": "exit", "t": 1, "node": 1, "code": 101, "asked": None})),
+    ("Q2", lambda h, c: blame_disk(c, "SIGTERM", check.HUNG_STOP, "hang", node=2)),
+    ("Q2", lambda h, c: blame_disk(c, "SIGTERM", check.HUNG_STOP, "hang", until=5000)),
+    ("Q2", lambda h, c: blame_disk(c, None, "error: cannot start the host: Input/output error", "hang")),
     ("Q4", lambda h, c: call(c, "create", code=201)["status"].update(id="0")),
     ("Q6", lambda h, c: call(c, "status", code=200).update(code=404)),
     (

@@ -56,7 +56,6 @@ class Cell:
         self.archive = IN_BUCKET if bucket else IN_FOLDERS
         self.cell_count, self.later_cells, self.closing, self.retired = cells, {}, set(), set()
         self.twins, self.name_of, self.bucket_port = {}, address, 9000
-        self.disbands_early = any(flag.startswith("--disband-after-s") for flag in flags)
         self.flags_of, self.launcher, self.etcd_scheme, self.etcd_flags = defaultdict(list), [], "http", []
         self.keys, self.memory = folder / "keys", folder / "memory"
         names = [f"--name={address(node)}" for node in range(1, 23)]
@@ -193,6 +192,7 @@ class Cell:
         if not any(flag.startswith("--threads") for flag in flags):
             flags.append("--threads=1")
         shim = ["env", f"LD_PRELOAD={self.preload}", f"DISK_RULES={self.disk_rules(node)}"] if self.preload else []
+        started = now()
         self.processes[node] = self.spawn(
             node,
             "nsenter",
@@ -212,15 +212,22 @@ class Cell:
             *flags,
             *self.flags_of[node],
         )
+        self.processes[node].started = started
 
     def watch(self):
         """Writes down the nodes that have exited unasked, and returns them."""
         dead = [n for n, p in self.processes.items() if p not in self.doomed and p.poll() is not None]
         for node in dead:
             self.doomed.add(self.processes[node])
-            words = (self.folder / f"{node}.log").read_text(errors="replace").strip().splitlines()[-1]
-            note("exit", node=node, code=self.processes[node].returncode, asked=None, words=words[-300:])
+            self.note_exit(node, self.processes[node], now(), None)
         return dead
+
+    def note_exit(self, node, process, began, asked):
+        words = ""
+        if process.returncode not in (0, -signal.SIGKILL):
+            words = (self.folder / f"{node}.log").read_text(errors="replace").strip().rpartition("\n")[2][-300:]
+        details = {"code": process.returncode, "asked": asked, "started": process.started, "words": words}
+        note("exit", began, until=now(), node=node, **details)
 
     async def stop(self, node, how=signal.SIGKILL):
         self.watch()
@@ -231,7 +238,7 @@ class Cell:
         process.send_signal(how)
         while process.poll() is None and now() - began < 40_000:
             await asyncio.sleep(0.005)
-        note("exit", began, until=now(), node=node, code=process.returncode, asked=how.name)
+        self.note_exit(node, process, began, how.name)
         process.kill()
         process.wait()
 

@@ -1,7 +1,6 @@
 """A scenario in which the faults that have scripts of their own come on top of the random waves."""
 
 import asyncio
-import re
 import resource
 from asyncio import sleep
 from contextlib import suppress
@@ -9,16 +8,16 @@ from contextlib import suppress
 from descriptors import LIMIT, NONE_LEFT
 from disks import Rule, set_rules
 from nemesis import LOSSES, both_ways
-from record import calls, note, now, say
+from record import note, now, say
 
 PARTS = "", "data/wal", "data/segments", "archive"
-REFUSAL = re.compile(r"error: cannot (start the host|use the data directory).*Input/output error")
 
 
 async def afflict(nemesis, host, seconds):
     cell, chance, began = nemesis.cell, nemesis.random, now()
     kind = chance.choice(["descriptors", "loss", "read", "read", "sync", "hang"])
     say(f"  {kind} {host} for {seconds:.1f} s")
+    details = {}
     if kind == "descriptors":
         pid = cell.processes[host].pid
         for soft, pause in ((NONE_LEFT, seconds), (LIMIT, 0)):
@@ -32,10 +31,12 @@ async def afflict(nemesis, host, seconds):
         cell.delay(paths, cell.SERVERS_ONE_WAY_MS)
     else:
         call, how = ("all", "hang") if kind == "hang" else (kind, "fail")
-        set_rules(cell, host, [Rule(call, chance.choice(PARTS), how, per_mille=chance.choice([100, 1000]))])
+        rule = Rule(call, chance.choice(PARTS), how, per_mille=chance.choice([100, 1000]))
+        details = {"rule": rule._asdict()}
+        set_rules(cell, host, [rule])
         await sleep(seconds)
         cell.disk_rules(host).unlink()
-    note("fault", began, until=now(), what=kind, nodes=[host])
+    note("fault", began, until=now(), what=kind, nodes=[host], **details)
 
 
 async def mixed(nemesis):
@@ -52,6 +53,3 @@ async def mixed(nemesis):
             await asyncio.gather(*faults)
         if not await nemesis.recovery():
             break
-    for line in calls:  # The runbook says that a host refuses to start on a disk that gives errors.
-        if line["e"] == "exit" and line["code"] == 2 and REFUSAL.match(line.get("words", "")):
-            line["e"] = "refusal"
