@@ -8,8 +8,9 @@ use ironfield_server_membership::gossip::{Gossip, GossipReply, LocalNode};
 use ironfield_server_membership::{Load, Membership, Status};
 use ironfield_server_net::Faults;
 use ironfield_server_storage::Blob;
+use std::iter::repeat_n;
 use std::path::Path;
-use std::sync::mpsc;
+use std::sync::{Arc, Barrier, mpsc};
 use std::time::{Duration, Instant};
 
 struct Running {
@@ -175,4 +176,58 @@ fn waiting_listings_are_answered_while_their_callers_thread_does_not_run() {
     if let Some(last) = calls.last_mut() {
         until(|| last.as_mut().poll(cx).is_ready().then_some(()));
     }
+}
+
+/// Runs when the replica thread is done with the call that holds it.
+struct OnDone<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for OnDone<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+/// Makes the calls while the replica thread stands still, and hangs up on those that are not waited
+/// for. Returns their indices, in the order in which the host was done with them.
+fn order_of_service(calls: impl Iterator<Item = (Call, bool)>) -> Vec<usize> {
+    let root = tempfile::tempdir().unwrap();
+    let host = start(root.path(), 1, &[]);
+    let cx = &mut std::task::Context::from_waker(std::task::Waker::noop());
+    let (gate, (done, order)) = (Arc::new(Barrier::new(2)), mpsc::channel());
+    let its_gate = gate.clone();
+    let stand_still = OnDone(move || (0..2).for_each(|_| _ = its_gate.wait()));
+    _ = std::pin::pin!(host.handle.call_holding(Call::Place, stand_still)).poll(cx);
+    gate.wait();
+    let mut waiting = Vec::new();
+    for (index, (call, is_waited_for)) in calls.enumerate() {
+        let done = done.clone();
+        let note = OnDone(move || done.send(index).unwrap());
+        let mut answer = Box::pin(host.handle.call_holding(call, note));
+        assert!(answer.as_mut().poll(cx).is_pending());
+        waiting.extend(is_waited_for.then_some(answer));
+    }
+    drop(done);
+    gate.wait();
+    order.iter().collect()
+}
+
+fn listing() -> Call {
+    Call::List { after: None, search: String::new(), phase: None, limit: 1000 }
+}
+
+/// The thread takes 64 messages and does one listing in each iteration.
+#[test]
+fn listings_whose_callers_have_gone_take_none_of_the_hosts_iterations() {
+    let gone = repeat_n((listing(), false), 400);
+    let calls = gone.chain([(listing(), true)]).chain(repeat_n((Call::Place, true), 128));
+    let order = order_of_service(calls);
+    assert_eq!(order[..400], Vec::from_iter(0..400), "one was kept for later");
+    assert_ne!(order.last(), Some(&400), "the listing that is waited for came last");
+}
+
+#[test]
+fn a_call_overtakes_the_listings_that_wait_at_the_host() {
+    let order = order_of_service(repeat_n((listing(), true), 400).chain([(Call::Place, true)]));
+    let ahead = order.iter().position(|&it| it == 400).unwrap();
+    assert!(ahead <= 400 / 64 + 1, "it waited for {ahead} listings");
 }
