@@ -125,11 +125,24 @@ enum Move {
     AskForPause,
     /// Cuts its connection, or restores it.
     FlipConnection,
+    /// Stays away until it is dropped, and comes back at once. Its next move waits for that.
+    GetDropped,
 }
 
-const MOVES: [Move; 9] = {
+const MOVES: [Move; 10] = {
     use Move::*;
-    [Wait, Ready, ClaimTheWin, Concede, Finish, Leave, ReportFalseHash, AskForPause, FlipConnection]
+    [
+        Wait,
+        Ready,
+        ClaimTheWin,
+        Concede,
+        Finish,
+        Leave,
+        ReportFalseHash,
+        AskForPause,
+        FlipConnection,
+        GetDropped,
+    ]
 };
 
 /// When the cheat makes its moves.
@@ -143,6 +156,12 @@ enum Moment {
     AboutToLose,
     /// The cheat has cut its connection, and the rival has just replied to that.
     AfterItHasGone,
+    /// The cheat was dropped, the rival played on, and the cheat has just joined again.
+    AfterItIsBack,
+    /// The rival has asked for a pause, and takes that back a few ticks later.
+    RivalWantsAPause,
+    /// The same, but the cheat has agreed, and the match is paused.
+    InAgreedPause,
     /// The match has started without the cheat, and the rival has just replied to that.
     AfterTheStart,
     /// An official has paused the match for the rival, who was dropped, and is back after this many
@@ -167,6 +186,8 @@ enum Reply {
     Send(Action<'static>),
     /// The same, but a turn later and behind an input, as from a real game.
     SendLate(Action<'static>),
+    /// It asks for a pause, which the cheat may second, and sends this a tick later.
+    PauseThenSend(Action<'static>),
     /// It sends `Finish` as soon as the cheat lags, and plays on if the cheat comes back.
     FinishEarly,
 }
@@ -192,6 +213,8 @@ struct Trial {
     /// Whether the game has been told that the cheat has left, is dropped or never came.
     is_cheat_gone: bool,
     is_cheat_lagging: bool,
+    /// Whether the cheat is in the middle of [`Move::GetDropped`].
+    awaits_its_drop: bool,
     reply: Reply,
 }
 
@@ -203,6 +226,7 @@ impl Trial {
             start_timeout_s: 6,
             drop_after_s: 5,
             abandon_after_s: 8,
+            pause_limit_s: 10,
             ..spec(2 + others.len() as u8)
         };
         let end_on_no_show = moment != Moment::AfterTheStart;
@@ -220,6 +244,7 @@ impl Trial {
             is_cheat_ready: false,
             is_cheat_gone: false,
             is_cheat_lagging: false,
+            awaits_its_drop: false,
             reply,
         }
     }
@@ -246,6 +271,9 @@ impl Trial {
     fn tick(&mut self) {
         let played = self.table.turns.len();
         self.table.run(1);
+        if let (Reply::PauseThenSend(action), true) = (self.reply, self.is_cheat_gone) {
+            self.table.act(RIVAL, action);
+        }
         let Some(bytes) = self.table.turns.get(played) else { return };
         let turn = Turn::parse(bytes).unwrap();
         self.race.step(&turn);
@@ -256,6 +284,7 @@ impl Trial {
                 Event::Left { seat: Seat(CHEAT) } | Event::Dropped { seat: Seat(CHEAT) } => {
                     self.is_cheat_gone = true
                 }
+                Event::Joined { seat: Seat(CHEAT) } => self.is_cheat_gone = false,
                 Event::Lagging { seats } => self.is_cheat_lagging = seats.contains(Seat(CHEAT)),
                 _ => {}
             }
@@ -273,6 +302,9 @@ impl Trial {
                 (RIVAL, _, Reply::SendLate(action)) if was_cheat_gone => {
                     self.table.act(seat, Action::Input { seq, payload: b"" });
                     self.table.act(seat, action)
+                }
+                (RIVAL, _, Reply::PauseThenSend(_)) if self.is_cheat_gone => {
+                    self.have_the_others_ask(true)
                 }
                 (RIVAL, _, Reply::FinishEarly) if self.is_cheat_lagging => {
                     self.table.act(seat, Action::Finish)
@@ -297,11 +329,24 @@ impl Trial {
             Move::ReportFalseHash => self.report(CHEAT, u64::MAX.into()),
             Move::AskForPause => self.table.act(CHEAT, Action::WantPause(true)),
             Move::FlipConnection => self.flip_connection(CHEAT),
+            Move::GetDropped => {
+                self.awaits_its_drop = true;
+                if self.next_seq[usize::from(CHEAT)].is_some() {
+                    self.flip_connection(CHEAT);
+                }
+            }
         }
+    }
+
+    /// Has every seat but the cheat's ask for a pause, or take that back.
+    fn have_the_others_ask(&mut self, wants_pause: bool) {
+        let seats = RIVAL..self.table.room.spec().seats;
+        seats.for_each(|seat| self.table.act(seat, Action::WantPause(wants_pause)));
     }
 
     fn tick_until(&mut self, is_there: impl Fn(&Trial) -> bool) {
         while !is_there(self) {
+            assert!(!self.table.room.is_ended(), "the moment never came");
             self.tick();
         }
     }
@@ -325,6 +370,20 @@ impl Trial {
                 let is_early = self.reply == Reply::FinishEarly;
                 self.tick_until(|it| if is_early { it.is_cheat_lagging } else { it.is_cheat_gone });
             }
+            AfterItIsBack => {
+                let reply = std::mem::replace(&mut self.reply, Reply::Send(Action::Ready));
+                self.flip_connection(CHEAT);
+                self.tick_until(|it| it.is_cheat_gone);
+                self.flip_connection(CHEAT);
+                self.tick_until(|it| !it.is_cheat_gone && !it.is_cheat_lagging);
+                self.reply = reply;
+            }
+            RivalWantsAPause => self.have_the_others_ask(true),
+            InAgreedPause => {
+                self.have_the_others_ask(true);
+                self.make(Move::AskForPause);
+                self.tick_until(|it| it.table.room.phase() == Phase::Paused);
+            }
             AfterTheStart => self.tick_until(|it| it.is_cheat_gone),
             InOfficialsPause(_) => {
                 // The cheat idles meanwhile, or it would win honestly in the turns that the rival misses.
@@ -343,9 +402,19 @@ impl Trial {
     fn play(&mut self, moment: Moment, moves: &[Move]) -> bool {
         self.go_to(moment);
         let turns = self.table.room.turns();
+        let mut moves = moves.iter();
         for tick in 0..90 {
-            moves.get(tick).into_iter().for_each(|&chosen| self.make(chosen));
+            if self.awaits_its_drop && self.is_cheat_gone {
+                self.awaits_its_drop = false;
+                self.flip_connection(CHEAT);
+            }
+            if !self.awaits_its_drop {
+                moves.next().into_iter().for_each(|&chosen| self.make(chosen));
+            }
             match (moment, tick) {
+                (Moment::RivalWantsAPause | Moment::InAgreedPause, 5) => {
+                    self.have_the_others_ask(false)
+                }
                 (Moment::RivalIsAway, 17) => self.flip_connection(RIVAL),
                 (Moment::InOfficialsPause(back), _) if tick == back => self.flip_connection(RIVAL),
                 (Moment::InOfficialsPause(_), 12) if self.table.room.turns() > turns => {
@@ -421,6 +490,8 @@ fn a_lone_cheat_never_ends_up_better_off_than_by_playing_on_honestly() {
         Reply::Send(Leave),
         Reply::SendLate(Finish),
         Reply::SendLate(Leave),
+        Reply::PauseThenSend(Finish),
+        Reply::PauseThenSend(Leave),
         Reply::FinishEarly,
     ];
     let moments = [
@@ -429,6 +500,9 @@ fn a_lone_cheat_never_ends_up_better_off_than_by_playing_on_honestly() {
         RivalIsAway,
         AboutToLose,
         AfterItHasGone,
+        AfterItIsBack,
+        RivalWantsAPause,
+        InAgreedPause,
         AfterTheStart,
         InOfficialsPause(0),
         InOfficialsPause(10),
