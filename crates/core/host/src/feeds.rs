@@ -43,6 +43,10 @@ impl Feeds {
         self.edges.keys().copied()
     }
 
+    pub fn edges_of(&self, node: NodeId) -> Vec<EdgeId> {
+        self.edges().filter(|edge| self.edges[edge] == node).collect()
+    }
+
     pub fn is_open(&self, edge: EdgeId) -> bool {
         self.edges.contains_key(&edge)
     }

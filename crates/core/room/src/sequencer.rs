@@ -171,6 +171,11 @@ impl Sequencer {
         }
     }
 
+    /// Notes that the edge which holds the seat has failed or fallen silent, or `is_heard` again.
+    pub fn note_edge(&mut self, now: Time, seat: Seat, is_heard: bool) {
+        self.lifecycle.note_edge(now, seat, is_heard);
+    }
+
     /// Takes a copy of an input or a report that came through the player's standby, and not from the
     /// connection that holds the seat. An input counts only if it directly follows the seat's last
     /// one, so it can neither skip an input nor take a number that a newly started client was told

@@ -92,8 +92,9 @@ impl FailureDetector {
         }
     }
 
-    pub fn on_edge_heartbeat(&mut self, node: NodeId, now: Time) {
-        self.edges.insert(node, now);
+    /// Returns whether the node's edges have been silent until now.
+    pub fn on_edge_heartbeat(&mut self, node: NodeId, now: Time) -> bool {
+        self.edges.insert(node, now).is_none()
     }
 
     fn edge_timeout(&self) -> Duration {

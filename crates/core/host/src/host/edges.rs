@@ -31,12 +31,23 @@ impl Host {
 
     /// Closes all the feeds of an edge whose connection has ended.
     pub(super) fn on_edge_closed(&mut self, edge: EdgeId) {
+        self.tell_rooms_of_edges(&[edge], false);
         for feed in self.cx.feeds.remove_edge(edge) {
             self.on_feed(edge, feed, ToHost::Close { feed });
         }
         self.cx.out.edge_formats.remove(&edge);
         self.cx.formats.on_edge_closed(edge);
         self.cx.reach.on_edge_closed(edge);
+    }
+
+    /// Tells each room that has a player at one of these edges whether that edge `is_heard`.
+    pub(super) fn tell_rooms_of_edges(&mut self, edges: &[EdgeId], is_heard: bool) {
+        let feeds = self.cx.feeds.rooms.iter().filter(|(feed, _)| edges.contains(&feed.edge));
+        for (feed, (group, slot)) in Vec::from_iter(feeds.map(|(&feed, &room)| (feed, room))) {
+            if let Some(mut leading) = self.replicas.leading(group, &mut self.cx) {
+                leading.note_edge(feed, slot, is_heard);
+            }
+        }
     }
 
     /// Handles one frame from an edge. A malformed frame closes the connection.
@@ -50,8 +61,11 @@ impl Host {
             Ok(ToHost::Late) => cx.out.edge(edge, &cx.reach.on_late(edge, cx.now)),
             Ok(ToHost::Heartbeat) => {
                 if let Some(node) = cx.feeds.node_of(edge) {
-                    cx.failure_detector.on_edge_heartbeat(node, cx.now);
                     cx.reach.on_players(edge);
+                    if cx.failure_detector.on_edge_heartbeat(node, cx.now) {
+                        let edges = cx.feeds.edges_of(node);
+                        self.tell_rooms_of_edges(&edges, true);
+                    }
                 }
             }
             Ok(ToHost::Open { feed, match_id: room, from, urgency })

@@ -165,6 +165,14 @@ impl Leading<'_> {
         self.perform_room_effects(slot);
     }
 
+    /// Tells a room whether the edge of the seats that are held through this feed `is_heard`.
+    pub fn note_edge(&mut self, feed: Feed, slot: Slot, is_heard: bool) {
+        if let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot) {
+            let held = SeatSet(u8::MAX).iter().filter(|&it| subscribers.holder(it) == Some(feed));
+            held.for_each(|seat| sequencer.note_edge(self.cx.now, seat, is_heard));
+        }
+    }
+
     fn attach(&mut self, slot: Slot, seat: Seat, holder: Holder, epoch: Option<Epoch>) {
         self.leader.serial += 1;
         let is_new = epoch.is_none();

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 const STEP: Duration = Duration::from_millis(1);
-const EDGE: EdgeId = EdgeId(1);
+pub const EDGE: EdgeId = EdgeId(1);
 
 /// The size at which these hosts end a match. It is over twenty minutes of empty turns.
 pub const MATCH_BYTES_MAX: usize = 150_000;
@@ -348,9 +348,13 @@ impl Cell {
     }
 
     pub fn tell(&mut self, host: NodeId, message: &ToHost) {
+        self.tell_from(EDGE, host, message);
+    }
+
+    pub fn tell_from(&mut self, from: EdgeId, host: NodeId, message: &ToHost) {
         let mut body = Vec::new();
         Format::NEWEST.scope(|| frame::put_value(&mut body, message));
-        self.give(host, Input::Edge { from: EDGE, frame: &body });
+        self.give(host, Input::Edge { from, frame: &body });
     }
 
     pub fn ask_for_relay(&mut self, host: NodeId, room: MatchId, from: usize) {

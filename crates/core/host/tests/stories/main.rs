@@ -17,6 +17,7 @@ mod lost_segments;
 mod officials;
 mod placement;
 mod reach;
+mod rejoining;
 mod relays;
 mod returning;
 mod revival;

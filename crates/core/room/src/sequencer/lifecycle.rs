@@ -60,6 +60,11 @@ pub(super) struct Lifecycle {
     attached: SeatSet,
     goodbyes: Goodbyes,
     away_since: [Time; SEATS],
+    /// The seats whose edge has failed, and until when they may be looking for another.
+    cut_off: SeatSet,
+    cut_off_until: Time,
+    /// For each seat that is not in play, the turns of its absence in which one in play was cut off.
+    unanswerable_turns: [TurnNumber; SEATS],
     /// The end of the time in which a seat's absence may be due to a failover or a stall.
     settled_at: Time,
     /// The earliest time from which abandonment is counted.
@@ -89,6 +94,9 @@ impl Lifecycle {
             attached: SeatSet::EMPTY,
             goodbyes: Goodbyes::default(),
             away_since: [now; SEATS],
+            cut_off: SeatSet::EMPTY,
+            cut_off_until: now,
+            unanswerable_turns: [0; SEATS],
             settled_at: grace(RECONNECT_GRACE),
             abandoned_from: grace(RECOVERY_GRACE),
             since: now,
@@ -128,6 +136,7 @@ impl Lifecycle {
             self.attendance.ready.remove(seat);
         }
         self.attached.insert(seat);
+        self.cut_off.remove(seat);
         self.attendance_mut().seen.insert(seat);
         self.attendance_mut().connected.insert(seat);
     }
@@ -135,6 +144,24 @@ impl Lifecycle {
     pub fn detach(&mut self, now: Time, seat: Seat) {
         self.attached.remove(seat);
         self.away_since[seat.index()] = now;
+    }
+
+    pub fn note_edge(&mut self, now: Time, seat: Seat, is_heard: bool) {
+        if is_heard {
+            self.cut_off.remove(seat);
+        } else {
+            self.cut_off.insert(seat);
+            self.cut_off_until = now + RECONNECT_GRACE;
+        }
+    }
+
+    /// Keeps a turn out of the [`REJOIN_DELAY`] if a seat in play could not have answered in it.
+    fn discount_cut_off(&mut self, now: Time, state: &MatchState) {
+        if self.cut_off.is_empty() || now > self.cut_off_until {
+            self.cut_off = SeatSet::EMPTY;
+        } else if state.phase == Phase::Playing && !(self.cut_off & state.playing).is_empty() {
+            self.unanswerable_turns.iter_mut().for_each(|turns| *turns = turns.saturating_add(1));
+        }
     }
 
     pub fn leave(&mut self, seat: Seat) {
@@ -214,6 +241,7 @@ impl Lifecycle {
         record: &mut RecordBuilder,
     ) -> bool {
         self.discount_stall(now, spec);
+        self.discount_cut_off(now, &record.state);
         if record.state.phase == Phase::Playing && now < self.next_review {
             return true;
         }
@@ -444,15 +472,22 @@ impl Lifecycle {
         let joining = coming - playing - left;
         self.is_anyone_shut_out = !may_join && !joining.is_empty();
         for seat in joining.iter() {
-            // A failover or a stall holds up the others' answer too.
-            let delay = if now < self.settled_at { RECONNECT_GRACE } else { REJOIN_DELAY };
+            // A failover, a stall or a failed edge holds up the others' answer too.
+            let delay = match now < self.settled_at {
+                true => RECONNECT_GRACE,
+                false => REJOIN_DELAY + spec.period() * self.unanswerable_turns[seat.index()],
+            };
+            let delay = delay.min(RECONNECT_GRACE);
             let has_waited = |at| spec.period() * (record.state.turns - at) > delay;
             match may_join && record.state.absent_at[seat.index()].is_none_or(has_waited) {
                 true => record.event(Event::Joined { seat }),
                 false => self.next_review = now,
             }
         }
-        (gone & playing).iter().for_each(|seat| record.event(Event::Dropped { seat }));
+        for seat in (gone & playing).iter() {
+            self.unanswerable_turns[seat.index()] = 0;
+            record.event(Event::Dropped { seat });
+        }
         leaving.iter().for_each(|seat| record.event(Event::Left { seat }));
     }
 

@@ -126,10 +126,35 @@ fn the_input_of_a_seat_that_has_just_been_dropped_is_answered_within_two_seconds
     assert_eq!(table.inputs().len(), 1);
 }
 
+#[test]
+fn a_dropped_seat_does_not_get_in_ahead_of_an_answer_that_meets_a_frozen_edge() {
+    let mut table = back_after_a_drop();
+    table.run(5);
+    table.sequencer.note_edge(table.now, Seat(0), false);
+    table.run(10);
+    table.join(0);
+    table.act(0, Action::Leave);
+    table.run(1);
+    assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }), "the quitter is back");
+}
+
+#[test]
+fn a_dropped_seat_waits_longer_only_by_the_silence_of_its_rivals_edge_and_never_over_3_s() {
+    for (silent_turns, waited) in [(0, 11), (2, 13), (100, 31)] {
+        let mut table = back_after_a_drop();
+        table.sequencer.note_edge(table.now, Seat(0), false);
+        table.run(silent_turns);
+        table.sequencer.note_edge(table.now, Seat(0), true);
+        table.run(50);
+        let dropped = table.when(|it| matches!(it, Event::Dropped { .. }))[0];
+        assert_eq!(table.when(|it| matches!(it, Event::Joined { .. })), [dropped + waited]);
+    }
+}
+
 /// A known bug: see `journal/bug-a-rivals-slow-answer-lets-a-quitter-back.md`.
 #[test]
 #[should_panic(expected = "the quitter is back")]
-fn a_dropped_seat_does_not_get_in_ahead_of_an_answer_that_meets_a_frozen_edge() {
+fn a_dropped_seat_does_not_get_in_ahead_of_an_answer_that_its_rivals_own_network_holds_up() {
     let mut table = back_after_a_drop();
     table.run(15);
     table.join(0);
