@@ -28,7 +28,7 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::upstream::{StoredSnapshot, Withdrawal};
+use ironfield_protocol::upstream::{Epoch, StoredSnapshot, Withdrawal};
 use ironfield_protocol::{
     InputSeq, MatchSpec, Outcome, PackedDigest, Seat, SeatSet, Time, TurnNumber,
 };
@@ -145,6 +145,18 @@ impl Sequencer {
         first_seq
     }
 
+    /// The highest epoch that has held the seat, under any leader, before the match ended.
+    pub fn epoch(&self, seat: Seat) -> Option<Epoch> {
+        self.record.state.epochs.get(&seat).copied()
+    }
+
+    /// Saves the epoch of the connection that has just been attached, along with its first number.
+    pub fn save_epoch(&mut self, seat: Seat, epoch: Epoch) {
+        if self.epoch(seat) < Some(epoch) && self.record.state.phase != Phase::Ended {
+            self.record.note(Note::Seated(seat, epoch));
+        }
+    }
+
     /// Appends to `out` a record of the notes that would otherwise wait for the next tick, or
     /// returns `false` if there are none.
     pub fn write_notes(&mut self, out: &mut Vec<u8>) -> bool {
@@ -157,6 +169,11 @@ impl Sequencer {
             self.lifecycle.detach(now, seat);
             self.uploads.detach(seat);
         }
+    }
+
+    /// Notes that the edge which holds the seat has failed or fallen silent, or `is_heard` again.
+    pub fn note_edge(&mut self, now: Time, seat: Seat, is_heard: bool) {
+        self.lifecycle.note_edge(now, seat, is_heard);
     }
 
     /// Takes a copy of an input or a report that came through the player's standby, and not from the
@@ -282,7 +299,7 @@ impl Sequencer {
         if matches!(self.record.state.phase, Phase::Loading | Phase::Ended) {
             return false;
         }
-        if self.detector.scans.holds_turns_back(now) {
+        if self.detector.scans.holds_turns_back(now, self.record.state.turns) {
             cov_mark::hit!(turns_wait_for_old_reports_to_be_repaired);
             return false;
         }
