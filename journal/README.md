@@ -160,19 +160,15 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
-| [A divergence is flagged late while its leader is out of descriptors](bug-a-scan-that-waits-makes-a-flag-late.md) | open |  |
-| [A host is taken to have the last copies from its own loss](bug-a-host-was-blamed-for-its-own-loss.md) | open |  |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
-| [A quitter gets back in if its rival's edge fails just after the drop](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
-| [A replica goes on without a saved entry, after two backups beside a witness that has just returned](bug-two-backups-beside-a-returning-witness.md) | open | seed 970022095 |
+| [A quitter gets back in if its rival's own network holds her answer up](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
-| [After thousands of restarts, the feed refuses its own cursor](bug-the-feed-refuses-a-long-cursor.md) | open | a tester |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
-| [The feed said "caught up" beside one host on an old disk and one that was down](bug-the-feed-ended-beside-an-old-disk.md) | partly fixed | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
+| [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
 | [A `spec` that was given as a list lost its seed](bug-a-spec-given-as-a-list-lost-its-seed.md) | fixed | a tester |
 | [A broken archive folder kept its host from starting](bug-a-broken-folder-kept-a-host-from-starting.md) | fixed | S13 |
@@ -186,15 +182,22 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
 | [A copied log could take a replica into a later era with no survey](bug-a-copied-log-led-into-a-later-era.md) | fixed |  |
 | [A copy of the bucket passed for the archive](bug-a-copied-bucket-passed-for-the-archive.md) | fixed |  |
+| [A create that a host's death interrupted got 503s for as long as that host was down](bug-an-interrupted-create-waited-for-the-archive.md) | fixed | a tester |
 | [A crowd with no standbys multiplied its own handshakes](bug-cold-crowd-multiplies-its-handshakes.md) | fixed | B2 |
 | [A damaged segment of an abandoned era was never deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md) | fixed | seed 77100224 |
 | [A dead host was never replaced if the first spare turned out to be slow](bug-slow-spare-was-never-exchanged.md) | fixed | K3, T4 |
+| [A deleted lock file let a second process into a data directory](bug-a-deleted-lock-file-let-two-processes-in.md) | fixed | a tester |
+| [A displaced connection could give up its seat at the next leader](bug-a-displaced-connection-came-back-at-the-next-leader.md) | fixed | a tester |
+| [A divergence was flagged late while its leader was out of descriptors](bug-a-scan-that-waits-makes-a-flag-late.md) | fixed |  |
 | [A download that its caller had abandoned was still read to its end](bug-abandoned-downloads-were-still-checked.md) | fixed | X7 |
 | [A dropped seat was `Joined` before its game had loaded](bug-a-dropped-seat-joined-before-it-had-loaded.md) | fixed | a tester |
+| [A failed write to a client lost the client's last words](bug-a-failed-write-lost-a-clients-last-words.md) | fixed | a tester |
 | [A failover let a dropped seat in ahead of its rival's answer](bug-a-failover-let-a-quitter-back-early.md) | fixed | a tester |
 | [A failover took over 2 s if several edges had died earlier](bug-many-dead-edges-make-a-failover-late.md) | fixed | the simulator |
 | [A few colluding matches took all of a host's room for uploads](bug-colluders-took-all-room-for-uploads.md) | fixed | M8 |
 | [A flood of headers from the read-only key slowed another key's upload](bug-a-flood-of-headers-slowed-an-upload.md) | fixed | G3 |
+| [A folder that came back after its accepted loss was not missed if it went again at once](bug-a-folder-that-returned-was-not-missed.md) | fixed | a tester |
+| [A gateway could take a dead host's id](bug-a-gateway-took-a-dead-hosts-id.md) | fixed | a tester |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
 | [A group went back to a host that an edge could not hear](bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md) | fixed | N5 |
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |
@@ -203,6 +206,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A host that remembered an abandoned era unseated every later leader](bug-an-abandoned-era-unseated-every-leader.md) | fixed | bug-a-returning-host-reuses-an-era.md |
 | [A host that returned after its loss was accepted could commit a second log in one era](bug-a-returning-host-reuses-an-era.md) | fixed | two seeds |
 | [A host that was moved to another address was never dialed again](bug-a-moved-host-was-never-dialed.md) | fixed | N7 |
+| [A host was taken to have the last copies from its own loss](bug-a-host-was-blamed-for-its-own-loss.md) | fixed |  |
 | [A host whose data disk hung could not be stopped](bug-a-hung-disk-kept-a-host-from-exiting.md) | fixed | S3 |
 | [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
 | [A joiner who needed a lost segment was never told why it got no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | fixed |  |
@@ -224,6 +228,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A lost segment was awaited for ever from a host that had left its group](bug-lost-segment-was-awaited-from-a-former-holder.md) | fixed |  |
 | [A lost segment was reported after its last match had been released](bug-a-lost-segment-was-sought-after-its-match.md) | fixed | seed 90026355 of `--damage` |
 | [A match that went on from a replay inherited its divergences](bug-a-resumed-match-inherited-its-flags.md) | fixed | a tester |
+| [A match was given up just as its replay had finished loading](bug-a-match-was-given-up-as-its-replay-finished-loading.md) | fixed | a tester |
 | [A name that DNS did not answer for stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
 | [A new host was taken to have the last copies from a loss before it joined](bug-a-new-host-was-blamed-for-an-earlier-loss.md) | fixed | a tester |
 | [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
@@ -234,6 +239,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
 | [A promotion that was not known to be committed hid a lost majority](bug-a-pending-promotion-hid-a-lost-majority.md) | fixed | seed 90078758 of `--mix plain,losses,forget` |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
+| [A quitter got back in if its rival's edge failed just after the drop](bug-a-failed-edge-let-a-quitter-back.md) | fixed | a tester |
 | [A read error at the end of the log was taken for a torn write](bug-unreadable-end-was-taken-for-a-torn-write.md) | fixed | S2 |
 | [A reader that had fallen behind got no page from a slow bucket](bug-a-slow-bucket-gave-no-page-of-the-feed.md) | fixed | a tester |
 | [A refusal closed its connection without saying so](bug-a-refusal-closed-its-connection-unannounced.md) | fixed |  |
@@ -244,6 +250,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A request beyond its key's share was cut off after 20 s, and a stalled download never was](bug-two-limits-on-connections-were-not-as-documented.md) | fixed | a tester |
 | [A request to resume was lost in a failover](bug-a-request-to-resume-was-lost-in-a-failover.md) | fixed | a tester |
 | [A retired API key kept its connections, and strangers could then shut the API](bug-a-retired-key-kept-its-connections.md) | fixed | G4 |
+| [A retried create missed its match once the group was disbanded](bug-a-retry-missed-its-match-in-a-disbanded-group.md) | fixed |  |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
 | [A run on empty volumes left a group stopped after the true ones were back](bug-run-on-empty-volumes-leaves-a-needless-stop.md) | fixed | F11 |
 | [A scrub that hung passed `health` for ever](bug-a-hung-scrub-passed-health.md) | fixed | S9 |
@@ -256,6 +263,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A very late retry could create an archived match again](bug-a-late-retry-created-a-match-again.md) | fixed | a tester |
 | [A visible page never freed a match that it had closed](bug-page-keeps-closed-matches.md) | fixed | C8 |
 | [A withdrawn `accept-loss` was acted on again](bug-withdrawn-loss-was-acted-on.md) | fixed | R2 |
+| [A witness ignored the late frames that showed a backup to be old](bug-two-backups-beside-a-returning-witness.md) | fixed | seed 970022095 |
 | [A write-ahead log that was deleted under a running host was never noticed](bug-a-vanished-log-was-never-noticed.md) | fixed | a tester |
 | [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
 | [After a failover, an outcome overtook its seat's inputs](bug-an-outcome-overtook-inputs-after-a-failover.md) | fixed | a tester |
@@ -265,6 +273,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [After hosts had been replaced, one crash stranded every client of a live match](bug-replaced-hosts-stranded-clients.md) | fixed | C3 |
 | [After one host died, the archive's repair filled the other disks and stopped live matches](bug-repair-filled-the-disks.md) | fixed | S4 |
 | [After the cell's time had been behind, the feed waited a day for batches that had expired](bug-the-feed-waited-for-what-had-expired.md) | fixed |  |
+| [After thousands of restarts, the feed refused its own cursor](bug-the-feed-refuses-a-long-cursor.md) | fixed | a tester |
 | [An API that had fallen behind a crowd never recovered](bug-api-stayed-behind-a-crowd.md) | fixed | L2 |
 | [An archived file that could not be opened counted as a good copy for ever](bug-an-unopenable-file-counted-as-a-copy.md) | fixed | S6 |
 | [An archived file with another match's contents was served as this match's](bug-another-matchs-file-was-served.md) | fixed | S12 |
@@ -315,6 +324,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [One key, used at many nodes, filled a host's queue of calls](bug-one-key-filled-a-host-through-many-nodes.md) | fixed | U9 |
 | [One large snapshot kept all other matches' joiners out of an edge thread](bug-one-snapshot-kept-other-joiners-out.md) | fixed | M5, X6 |
 | [One machine's fault left a damaged batch of the feed that nothing could repair](bug-a-lone-torn-batch-held-up-the-feed.md) | fixed | N1 |
+| [One of two sides gave way to an order that did not cover its turns](bug-a-side-gave-way-to-an-order-that-did-not-cover-it.md) | fixed | a tester |
+| [One of two sides played on while an operator was asked to choose](bug-one-side-played-on-while-the-operator-chose.md) | fixed | a tester |
 | [One old disk beside one damaged record lost a committed entry](bug-damaged-record-beside-a-backup-lost-a-turn.md) | fixed | T3 |
 | [One pass got a new allowance with each `Hello`, and threw other matches' players out](bug-each-hello-brought-a-new-allowance.md) | fixed | M2 |
 | [One player's `Finish` broke an official's pause](bug-a-finish-broke-an-officials-pause.md) | fixed | M3 |
@@ -335,7 +346,9 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The TypeScript SDK took an outcome that it could never send](bug-typescript-took-an-outcome-too-late.md) | fixed | C10 |
 | [The TypeScript SDK uploaded blocks that the reference LZ4 library refuses](bug-typescript-uploaded-invalid-lz4.md) | fixed | C9 |
 | [The archive could not tell a wiped host from a new one](bug-a-wiped-host-passes-for-a-new-one.md) | fixed | S10, S18 |
+| [The check of the promises misjudged exits on a failing disk](bug-the-check-misjudged-exits-on-a-failing-disk.md) | fixed |  |
 | [The earlier of two orders prevailed if the later side needed no new era](bug-an-order-that-began-no-era-gave-way.md) | fixed | a tester |
+| [The feed said "caught up" beside one host on an old disk and one that was down](bug-the-feed-ended-beside-an-old-disk.md) | fixed | a tester |
 | [The feed said that it had caught up while the holders of its newest results were down](bug-the-feed-said-caught-up-too-soon.md) | fixed | S18 |
 | [The league's tests failed when the machine stalled](bug-league-tests-failed-on-a-busy-machine.md) | fixed | T6 |
 | [The loss of a batch that the bucket still listed could not be accepted](bug-a-listed-batch-could-not-be-given-up.md) | fixed | S8 |
