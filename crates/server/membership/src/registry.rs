@@ -18,12 +18,18 @@ use anyhow::{Context, Result, ensure};
 use ironfield_protocol::{CellId, NodeId};
 use published::Published;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const CELLS: &str = "/ironfield/cells/";
 
 const RETRY_MIN: Duration = Duration::from_millis(250);
-const RETRY_MAX: Duration = Duration::from_secs(8);
+const RETRY_MAX: Duration = Duration::from_secs(2);
+
+/// If a first read takes longer than this, etcd was down, and did not just start along with this node.
+const OUTAGE_MIN: Duration = Duration::from_secs(2);
+
+/// How long other cells may take to write themselves back: a request that times out, a pause, and a turn.
+const WRITE_BACK_TIME: Duration = Duration::from_secs(10);
 
 /// Hosts take turns to publish, in order of id, so that one write usually does for the whole cell.
 const PUBLISH_STAGGER: Duration = Duration::from_millis(400);
@@ -101,10 +107,10 @@ impl Registry {
     }
 
     async fn follow_for_ever(self, etcd: Etcd) {
-        let mut pause = RETRY_MIN;
+        let (mut pause, began) = (RETRY_MIN, Instant::now());
         metrics::gauge!("ironfield_registry_up").set(0);
         loop {
-            let Err(error) = self.follow_until_keys_change(&etcd, &mut pause).await else {
+            let Err(error) = self.follow_until_keys_change(&etcd, began, &mut pause).await else {
                 continue;
             };
             metrics::gauge!("ironfield_registry_up").set(0);
@@ -120,12 +126,28 @@ impl Registry {
         }
     }
 
-    async fn follow_until_keys_change(&self, etcd: &Etcd, pause: &mut Duration) -> Result<()> {
+    async fn follow_until_keys_change(
+        &self,
+        etcd: &Etcd,
+        began: Instant,
+        pause: &mut Duration,
+    ) -> Result<()> {
         let (membership, cell) = (&self.membership, self.membership.me().cell);
         let (mut published, mut local) = (Published::new((self.secrets)()), membership.subscribe());
         let (nodes, mut node_watch) = etcd.watch(&nodes_prefix(cell)).await?;
         let (cells, mut cell_watch) = etcd.watch(CELLS).await?;
         published.take_cells(membership, cells)?;
+        // After an outage or a change of keys, an etcd that lists no cell does not show that this is the first.
+        let is_first = || !membership.view().knows_cells();
+        if is_first() && (began.elapsed() > OUTAGE_MIN || published.ignored > 0) {
+            tracing::info!("etcd lists no cell; waiting for other cells to write themselves back");
+            let until = tokio::time::Instant::now() + WRITE_BACK_TIME;
+            while is_first()
+                && let Ok(changes) = tokio::time::timeout_at(until, cell_watch.next()).await
+            {
+                published.take_cells(membership, changes?)?;
+            }
+        }
         published.take_nodes(membership, nodes)?;
         // A node may not start under a number that is taken. One that is running only reports it,
         // since the record in etcd may be the mistake, and matches do not depend on etcd.

@@ -1,4 +1,6 @@
+use crate::forged_records::Intruder;
 use crate::lab::{Lab, tool, until};
+use crate::openapi::Answer;
 use crate::player::play;
 use ironfield_loadtest::cluster::ChildGuard;
 use ironfield_protocol::api::{Cluster, MatchPage, Passes, ProblemCode};
@@ -6,6 +8,7 @@ use ironfield_protocol::{CellId, MatchId, NodeId};
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 pub fn start_etcd(lab: &Lab, data: &str, [clients, peers]: [SocketAddr; 2]) -> ChildGuard {
     let line = format!(
@@ -294,4 +297,51 @@ fn a_refused_request_for_passes_leaves_another_cell_its_room() {
     });
     let own = lab.api(21).create("other", json!({ "cell": 2 })).status.id;
     lab.api(21).post(&format!("/v1/matches/{own}/passes"), json!({ "spectators": 500 })).bytes();
+}
+
+/// Cell 2 begins while etcd is down, or `after_its_return` with no data. Cell 1 is the slower to find it.
+fn retry_at_a_new_cell_beside_an_empty_etcd(after_its_return: bool) {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let etcd = start_etcd(&lab, "etcd", ports);
+    let (old, new) = ([11, 12, 13], [21, 22, 23]);
+    old.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    let first = lab.api(11).create("k", json!({})).status.id;
+    Intruder(ports[0]).await_record("cells/1", |_| true);
+    drop(etcd);
+    old.into_iter().for_each(|id| lab.signal(id, libc::SIGSTOP));
+    if !after_its_return {
+        new.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+        new.into_iter().for_each(|id| drop(until("it runs", || retry(&lab, id))));
+        // A shorter outage passes for an etcd that was started along with its first cell.
+        std::thread::sleep(Duration::from_secs(2));
+    }
+    let _etcd = start_etcd(&lab, "etcd-anew", ports);
+    if after_its_return {
+        until("etcd is back", || Intruder(ports[0]).call("range", b"cells/1", json!({})));
+        new.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    }
+    until("the new cell has read etcd", || {
+        assert!(retry(&lab, 21).is_none_or(|it| it.status == 503), "a second match was made");
+        let log = std::fs::read_to_string(lab.path("node-21.log")).unwrap();
+        (!after_its_return && log.contains("waiting for other cells")).then_some(())
+    });
+    old.into_iter().for_each(|id| lab.signal(id, libc::SIGCONT));
+    assert_eq!(lab.api(21).create("k", json!({})).status.id, first);
+}
+
+fn retry(lab: &Lab, node: u32) -> Option<Answer> {
+    lab.api(node).try_send("POST /v1/matches", Some("k"), b"{}".into())
+}
+
+#[test]
+fn a_new_cell_that_has_waited_for_etcd_lets_the_others_write_themselves_back() {
+    retry_at_a_new_cell_beside_an_empty_etcd(false);
+}
+
+/// A known bug: see `journal/bug-a-new-cell-passes-for-the-first.md`.
+#[test]
+#[should_panic(expected = "a second match was made")]
+fn a_cell_that_begins_beside_an_emptied_etcd_does_not_take_itself_for_the_first() {
+    retry_at_a_new_cell_beside_an_empty_etcd(true);
 }

@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 pub struct Intruder(pub SocketAddr);
 
 impl Intruder {
-    fn call(&self, verb: &str, key: &[u8], mut body: Value) -> Option<Value> {
+    pub fn call(&self, verb: &str, key: &[u8], mut body: Value) -> Option<Value> {
         body["key"] = BASE64.encode([b"/ironfield/", key].concat()).into();
         let builder = ironfield_server_api::Client::builder(None).tls_certs_only([]);
         let client = reqwest::blocking::ClientBuilder::from(builder).build().unwrap();
