@@ -121,6 +121,23 @@ pub fn crowding(cell: &Cell, voters: &[NodeId]) -> Option<NodeId> {
     })
 }
 
+/// Whether that voter is in the zone of another.
+pub fn shares_a_zone(cell: &Cell, voters: &[NodeId], host: NodeId) -> bool {
+    let zone = |host| cell.get(host).map(|peer| &peer.member.zone);
+    voters.iter().any(|&other| other != host && zone(other) == zone(host))
+}
+
+/// Whether two voters share a zone, though a settled host that is not `unfit` could add another. That
+/// is so once a zone is back whose replicas were replaced.
+pub fn lacks_a_zone(cell: &Cell, now: Time, voters: &[NodeId], unfit: &[NodeId]) -> bool {
+    voters.iter().any(|&host| shares_a_zone(cell, voters, host))
+        && with_room(cell, now).any(|(id, peer)| {
+            closeness(cell, voters, &peer.member) == Some((false, false))
+                && cell.is_settled(now, id)
+                && !unfit.contains(&id)
+        })
+}
+
 /// Whether `host` shares a machine, and a zone, with any of `beside`. `None` if it is too close to
 /// them to hold a replica of the same group.
 fn closeness(cell: &Cell, beside: &[NodeId], host: &Member) -> Option<(bool, bool)> {

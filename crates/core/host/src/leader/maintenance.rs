@@ -204,8 +204,15 @@ impl Leading<'_> {
         // A voter that would fail together with another is replaced like a lost one.
         let lost = members.voters.iter().copied().find(given_up);
         let lost = lost.or_else(|| placement::crowding(&cx.cell, &members.voters));
-        let lacks_a_voter = members.voters.len() < REPLICAS || lost.is_some();
         let maintenance = &mut self.leader.maintenance;
+        let lacks_a_voter = members.voters.len() < REPLICAS
+            || lost.is_some()
+            || placement::lacks_a_zone(
+                &cx.cell,
+                cx.now,
+                &members.voters,
+                &maintenance.slow_learners,
+            );
         if lacks_a_voter {
             maintenance.last_lacked_a_voter = cx.now;
         } else {
@@ -227,9 +234,12 @@ impl Leading<'_> {
         match members.learners.first().copied() {
             _ if members.voters.len() > REPLICAS => {
                 // If the lost voter is back, there is no longer an obvious one to remove, so one
-                // that lags is chosen.
+                // that lags is chosen, or else one that shares a zone.
                 let others = members.voters.iter().copied().filter(|&host| host != cx.me());
-                let laggard = others.max_by_key(|&host| !self.consensus.keeps_up(host, cx.now));
+                let laggard = others.max_by_key(|&host| {
+                    let shares_a_zone = placement::shares_a_zone(&cx.cell, &members.voters, host);
+                    (!self.consensus.keeps_up(host, cx.now), shares_a_zone)
+                });
                 if members.voters.iter().filter(|&&host| cx.cell.is_silent(cx.now, host)).count()
                     > 1
                 {

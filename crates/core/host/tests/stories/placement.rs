@@ -184,6 +184,29 @@ fn a_voter_that_shares_a_machine_with_another_is_replaced_once_there_is_a_third(
 }
 
 #[test]
+fn a_voter_that_shares_a_zone_with_another_is_replaced_once_a_host_in_a_third_is_back() {
+    let mut cell = Cell::new(4);
+    let (id, [home, twin, third]) = cell.play();
+    let zone = |id| if id == twin { home } else { id }.to_string();
+    let member = |id| Member { id, machine: id.to_string(), zone: zone(id) };
+    let hosts = [1, 2, 3, 4].map(NodeId);
+    let spare = hosts.into_iter().find(|it| ![home, twin, third].contains(it)).unwrap();
+    hosts.into_iter().for_each(|host| cell.give(host, Input::Roster(hosts.map(member).into())));
+    cell.cut_off.insert(spare);
+    let replicas_after = |cell: &mut Cell| {
+        cell.run_ms(30_000);
+        cell.overview(home).groups.into_iter().find(|it| it.id == id.group()).unwrap().replicas
+    };
+    assert_eq!(replicas_after(&mut cell), [home, twin, third]);
+    cell.cut_off.clear();
+    assert_eq!(replicas_after(&mut cell), [home, third, spare]);
+    let replaced = cell.stats(home).replicas_replaced;
+    assert_eq!(replicas_after(&mut cell), [home, third, spare]);
+    assert_eq!(cell.stats(home).replicas_replaced, replaced);
+    assert!(cell.longest_gap_since(1).as_millis() < 300);
+}
+
+#[test]
 fn rolling_restarts_under_a_stream_of_new_matches_add_no_group() {
     let mut cell = Cell::new(3);
     for _ in 0..12 {
