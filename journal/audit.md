@@ -1237,3 +1237,122 @@ These were not made by this review.
 Afterwards, the host that was [blamed for its own loss](bug-a-host-was-blamed-for-its-own-loss.md) and [the late flag](bug-a-scan-that-waits-makes-a-flag-late.md) became known issues.
 The status 2 after SIGTERM on a hung disk is deliberate, and is now in the runbook. Q2 and `mixed` are unchanged, so they still count it.
 `seven` with seed 901 held at 6211fe44, with a fix of the first that was then undone. The whole check has not been repeated since. Of 4,000 mixed seeds at 6211fe44, [one failed](bug-two-backups-beside-a-returning-witness.md).
+
+## The check of the promises, at 34e02f0f
+
+An independent review repeated [the check](../audit/promises/README.md), unchanged, with a new seed, six scenarios at a time and each once. Of 45, 43 held and **two broke**.
+No turn forked, none was lost that the script had not destroyed, and no answer was wrong. Other work ran beside it, and *Load* is as above.
+Stalls of the machine set aside 1,101 late turns and inputs in all.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 1001 | 41 to 49 | Held |  |
+| `cells` | 1001 | 8 to 75 | Held |  |
+| `crowd` | 1001 | 42 to 70 | **Broke** P7 | (a) |
+| `cut-edges` | 1001 | 46 to 58 | Held |  |
+| `descriptors` | 1001 | 56 to 90 | Held |  |
+| `edge` | 1001 | 36 to 51 | Held |  |
+| `far` | 1001 | 46 to 95 | Held |  |
+| `flaky-bucket` | 1001 | 37 to 56 | Held |  |
+| `full-disks` | 1001 | 49 to 95 | Held |  |
+| `given-up` | 1001 | 67 to 90 | Held |  |
+| `hung-disk` | 1001 | 44 to 70 | Held |  |
+| `lasting` | 1001 | 8 to 75 | Held |  |
+| `lone-copy` | 1001 | 52 to 67 | Held |  |
+| `lossy-host` | 1001 | 52 to 90 | Held |  |
+| `lossy` | 1001 | 56 to 90 | Held |  |
+| `mixed` | 1001 | 37 to 61 | Held |  |
+| `move-archive` | 1001 | 47 to 95 | Held |  |
+| `move-host` | 1001 | 49 to 62 | Held |  |
+| `names` | 1001 | 62 to 95 | Held |  |
+| `one` | 1001 | 8 to 75 | Held |  |
+| `orders` | 1001 | 36 to 49 | Held |  |
+| `private` | 1001 | 37 to 56 | Held |  |
+| `rack` | 1001 | 52 to 70 | Held |  |
+| `read-errors` | 1001 | 47 to 70 | Held |  |
+| `reboot` | 1001 | 36 to 57 | **Broke** P8 | A6 |
+| `removals` | 1001 | 47 to 70 | Held |  |
+| `reports` | 1001 | 36 to 70 | Held |  |
+| `retire` | 1001 | 46 to 87 | Held |  |
+| `return` | 1001 | 36 to 70 | Held |  |
+| `rotation` | 1001 | 46 to 70 | Held |  |
+| `settings` | 1001 | 37 to 73 | Held |  |
+| `seven` | 1001 | 8 to 75 | Held |  |
+| `sick` | 1001 | 8 to 75 | Held |  |
+| `slow-links` | 1001 | 46 to 61 | Held |  |
+| `snapshots` | 1001 | 36 to 70 | Held |  |
+| `stale` | 1001 | 41 to 59 | Held |  |
+| `stormy-moves` | 1001 | 46 to 95 | Held |  |
+| `three` | 1001 | 8 to 75 | Held |  |
+| `transfers` | 1001 | 37 to 87 | Held |  |
+| `twins` | 1001 | 80 to 95 | Held |  |
+| `two-old` | 1001 | 47 to 57 | Held |  |
+| `two-wiped` | 1001 | 51 to 59 | Held |  |
+| `unreadable-log` | 1001 | 62 to 67 | Held |  |
+| `upgrade` | 1001 | 57 to 90 | Held |  |
+| `wrong-disks` | 1001 | 80 to 95 | Held |  |
+
+The control of `reboot` held, with the same seed. So did `doctor`'s record, and the checker missed none of its alterations.
+Ten scenarios were then run with a second seed, and **two broke**.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `cells` | 1002 | 55 to 194 | Held |  |
+| `descriptors` | 1002 | 94 to 166 | **Broke** P17 | (c) |
+| `flaky-bucket` | 1002 | 99 to 184 | Held |  |
+| `lossy` | 1002 | 99 to 171 | Held |  |
+| `mixed` | 1002 | 55 to 194 | Held |  |
+| `settings` | 1002 | 55 to 194 | Held |  |
+| `seven` | 1002 | 55 to 194 | Held |  |
+| `stormy-moves` | 1002 | 114 to 193 | Held |  |
+| `three` | 1002 | 55 to 194 | Held |  |
+| `upgrade` | 1002 | 55 to 194 | **Broke** P10, P13, Q28 | (b) |
+
+The earlier review's frozen copy of the check ran too, five scenarios at a time. Of 17, **three broke**.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 1003 | 123 to 139 | Held |  |
+| `cells` | 1003 | 122 to 145 | Held |  |
+| `crowd` | 1003 | 97 to 145 | Held |  |
+| `edge` | 1003 | 122 to 139 | Held |  |
+| `lasting` | 1003 | 55 to 150 | Held |  |
+| `one` | 1003 | 55 to 150 | Held |  |
+| `orders` | 1003 | 122 to 142 | Held |  |
+| `reboot` | 1003 | 122 to 139 | **Broke** P8 | A6 |
+| `reports` | 1003 | 121 to 145 | Held |  |
+| `return` | 1003 | 66 to 145 | Held |  |
+| `seven` | 1003 | 55 to 150 | **Broke** Q12 | (d) |
+| `sick` | 1003 | 55 to 150 | Held |  |
+| `snapshots` | 1003 | 106 to 145 | Held |  |
+| `stale` | 1003 | 127 to 139 | Held |  |
+| `three` | 1003 | 55 to 150 | **Broke** Q12 | (d) |
+| `two-old` | 1003 | 131 to 134 | Held |  |
+| `two-wiped` | 1003 | 127 to 138 | Held |  |
+
+The causes were found from the records and by reading the code.
+
+- (a) **The check counted an input that its client had abandoned.** The recorder stalled, so a sloppy player moved to another edge with no fault in force. It had just sent one of the inputs
+  that it never sends again, and the room forgets what an old connection left waiting. The check of P7 excuses that only during a fault.
+- (b) **The recorder was stalled for 10.5 s of 12.2 s,** and all three breaches fall in that time. Its connections and calls timed out, while a match closed its 120 turns. Those three checks allow for no stall.
+- (c) This is [the late flag](bug-a-scan-that-waits-makes-a-flag-late.md). It came after 69 turns, when the shortage ended.
+- (d) A resume was overtaken by a retried pause that was still open, and got the 409 that the API documents. That version of the check allows no such answer.
+
+### Promises that no scenario records
+
+The review also tried these on real processes, with scripts of its own that are not kept. Each was tried once or a few times, with no load of its own.
+
+| What | Promises | Verdict |
+|---|---|---|
+| Scopes on every route, tickets, limits, listing, and a blocked log | Q21, Q38, Q44, Q58, Q59, Q83 | Held |
+| Timers, silence, standbys, receipts, withdrawals and orders | Q49 to Q51, Q76, Q77, Q79 to Q81, Q84, Q106 to Q109 | Held. A first try of Q81 was void, since its client did not reconnect |
+| One seat fills a match, through 11 kills of its leader | Q82 | Held |
+| A full cell that loses a host, a drain beside a full disk, and a clock that jumps | Q31, Q39, Q45, Q103 | Held |
+| Founding, a foreign directory, old archive folders, and turns that were given up | Q36, Q70, Q93, Q95, Q98 | Held |
+| Records in etcd that are moved, garbled or deleted, and no etcd | Q40, Q85, Q105 | Held |
+| A retried create with another body | Q4 | Held, but **a body that differs only in `ticket_ttl_s` gets a 201,** which is deliberate and was not documented |
+| One machine's clock is moved by 90 s or 40 days | Q87 | The node kept its cell's time, and **`health` passed.** It compares the nodes' corrected times, and not their machines' |
+| A bucket that accepts connections and says nothing | Q12, Q100 | **Broke** Q12 in all three runs, and the control held. A replay of an ended match still came from its replicas |
+
+Beside the silent bucket, the feed, the routes of an archived match and the 409 for a live match's replay took just over 30 s. An archived replay got its 503 after 60 s, since the bucket is asked twice.
+A match with an `abandon_after_s` of 2 was abandoned only after 32 s, since none is for 30 s after a change of leader. The table of endings did not say so.
