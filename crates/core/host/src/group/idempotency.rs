@@ -34,7 +34,8 @@ pub fn rank(key: Digest, cell: CellId) -> [u8; 32] {
 struct Claim {
     request: Digest,
     id: MatchId,
-    made_s: u32,
+    /// The group's age after its next step, since the key may have come at the very end of that.
+    made_by_s: Option<u32>,
 }
 
 /// A cell's idempotency keys. All times in it are the key group's age in seconds.
@@ -65,7 +66,7 @@ impl Keys {
         now_s: u32,
     ) -> Result<Reply, Refusal> {
         self.foreign_keys_until_s = expiry(now_s);
-        self.find(key, request).unwrap_or_else(|| self.insert(key, request, candidate, now_s))
+        self.find(key, request).unwrap_or_else(|| self.insert(key, request, candidate))
     }
 
     /// Ties a key to `candidate` in its home cell, once every other cell that might have the key
@@ -88,7 +89,7 @@ impl Keys {
         if !unsettled.is_empty() {
             return Ok(Reply::AskFirst(unsettled));
         }
-        self.insert(asking.key, asking.request, candidate, now_s)
+        self.insert(asking.key, asking.request, candidate)
     }
 
     /// Looks for a key on behalf of its home, which is another cell.
@@ -100,10 +101,9 @@ impl Keys {
         Ok(Reply::NoKey(if now_s < until_s { OtherKeys::MayHaveSome } else { OtherKeys::HasNone }))
     }
 
-    /// Forgets the keys that have had their hour. `elapsed_s` is the step by which the group's age
-    /// has just advanced.
-    pub fn expire(&mut self, now_s: u32, elapsed_s: u32) {
-        self.claims.retain(|_, claim| now_s - claim.made_s <= KEY_LIFE_S + elapsed_s);
+    /// Forgets the keys that have had their hour. Call it at each step of the group's age.
+    pub fn expire(&mut self, now_s: u32) {
+        self.claims.retain(|_, claim| now_s - *claim.made_by_s.get_or_insert(now_s) <= KEY_LIFE_S);
     }
 
     /// Takes note of the caller's list of cells. Returns the answer if the key is here, or if the
@@ -137,17 +137,11 @@ impl Keys {
         })
     }
 
-    fn insert(
-        &mut self,
-        key: Digest,
-        request: Digest,
-        id: MatchId,
-        made_s: u32,
-    ) -> Result<Reply, Refusal> {
+    fn insert(&mut self, key: Digest, request: Digest, id: MatchId) -> Result<Reply, Refusal> {
         if self.claims.len() >= KEYS_MAX {
             return Err(Refusal::Full);
         }
-        self.claims.insert(key, Claim { request, id, made_s });
+        self.claims.insert(key, Claim { request, id, made_by_s: None });
         Ok(Reply::Id(id))
     }
 }
@@ -155,4 +149,23 @@ impl Keys {
 /// The time by which every key that is here at `now_s` will have expired.
 fn expiry(now_s: u32) -> u32 {
     now_s.saturating_add(KEY_LIFE_S + AGE_SLACK_S)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ironfield_protocol::GroupId;
+
+    /// A busy group compacts sooner than an idle one.
+    #[test]
+    fn a_key_has_its_hour_though_the_steps_of_its_groups_age_grow_shorter() {
+        let (mut keys, key) = (Keys::default(), Digest::of(b"key"));
+        keys.claim(key, key, MatchId::new(CellId(0), GroupId([0; 6]), 1), 0).unwrap();
+        // It came at the very end of a step of 60 s.
+        keys.expire(60);
+        (61..=60 + KEY_LIFE_S).for_each(|now_s| keys.expire(now_s));
+        assert!(!keys.is_empty());
+        keys.expire(61 + KEY_LIFE_S);
+        assert!(keys.is_empty());
+    }
 }
