@@ -145,6 +145,11 @@ class Verdict:
         if promise == "P7" and (found := re.search(r"input \((\d+), (\d+), '(\w+)'\) was left", text)):
             item = room.inputs[int(found[1]), int(found[2]), found[3]]
             sent, saved = item.sends[0].t, item.acks[0].t if item.acks else inf
+            # The room forgets what an old connection left waiting, so P7 holds only for a client that resends.
+            key = (room.name, int(found[1]), int(found[2]))
+            abandoned = (it["t"] for it in self.of["abandoned"] if (it["room"], it["seat"], it["seq"]) == key)
+            if saved == inf and any(sent <= t < sent + TIMING["P7"] for t in abandoned):
+                return None
             return self.late(promise, f"{text} (t={sent:.0f}, for {saved - sent:.0f} ms)", sent, saved, saved - sent)
         self.results[promise]["breaches"].append(text)
 

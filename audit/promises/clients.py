@@ -232,8 +232,11 @@ class Client:
             self.say_again()
 
     def say_again(self):
-        for seq in [seq for seq in self.unsettled if seq not in self.expendable]:
-            self.send_input(seq, self.unsettled[seq])
+        for seq, payload in list(self.unsettled.items()):
+            if seq in self.expendable:
+                self.note("abandoned", seq=seq)
+            else:
+                self.send_input(seq, payload)
         self.said = deque((now(), *report) for _, *report in self.said)  # The 3 s count from the last sending.
         self.send_reports(self.said)
         self.get_ready(again=self.ready)
