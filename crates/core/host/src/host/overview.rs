@@ -48,7 +48,14 @@ impl Host {
         let (cx, replicas, counts) = (&self.cx, &self.replicas, &mut self.room_counts);
         counts.0.retain(|&id, _| matches!(replicas.get(id), Some(Replica::Recovering(_))));
         let view = |(id, replica): (GroupId, &Replica)| match replica {
-            Replica::Active(group) => group.view(cx),
+            Replica::Active(group) => {
+                let (mut view, log) = (group.view(cx), group.consensus.log());
+                // Until it hears from a leader, a replica may not know that a `Create` is committed.
+                if view.rooms == 0 && group.applied() < log.last() {
+                    view.rooms = count_rooms(log);
+                }
+                view
+            }
             Replica::Recovering(recovery) => recovering_view(id, recovery, counts),
         };
         let mut groups: Vec<_> = replicas.iter().map(view).collect();

@@ -1,6 +1,6 @@
 //! Answers that a caller acts on for good are given only on fresh evidence.
 
-use crate::cell::Cell;
+use crate::cell::{Cell, create_call};
 use ironfield_core_host::{Call, CallId, Input, Refusal, Reply};
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, NodeId, Seat};
@@ -85,4 +85,18 @@ fn an_idempotency_key_lasts_for_an_hour_and_is_then_forgotten() {
     assert_eq!(claim(&mut cell, 2), Ok(Reply::Id(made_up_id(1))));
     cell.idle_s(600);
     assert_eq!(claim(&mut cell, 3), Ok(Reply::Id(made_up_id(3))));
+}
+
+/// A cell may be closed once no host counts a match. This one's `Create` is its group's last entry.
+#[test]
+fn a_match_is_counted_from_a_restart_until_its_group_has_a_leader_again() {
+    let mut cell = Cell::new(3);
+    let Ok(Reply::Id(id)) = cell.call(NodeId(1), Call::Allocate) else { panic!("no id") };
+    cell.call(NodeId(1), create_call(id, Default::default())).unwrap();
+    let hosts = [1, 2, 3].map(NodeId);
+    hosts.into_iter().for_each(|host| cell.restart(host));
+    for host in hosts.into_iter().cycle().take(1000) {
+        assert_eq!(cell.overview(host).groups.iter().map(|it| it.rooms).sum::<u32>(), 1);
+    }
+    assert_eq!(cell.raft_leaders(id).len(), 1);
 }
