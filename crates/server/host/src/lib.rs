@@ -32,7 +32,7 @@ use ironfield_server_storage::wal::{Found, Wal};
 use ironfield_server_storage::{DataDir, Disk, OpenError, Switches};
 use marker::MarkerFile;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,7 +96,8 @@ pub fn start(
     let dir = Arc::new(DataDir::open_speaking(&data, me, disk(&faults), replica.format_max)?);
     let (mut restored, wal) = restore(&dir)?;
     replica.seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-    let (marker_file, marker) = open_marker(&data, &replica, &faults).unzip();
+    let (marker_file, marker) =
+        open_marker(marker::path(me.cluster, me.cell, replica.id), &faults).unzip();
     restored.marker(marker.flatten());
     let core = Host::new(replica, restored, clock::now());
     if let Some(unreadable) = core.halted() {
@@ -130,12 +131,8 @@ pub fn start(
     Ok(Handle::new(mailbox, board, scrubbed, thread))
 }
 
-fn open_marker(
-    data: &Path,
-    replica: &ironfield_core_host::Config,
-    faults: &Faults,
-) -> Option<(MarkerFile, Option<Marker>)> {
-    let opened = marker::path(data, replica.id).and_then(MarkerFile::open);
+fn open_marker(path: PathBuf, faults: &Faults) -> Option<(MarkerFile, Option<Marker>)> {
+    let opened = MarkerFile::open(path);
     match &opened {
         Ok((file, _)) => {
             let path = file.path().to_owned();

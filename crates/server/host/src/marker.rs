@@ -6,11 +6,10 @@
 //! it.
 
 use ironfield_core_host::{Marker, Stamp};
-use ironfield_protocol::NodeId;
+use ironfield_protocol::{CellId, ClusterId, NodeId};
 use rustix::fs::{FsWord, statfs};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
@@ -18,10 +17,6 @@ use std::time::{Duration, Instant};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
-
-/// A marker file this old is deleted. A running host stores its marker at least every minute or
-/// two.
-const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A process that is exiting may let go of its data directory this long before its marker.
 const EXITS_WITHIN: Duration = Duration::from_millis(500);
@@ -33,13 +28,15 @@ pub struct MarkerFile {
     boot_id: String,
 }
 
-/// Where the marker of the host with this data directory is kept: in systemd's runtime directory if
-/// the service has one, and otherwise in a folder of this user's under `/dev/shm`.
-pub fn path(data: &Path, host: NodeId) -> io::Result<PathBuf> {
+/// Where the marker of this host is kept: in systemd's runtime directory if the service has one, and
+/// otherwise in a folder of this user's under `/dev/shm`.
+///
+/// The name does not depend on the data directory, since a backup may be restored into another. And no
+/// marker is ever deleted, since it may be all that shows such a disk to be old.
+pub fn path(cluster: ClusterId, cell: CellId, host: NodeId) -> PathBuf {
     let shared = || format!("/dev/shm/ironfield-{}", rustix::process::geteuid().as_raw()).into();
     let folder = std::env::var_os("RUNTIME_DIRECTORY").map_or_else(shared, PathBuf::from);
-    let place = blake3::hash(fs::canonicalize(data)?.as_os_str().as_bytes()).to_hex();
-    Ok(folder.join(format!("host-{host}-{}.marker", &place[..16])))
+    folder.join(format!("host-{host}-{cell}-{cluster}.marker"))
 }
 
 impl MarkerFile {
@@ -47,7 +44,6 @@ impl MarkerFile {
     pub fn open(path: PathBuf) -> io::Result<(MarkerFile, Option<Marker>)> {
         let folder = path.parent().expect("a marker's path names its folder");
         prepare(folder)?;
-        sweep(folder);
         let boot_id = fs::read_to_string(BOOT_ID)?.trim().to_owned();
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
         lock(&file)?;
@@ -113,17 +109,6 @@ fn prepare(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Deletes the markers of hosts that have long stopped. Losing a marker is always safe.
-fn sweep(folder: &Path) {
-    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-        let age = entry.metadata().ok().and_then(|about| about.modified().ok()?.elapsed().ok());
-        let is_marker = entry.path().extension().is_some_and(|extension| extension == "marker");
-        if is_marker && age > Some(ABANDONED_AFTER) {
-            let _ = fs::remove_file(entry.path());
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -153,6 +138,16 @@ mod tests {
         let first = MarkerFile::open(path.clone()).unwrap().0.store(at(300));
         assert!(MarkerFile::open(path.clone()).is_err());
         drop(first);
+        assert_eq!(MarkerFile::open(path).unwrap().1, Some(at(300)));
+    }
+
+    #[test]
+    fn a_marker_is_kept_however_long_its_host_has_been_stopped() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = folder.path().join("host.marker");
+        let stopped = MarkerFile::open(path.clone()).unwrap().0.store(at(300)).unwrap();
+        stopped.file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        drop(stopped);
         assert_eq!(MarkerFile::open(path).unwrap().1, Some(at(300)));
     }
 

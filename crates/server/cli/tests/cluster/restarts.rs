@@ -77,6 +77,36 @@ fn a_copy_from_the_end_of_an_earlier_run_does_not_pass_as_current() {
 }
 
 #[test]
+fn backups_that_are_restored_into_new_directories_are_known_to_be_old() {
+    let cell = Cell::start(3, &[]);
+    let game = cell.play();
+    let (a, followers) = game.replicas();
+    let (b, c) = (followers[0], followers[1]);
+    let backup = |host| cell.dir.path().join(format!("backup-{host}"));
+    cell.await_health();
+
+    // The third host is no witness of anything after the backups.
+    cell.cluster.kill(c);
+    for host in [a, b] {
+        terminate(&cell, host);
+        disk::copy(&cell.data(host), &backup(host)).unwrap();
+    }
+    cell.restart(&[a, b]);
+    game.advance();
+    [a, b].into_iter().for_each(|host| cell.cluster.kill(host));
+    for host in [a, b] {
+        std::fs::remove_dir_all(cell.data(host)).unwrap();
+        std::os::unix::fs::symlink(backup(host), cell.data(host)).unwrap();
+    }
+    cell.restart(&[a, b, c]);
+    for host in [a, b] {
+        let log = || std::fs::read_to_string(&cell.cluster.node(host).log).unwrap();
+        until("it knows", || log().contains("the disk lacks what this host last saved"));
+    }
+    game.assert_stalled();
+}
+
+#[test]
 fn a_local_cluster_takes_its_restart_markers_with_it() {
     let cell = Cell::start(3, &[]);
     let pid = cell.cluster.pid(cell.hosts()[0]).unwrap();

@@ -1,5 +1,5 @@
 //! A place for the restart markers of one local cluster, which goes when the cluster does. Hosts
-//! would otherwise leave their markers in a shared folder for a week.
+//! would otherwise leave their markers in a shared folder until the machine reboots.
 
 use std::io;
 use std::path::Path;
