@@ -11,7 +11,7 @@ use crate::members::ListMembers;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, archive};
 use futures_util::future::join_all;
-use ironfield_core_host::{Call, GroupView, Reply, Role};
+use ironfield_core_host::{Call, Reply, Role};
 use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_membership::{Bequest, CellRecord, Draft, Stage};
 use serde::{Deserialize, Serialize};
@@ -167,9 +167,15 @@ impl Rpc for ConfirmEmpty {
             let why = format!("it holds {rooms} match(es) that are live or wait for the archive");
             return Err(Error::conflict(why));
         }
-        let is_unsure = |group: &GroupView| group.role == Role::Recovering;
-        if overview.groups.iter().any(is_unsure) || !overview.ready && !node.is_draining() {
+        let is_recovering = overview.groups.iter().any(|group| group.role == Role::Recovering);
+        if is_recovering || overview.is_in_doubt || !overview.ready && !node.is_draining() {
             return Err(Error::conflict("it has not caught up"));
+        }
+        if overview.untraced != 0 {
+            return Err(Error::conflict(
+                "disks have forgotten together, so a group may be gone without a trace; bring \
+                 them back, or run `ironfield admin accept-damage --untraced` in that cell",
+            ));
         }
         let token = fastrand::u64(..);
         if is_sealed {

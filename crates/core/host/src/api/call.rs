@@ -201,6 +201,8 @@ pub struct Overview {
     pub segments_missing: u32,
     /// Names the times when groups may have been lost without a trace, less those that are accepted.
     pub untraced: u64,
+    /// Whether this host's disk may have forgotten a group that has yet to show itself.
+    pub is_in_doubt: bool,
 }
 
 /// One host, as another sees it.

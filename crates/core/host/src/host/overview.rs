@@ -76,6 +76,7 @@ impl Host {
             groups,
             segments_missing,
             untraced: cx.cell.register.untraced.version(),
+            is_in_doubt: cx.wal.doubt().is_some(),
         }
     }
 }

@@ -57,6 +57,7 @@ fn sound_cell() -> Evidence {
                 groups: vec![group],
                 segments_missing: 0,
                 untraced: 0,
+                is_in_doubt: false,
             }),
             segments_verified: true,
             is_leaving: false,

@@ -162,3 +162,25 @@ fn an_heir_with_folders_keeps_three_copies_of_what_it_has_inherited() {
         assert!(folder(&lab, host).join(format!("replays/2/{}/{id}.replay", id.group())).exists());
     }
 }
+
+#[test]
+fn a_cell_is_not_closed_while_a_group_may_be_gone_without_a_trace() {
+    let (mut lab, _etcd) = two_cells("--archive archive");
+    let id = lab.api(11).create("gone", json!({ "cell": 2 })).status.id;
+    lab.api(11).call(&format!("POST /v1/matches/{id}/end")).bytes();
+    close_and_stop(&mut lab);
+    for id in LEAVING {
+        std::fs::remove_dir_all(lab.path(&format!("data-{id}/wal"))).unwrap();
+        lab.start(id);
+    }
+    until("it asks for the order", || {
+        lab.run(21, "admin init");
+        let output = lab.run(11, "admin close-cell 2");
+        assert!(!output.status.success(), "it has closed");
+        text(&output).contains("accept-damage --untraced").then_some(())
+    });
+    until("it is accepted, and the cell is empty", || {
+        lab.run(21, "admin accept-damage --untraced");
+        lab.run(11, "admin close-cell 2").status.success().then_some(())
+    });
+}
