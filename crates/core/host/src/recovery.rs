@@ -22,7 +22,6 @@ pub mod transfers;
 
 use crate::cell::incarnation::Incarnations;
 use crate::context::Context;
-use crate::group::state::read_checkpoint;
 use crate::ids::SegmentId;
 use crate::raft::log::{Image, Log};
 use crate::raft::position::{Position, era, new_era};
@@ -297,8 +296,10 @@ impl Recovery {
         self.ask_again(cx.now, cx);
     }
 
-    /// Writes the segments that this replica's log can make, before `successor` takes its place.
+    /// Sorts out this host's segments, and writes those that its log can make, before `successor` takes
+    /// that log's place.
     fn salvage(&mut self, successor: &Log, cx: &mut Context) {
+        salvage::drop_segments_of_a_lost_history(self.group, self.log.as_ref(), successor, cx);
         if let Some(own) = &self.log {
             self.salvaged.extend(salvage::write_segments(
                 self.group,
@@ -589,13 +590,15 @@ impl Recovery {
         tracing::debug!(group = %self.group, last = ?log.last(), log.hard_state.commit, ?holders, "taking up a log");
         if !self.only_fell_behind && is_learner(&log, cx) {
             // Files left from an earlier stay may have rotted unseen, and are about to be relied on.
-            cx.segments.distrust(self.group);
-            if let Ok(state) = read_checkpoint(self.group, &log.checkpoint, cx.formats.newest) {
-                cx.segments.set_given_up(self.group, &state.segments_given_up);
-            }
+            cx.segments.distrust(self.group, |_| true);
         }
         let numbers: Vec<_> = log.checkpoint.segments.keys().copied().collect();
         cx.segments.require(self.group, &numbers, &holders);
+        if cx.segments.is_fetching(self.group, &cx.cell)
+            && let Some(given_up) = salvage::segments_given_up(self.group, &log, cx)
+        {
+            cx.segments.set_given_up(self.group, &given_up);
+        }
         self.log = Some(log);
         self.step = Step::Fetching;
     }

@@ -1,4 +1,4 @@
-//! Making segments from a log that a replica is about to give up for a later one.
+//! What becomes of the segments of a log that a replica is about to give up for a later one.
 //!
 //! A replica that fell behind may have every entry of a segment, and not know them to be committed. The
 //! later checkpoint shows that they were. Its holders may have lost the segment without knowing, so it is
@@ -9,7 +9,50 @@ use crate::group::command::Command;
 use crate::group::state::{Compacted, Outcome, read_checkpoint};
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::raft::log::{Body, Checkpoint, Log};
+use crate::raft::position::era;
 use ironfield_protocol::GroupId;
+use std::collections::BTreeSet;
+
+/// Keeps a file from passing for the segment of `later` that has its number.
+///
+/// After a loss, a group may go on from a deposed leader's log. Its last entries then close segments under
+/// numbers that the lost history had used too. The entry with which a segment ends tells the two apart.
+pub fn drop_segments_of_a_lost_history(
+    group: GroupId,
+    own: Option<&Log>,
+    later: &Log,
+    cx: &mut Context,
+) {
+    if era(later.last().term) == 0 {
+        return;
+    }
+    let ends = |number| {
+        let own_end = own.and_then(|own| own.checkpoint.segments.get(&number));
+        later.checkpoint.segments.get(&number).map(|end| (end, own_end))
+    };
+    let differs = |number| matches!(ends(number), Some((end, Some(own_end))) if end != own_end);
+    cx.segments.delete(group, &mut cx.out, differs);
+    // A file that this host's log does not name may be the last copy, so it stays until a peer's replaces it.
+    cx.segments.distrust(group, |number| matches!(ends(number), Some((_, None))));
+}
+
+/// The segments whose loss an operator has accepted, as of the end of this log.
+pub fn segments_given_up(
+    group: GroupId,
+    log: &Log,
+    cx: &Context,
+) -> Option<BTreeSet<SegmentNumber>> {
+    let format = cx.formats.newest;
+    let logged = log.after(log.checkpoint.at.index).filter_map(|entry| match &entry.body {
+        Body::Command(command) => match format.read_tagged(command) {
+            Ok((_, Command::GiveUpSegments(numbers))) => Some(numbers),
+            _ => None,
+        },
+        _ => None,
+    });
+    let saved = || Some(read_checkpoint(group, &log.checkpoint, format).ok()?.segments_given_up);
+    logged.last().or_else(saved)
+}
 
 /// Starts to write those segments of `later` that this host lacks and `own` can make, and returns them.
 pub fn write_segments(

@@ -215,9 +215,9 @@ impl Segments {
         }
     }
 
-    /// Takes all of a group's files for damaged, so that they are fetched again or mended.
-    pub fn distrust(&mut self, group: GroupId) {
-        self.damaged.extend(self.present.extract_if(all_of(group), |_| true));
+    /// Takes these files of a group for damaged, so that they are fetched again or mended.
+    pub fn distrust(&mut self, group: GroupId, is_suspect: impl Fn(SegmentNumber) -> bool) {
+        self.damaged.extend(self.present.extract_if(all_of(group), |id| is_suspect(id.number)));
     }
 
     /// Makes sure that these segments of a group are here, by fetching any that are not from
@@ -236,9 +236,10 @@ impl Segments {
         }
     }
 
-    /// Whether the group still lacks a segment that some peer may have.
+    /// Whether the group still lacks a segment that some peer may have, and whose loss is not accepted.
     pub fn is_fetching(&self, group: GroupId, cell: &Cell) -> bool {
-        self.missing.range(all_of(group)).any(|(_, missing)| missing.is_awaited(cell))
+        let mut missing = self.missing.range(all_of(group));
+        missing.any(|(id, missing)| missing.is_awaited(cell) && !self.given_up.contains(id))
     }
 
     /// Whether the group lacks a segment that its holders may yet mend from their damaged copies.

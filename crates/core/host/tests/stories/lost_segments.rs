@@ -188,3 +188,21 @@ fn a_segment_whose_only_damage_is_in_a_released_match_is_made_whole() {
     assert_eq!(hosts.map(|host| cell.stats(host).segments_missing), [0; 3]);
     assert!(cell.disks.values().all(|disk| disk.segments[&shared][0].room == live));
 }
+
+#[test]
+fn a_restart_does_not_wait_for_a_dead_host_to_bring_a_segment_whose_loss_is_accepted() {
+    for after_ms in [300, 10_000] {
+        let mut cell = Cell::new(3);
+        let (id, [leader, follower, dead]) = cell.play();
+        cell.run_ms(20_000);
+        cell.stop(dead);
+        lose(&mut cell, first_segment(id));
+        assert_eq!(cell.call(leader, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+        cell.run_ms(after_ms);
+        cell.restart(follower);
+        cell.run_ms(3000);
+        let before = cell.turns.len();
+        cell.run_ms(3000);
+        assert!(cell.turns.len() > before, "the match stands still");
+    }
+}

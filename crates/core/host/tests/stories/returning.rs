@@ -79,3 +79,39 @@ fn a_longer_log_with_other_voters_does_not_overtake_an_era_that_is_about_to_play
     let [leader] = cell.raft_leaders(id)[..] else { panic!("the group has no single leader") };
     assert!(played.iter().all(|(id, blocks)| cell.disks[&leader].segments.get(id) == Some(blocks)));
 }
+
+/// A deposed leader's last entries are all that is left, and one of them closes a segment. The host that
+/// returns has a segment of that number from the turns that were given up.
+#[test]
+fn a_host_that_returns_keeps_no_segment_of_the_lost_history_under_a_number_in_use() {
+    for has_lost_its_log in [false, true] {
+        let mut cell = Cell::new(3);
+        let (id, [a, b, c]) = cell.play();
+        cell.stop_watching();
+        run_until(&mut cell, |cell| {
+            cell.run_ms(1);
+            !cell.disks[&a].segments.is_empty()
+        });
+        cell.run_ms(1850);
+        cell.cut_off.insert(a);
+        cell.run_ms(5000);
+        cell.stop(b);
+        cell.disks.insert(c, Disk::default());
+        cell.start(c);
+        begin_an_era(&mut cell, id, [a, c], &[b]);
+        cell.cut_links.clear();
+        cell.run_ms(5000);
+        let differs = |cell: &Cell| {
+            let mut own = cell.disks[&b].segments.iter();
+            own.any(|(id, blocks)| cell.disks[&a].segments.get(id).is_some_and(|it| it != blocks))
+        };
+        assert!(differs(&cell), "no number is used twice");
+
+        if has_lost_its_log {
+            cell.disks.get_mut(&b).unwrap().batches.clear();
+        }
+        cell.start(b);
+        cell.run_ms(10_000);
+        assert!(term(&mut cell, b, id).is_some() && !differs(&cell), "the replicas differ");
+    }
+}
