@@ -91,3 +91,8 @@ fn a_destroyed_hosts_log_of_a_higher_era_does_not_name_the_members() {
 fn a_witness_that_was_cut_off_heeds_the_late_frames_of_a_restored_host() {
     play("restarts,forget,losses", [970_022_095]);
 }
+
+#[test]
+fn running_replicas_of_the_side_that_an_operator_gave_up_do_not_stay_for_ever() {
+    play("plain,losses,forget", [980_010_777]);
+}

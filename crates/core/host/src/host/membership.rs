@@ -41,12 +41,21 @@ impl Host {
 
     /// Drops this host's replica, unless it was invited after `at`, or has entries of a later era than
     /// the sender's. A rival of the sender's log is dropped only once a survey has allowed that.
-    pub(super) fn on_dismissed(&mut self, id: GroupId, at: Position, theirs: &Lineage) {
+    pub(super) fn on_dismissed(
+        &mut self,
+        from: NodeId,
+        id: GroupId,
+        at: Position,
+        theirs: &Lineage,
+    ) {
         let Some(replica) = self.replicas.get(id) else { return };
         let (me, unix_s) = (self.cx.me(), self.cx.unix_s);
         if replica.log().is_some_and(|log| log.lineage().is_rival_of(theirs, me, unix_s))
             && !matches!(replica, Replica::Recovering(recovery) if recovery.has_given_way())
         {
+            if replica.active().is_some() {
+                self.catch_up_with_era(id, from);
+            }
             return;
         }
         let is_out_by_its_log = replica.log().map(|log| {

@@ -1,10 +1,12 @@
 //! Late and stray messages, which must neither take a replica from host 1 nor give it one.
 
+use crate::Member;
 use crate::cell::register::Register;
+use crate::group::Group;
 use crate::group::state::Compacted;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
-use crate::interface::Config;
+use crate::interface::{Config, Input};
 use crate::raft::consensus::rig::{GROUP, at, log};
 use crate::raft::log::Log;
 use crate::raft::members::Members;
@@ -40,7 +42,7 @@ fn is_dropped(log: Log, damage: Option<Damage>, dismissed_at: Position) -> bool 
     let mut host = blank_host();
     let recovery = Recovery::new(GROUP, Some(log), damage, &mut host.cx);
     host.replicas.insert(GROUP, Replica::Recovering(recovery));
-    host.on_dismissed(GROUP, dismissed_at, &Default::default());
+    host.on_dismissed(NodeId(2), GROUP, dismissed_at, &Default::default());
     host.replicas.get(GROUP).is_none()
 }
 
@@ -90,6 +92,22 @@ fn a_later_eras_term_does_not_outweigh_a_dismissal_without_an_entry_of_that_era(
     let mut log = log(Position::FOUNDING, &[2]);
     log.hard_state.term = TERMS_PER_ERA;
     assert!(is_dropped(log, None, at(2, 5)));
+}
+
+/// No member of the other side may ever send it anything else.
+#[test]
+fn a_running_rival_that_is_dismissed_begins_a_survey() {
+    let mut host = blank_host();
+    host.on_register(of_cell(1));
+    let member = |id| Member { id: NodeId(id), machine: id.to_string(), zone: String::new() };
+    host.handle(Time::ZERO, Input::Roster([1, 2, 3].map(member).into()));
+    host.cx.cell.on_status(Time::ZERO, NodeId(2), Default::default());
+    let [mut own, theirs] = [1, 2].map(|era| log(Position::FOUNDING, &[era * TERMS_PER_ERA]));
+    own.hard_state.commit = own.last().index;
+    let group = Group::resume(GROUP, own, &mut host.cx).unwrap();
+    host.replicas.insert(GROUP, Replica::Active(Box::new(group)));
+    hear(&mut host, GroupMessage::NotAMember { at: theirs.last(), lineage: theirs.lineage() });
+    assert!(matches!(host.replicas.get(GROUP), Some(Replica::Recovering(_))));
 }
 
 #[test]
