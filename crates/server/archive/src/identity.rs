@@ -11,14 +11,16 @@
 
 mod absence;
 mod acceptance;
+mod backups;
 mod roster;
 mod verdict;
 
+pub use backups::Comparers;
 pub use verdict::Whereabouts;
 
 use crate::folder::Folder;
 use crate::store::{FOLDERS, Standing};
-use crate::{Archive, Blob, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
+use crate::{Archive, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
 use absence::Absence;
 use anyhow::bail;
 use futures_util::future::join_all;
@@ -85,6 +87,7 @@ struct Saved {
     roster: Roster,
     #[serde(default)]
     feed_expired_before: u64,
+    comparers: Comparers,
 }
 
 struct State {
@@ -101,6 +104,7 @@ struct State {
     absence: Absence,
     /// The id of a folder that held no object at that stage.
     empty_at: Option<(u64, Stage)>,
+    comparers: Comparers,
 }
 
 impl Identity {
@@ -132,7 +136,10 @@ impl Identity {
             roster: roster.clone(),
         };
         let problem = Some("is checking that its archive is the cell's".into());
+        // Without a record, nothing shows that the folder is not a backup.
+        let comparers = saved.as_ref().map_or(Comparers::none(), |it| it.comparers.clone());
         let state = State {
+            comparers,
             own,
             saved,
             roster,
@@ -157,8 +164,22 @@ impl Identity {
         self.state().own.record.as_ref().is_some_and(|record| record.place == FOLDERS)
     }
 
-    pub fn stage(&self) -> Stage {
-        self.state().roster.stage()
+    pub fn stage(&self, me: NodeId) -> Stage {
+        self.state().roster.stage(me)
+    }
+
+    /// Whether this host has yet to hear of a folder of `host` that may have last copies. If so, it asks at once.
+    pub fn lacks_folder_of(&self, host: NodeId) -> bool {
+        let is_lacking = self.state().roster.lacks_folder_of(host);
+        if is_lacking {
+            self.wake.notify_one();
+        }
+        is_lacking
+    }
+
+    /// Whether that folder would be missed, even after a restart of this host.
+    pub fn has_saved_folder_of(&self, host: NodeId) -> bool {
+        !self.lacks_folder_of(host) && !self.state().own.roster.lacks_folder_of(host)
     }
 
     /// Notes that all of this host's objects were on others too, at that stage.
@@ -222,6 +243,7 @@ impl Archive {
     }
 
     async fn look_at_store(&self) {
+        let is_unrecorded = self.identity.state().saved.is_none();
         let look = async {
             let before = self.store.in_folder(Folder::volume).await.ok();
             let mark = self.store.read_mark().await?;
@@ -230,11 +252,18 @@ impl Archive {
             // If the volume goes in between, it is the one that had the mark.
             let volume =
                 if needs_id { self.store.in_folder(Folder::volume).await.ok() } else { before };
-            anyhow::Ok((mark, id, volume))
+            let is_new_here =
+                is_unrecorded && self.store.in_folder(Folder::is_unstamped).await.unwrap_or(false);
+            anyhow::Ok((mark, id, volume, is_new_here))
         };
         let found = timeout(MARK_TIMEOUT, look).await;
-        let State { own, roster, absence, .. } = &mut *self.identity.state();
-        let Ok(Ok((mark, id, volume))) = found else { return own.mark = Lookup::Unreadable };
+        let State { own, roster, absence, comparers, .. } = &mut *self.identity.state();
+        let Ok(Ok((mark, id, volume, is_new_here))) = found else {
+            return own.mark = Lookup::Unreadable;
+        };
+        if is_new_here {
+            *comparers = Comparers::All;
+        }
         if let Some(volume) = volume {
             absence.note(volume, mark.as_deref() == Some(FOLDERS));
         }
@@ -325,7 +354,8 @@ impl Archive {
                 state.roster.hear(cell.me(), host, &answer.roster);
             }
             state.own.history = state.roster.history(cell.me(), cell.keepers());
-            state.empty_at = empty_folder.map(|id| (id, state.roster.stage())).or(state.empty_at);
+            let stage = state.roster.stage(cell.me());
+            state.empty_at = empty_folder.map(|id| (id, stage)).or(state.empty_at);
             // A host whose only folder was empty after a loss was left with no last copy by it.
             if let Some((id, stage)) = state.empty_at
                 && state.own.history == History::New(id)
@@ -333,7 +363,8 @@ impl Archive {
                 state.roster.note_copied(cell.me(), stage);
             }
             state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me());
-            state.own.is_beside_lost_host = members.iter().any(|it| lost.contains(&it.id));
+            state.own.is_beside_lost_host =
+                members.iter().any(|it| it.id != cell.me() && lost.contains(&it.id));
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
@@ -507,13 +538,13 @@ impl Archive {
                 endpoint: endpoint.map(String::from),
                 roster: state.roster.clone(),
                 feed_expired_before: state.own.feed_expired_before,
+                comparers: state.comparers.clone(),
             };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
         };
         let Some(record) = record else { return Ok(()) };
-        let file = checksum::with_checksum(&serde_json::to_vec(&record)?);
-        let data = self.identity.home.data.clone();
-        blocking(move || save(&data, &file)).await?;
+        let (data, copy) = (self.identity.home.data.clone(), record.clone());
+        blocking(move || save(&data, &copy)).await?;
         let mut state = self.identity.state();
         (state.own.roster, state.saved) = (record.roster.clone(), Some(record));
         Ok(())
@@ -521,9 +552,10 @@ impl Archive {
 }
 
 /// Replaces the record atomically and durably.
-fn save(data: &Path, record: &Blob) -> io::Result<()> {
+fn save(data: &Path, record: &Saved) -> io::Result<()> {
+    let file = checksum::with_checksum(&serde_json::to_vec(record)?);
     let mut draft = tempfile::Builder::new().suffix(".draft").tempfile_in(data)?;
-    io::copy(&mut record.reader(), &mut draft)?;
+    io::copy(&mut file.reader(), &mut draft)?;
     draft.as_file().sync_all()?;
     draft.persist(data.join(RECORD_FILE))?;
     File::open(data)?.sync_all()
