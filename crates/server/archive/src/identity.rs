@@ -208,7 +208,7 @@ impl Identity {
     /// The longest retention of any host, so that one host's setting deletes nothing for all.
     pub fn retention(&self, cell: &impl Cell) -> Result<Duration> {
         let (state, mut longest) = (self.state(), Duration::ZERO);
-        for keeper in cell.keepers().iter().filter(|it| !it.is_leaving || it.id == cell.me()) {
+        for keeper in cell.keepers() {
             match state.retentions.get(&keeper.id) {
                 Some(&Some(retention)) => longest = longest.max(retention),
                 Some(None) => bail!("host {} keeps replays for ever", keeper.id),

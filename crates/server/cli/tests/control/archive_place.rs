@@ -191,6 +191,25 @@ fn one_hosts_shorter_retention_deletes_nothing() {
 }
 
 #[test]
+fn a_host_that_is_given_up_keeps_its_say_in_the_retention() {
+    let (flags, hasty) = (format!("{HASTY} --archive shared"), "--retention-days 0.00001");
+    let short = format!("{flags} {hasty}");
+    let lab = Lab::new(false).with_hosts([&short, &short, &flags]);
+    let id = archive_a_match(&lab, "kept");
+    lab.run_ok(1, "admin give-up 3");
+    let put_off = || {
+        let log = std::fs::read_to_string(lab.path("node-1.log")).unwrap();
+        log.matches("keeps replays for ever").count()
+    };
+    let before = put_off();
+    until("host 1 has put off more sweeps", || {
+        let replay = lab.path(&format!("shared/replays/0/{}/{id}.replay", id.group()));
+        assert!(replay.exists(), "it has expired");
+        (put_off() >= before + 10).then_some(())
+    });
+}
+
+#[test]
 fn health_fails_while_only_some_hosts_reach_the_bucket() {
     let mut lab = Lab::new(false);
     let address = plan_s3(&mut lab);
