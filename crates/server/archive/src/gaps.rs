@@ -38,7 +38,10 @@ impl Archive {
                 bail!("part of the feed is missing; `ironfield admin health` says what to do")
             }
         };
-        self.gaps.all().remove(&name);
+        if self.gaps.all().remove(&name).is_some() && batch.is_some() {
+            // It has been copied back by hand, perhaps into one folder. A new epoch makes every host look.
+            self.monitor.renew_epoch();
+        }
         Ok(batch)
     }
 

@@ -16,6 +16,7 @@ mod roster;
 mod verdict;
 
 pub use backups::Comparers;
+pub use roster::Stage;
 pub use verdict::Whereabouts;
 
 use crate::folder::Folder;
@@ -25,7 +26,7 @@ use absence::Absence;
 use anyhow::bail;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
-use roster::{History, Roster, Stage};
+use roster::{History, Roster};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -12,6 +12,7 @@ mod reliance;
 
 pub use reliance::{Reliance, Testimony};
 
+use crate::identity::Stage;
 use crate::layout::Partition;
 use crate::store::Standing;
 use crate::{Archive, Cell, Name, Result};
@@ -83,6 +84,8 @@ struct State {
     peers: BTreeMap<NodeId, Peer>,
     /// The view in which all of this host's objects were last found to have enough copies.
     checked: View,
+    /// The stage at which that check began. An operator may copy objects in by hand before an order.
+    checked_at: Stage,
     /// The retired cells whose objects are among those.
     inherited: Vec<CellId>,
     /// Whether this host's folder has been seen to hold anything.
@@ -110,10 +113,11 @@ impl State {
     }
 
     /// Whether all of this host's objects are on other machines, which answered the last probe.
-    fn is_copied(&self) -> bool {
+    fn is_copied(&self, stage: Stage) -> bool {
         let machines =
             BTreeSet::from_iter(keepers_in(&self.checked).into_iter().map(|it| it.machine));
         self.is_checked()
+            && self.checked_at == stage
             && machines.len() >= COPIES_NEEDED
             && self.checked.keys().all(|id| !self.peers[id].is_silent)
     }
@@ -188,6 +192,7 @@ impl Default for Monitor {
             epoch: crate::random(),
             peers: BTreeMap::new(),
             checked: View::new(),
+            checked_at: Stage::default(),
             inherited: Vec::new(),
             has_objects: false,
             reliances: BTreeMap::new(),
@@ -334,7 +339,7 @@ impl Archive {
             self.advance_feed_expiry(cell).ok();
             self.review_gaps(cell).await;
             self.replace_damaged(cell).await;
-            let failure = self.check_copies(cell).await.err();
+            let failure = self.check_copies(cell, stage).await.err();
             {
                 let (mut state, failure) =
                     (self.monitor.state(), failure.map(|it| format!("{it:#}")));
@@ -348,7 +353,7 @@ impl Archive {
                 }
             }
             if self.may_have_last_copies(cell.me())
-                && self.monitor.state().is_copied()
+                && self.monitor.state().is_copied(stage)
                 && self.store.is_in_place().await.unwrap_or(false)
             {
                 self.identity.note_copied(cell.me(), stage);
@@ -393,8 +398,8 @@ impl Archive {
         self.clock.set(clocks.into_values().collect());
     }
 
-    /// Runs anti-entropy over every partition if the view has changed, or else over the short ones.
-    async fn check_copies(&self, cell: &impl Cell) -> Result<()> {
+    /// Runs anti-entropy over every partition if the view or the stage has changed, or else over the short ones.
+    async fn check_copies(&self, cell: &impl Cell, stage: Stage) -> Result<()> {
         if self.store.is_folder() && *self.store.standing() == Standing::Doubted {
             return Ok(());
         }
@@ -414,7 +419,7 @@ impl Archive {
             let machines: BTreeSet<_> =
                 keepers_in(&view).into_iter().map(|it| it.machine).collect();
             state.copies_possible = machines.len().min(COPIES_WANTED);
-            let is_new_view = view != state.checked;
+            let is_new_view = view != state.checked || stage != state.checked_at;
             (view, is_new_view, state.short.keys().copied().collect::<BTreeSet<_>>())
         };
         if is_new_view {
@@ -434,7 +439,8 @@ impl Archive {
                 state.short.remove(&partition);
             }
         }
-        self.monitor.state().checked = view;
+        let mut state = self.monitor.state();
+        (state.checked, state.checked_at) = (view, stage);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
-//! A host that comes back with its folder, after an operator has accepted the loss of that.
+//! Objects that come back from a folder whose loss an operator accepts.
 
-use crate::cell::{ID, in_a_cell, until};
+use crate::cell::{ID, bytes, in_a_cell, until, version};
 use ironfield_protocol::NodeId;
 use ironfield_server_archive::Name;
 
@@ -23,6 +23,20 @@ async fn a_last_copy_is_served_again_only_once_its_folder_would_be_missed() {
         let find = async || reader.archive().find(&reader, Name::Replay(ID)).await.found();
         until("it is served", async || find().await.is_some()).await;
         assert!(reader.archive().may_have_last_copies(NodeId(1)), "it would pass for a new host");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn what_is_copied_in_by_hand_before_a_loss_is_accepted_is_copied_on_before_health_passes() {
+    in_a_cell(async |cell| {
+        let hosts = [0, 1, 2].map(|index| cell.host(index));
+        let path = hosts[0].file("replay");
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, bytes(&version(3).1)).unwrap();
+        hosts[0].archive().write_off(&[NodeId(9)], 1).await.unwrap();
+        until("it has checked", async || !hosts[0].archive().may_have_last_copies(NodeId(0))).await;
+        assert!(hosts.iter().all(|host| host.file("replay").exists()), "it has one copy");
     })
     .await;
 }
