@@ -95,20 +95,26 @@ impl Transfer for Download {
             tokio::time::sleep(STORE_HEAD_START).await;
             from_replicas(node, self.0).await
         };
-        tokio::select! {
-            stored = node.host()?.archive.store().get(name) => {
-                if let Ok(Lookup::Found(file)) = stored {
-                    return Ok(Some(file));
-                }
-            }
+        let (store, began) = (node.host()?.archive.store(), Instant::now());
+        let failure = tokio::select! {
+            stored = store.get(name) => match stored {
+                Ok(Lookup::Found(file)) => return Ok(Some(file)),
+                other => other.err(),
+            },
             Ok(file) = from_replicas_instead => return Ok(file),
-        }
+        };
+        // There is no time to wait for a silent bucket twice, and no other host has a copy of its own.
+        let mut silence =
+            failure.filter(|_| !store.is_folder() && began.elapsed() > FAILOVER_TIMEOUT);
         let deadline = Instant::now() + FAILOVER_TIMEOUT;
         loop {
             let otherwise = match from_replicas(node, self.0).await {
                 Err(error) if error.code() != ProblemCode::Conflict => error,
                 final_answer => return final_answer,
             };
+            if let Some(error) = silence.take() {
+                return Err(crate::archive::failed(error));
+            }
             match node.find_archived(name, otherwise).await {
                 Err(error)
                     if error.code() == ProblemCode::Unavailable && Instant::now() < deadline =>

@@ -17,8 +17,9 @@ const PART_BYTES: usize = 5 << 20;
 /// The most large objects that are uploaded at once. Each upload holds one part in memory.
 const LARGE_UPLOADS_MAX: usize = 4;
 
-/// A request fails after this much silence. A large object may take far longer as a whole.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
+/// A request fails after this much silence. A large object may take far longer as a whole. A caller
+/// of the API allows 30 s, which must also cover the search for a leader.
+const SILENCE_MAX: Duration = Duration::from_secs(20);
 
 pub struct Bucket {
     pub objects: PrefixStore<AmazonS3>,

@@ -12,13 +12,16 @@ use tokio::time::{Instant, sleep};
 const STREAMS: u64 = 100;
 const LISTING_TIME: Duration = Duration::from_millis(500);
 
-/// Answers one request. An object takes 100 s, and each stream has nothing new.
+/// Answers one request. A replay takes 100 s, a status never comes, and each stream has nothing new.
 async fn answer(mut socket: TcpStream) -> std::io::Result<()> {
     let mut request = Vec::new();
     while !request.ends_with(b"\r\n\r\n") {
         request.push(socket.read_u8().await?);
     }
     let request = String::from_utf8(request).unwrap().replace("%2F", "/");
+    if request.contains(".json") {
+        std::future::pending::<()>().await;
+    }
     let (body, pause) = if request.contains(".replay") {
         let covered = [7; 68];
         ([&covered[..], blake3::hash(&covered).as_bytes()].concat(), Duration::from_secs(1))
@@ -27,7 +30,7 @@ async fn answer(mut socket: TcpStream) -> std::io::Result<()> {
         let is_of_streams =
             request.contains("prefix=feed/0/ ") || request.contains("prefix=feed/0/&");
         let stream = |n| format!("<CommonPrefixes><Prefix>feed/0/{n}/</Prefix></CommonPrefixes>");
-        let streams: String = (0..STREAMS).filter(|_| is_of_streams).map(stream).collect();
+        let streams: String = (1..=STREAMS).filter(|_| is_of_streams).map(stream).collect();
         (format!("<ListBucketResult>{streams}</ListBucketResult>").into(), Duration::ZERO)
     };
     let dated = "etag: 1\r\nlast-modified: Mon, 01 Jan 2024 00:00:00 GMT\r\nconnection: close";
@@ -75,4 +78,9 @@ async fn a_long_download_succeeds_and_many_streams_are_listed_in_time() {
     let (took, replay) = (began.elapsed(), store.get(Name::Replay(MatchId::default())).await);
     let is_downloaded = replay.is_ok_and(|replay| replay.found().is_some());
     assert_eq!((listed, took < Duration::from_secs(30), is_downloaded), (STREAMS, true, true));
+
+    // A caller allows 30 s, of which the search for a leader may take 8.
+    let began = Instant::now();
+    assert!(store.get(Name::Status(MatchId::default())).await.is_err());
+    assert!(began.elapsed() < Duration::from_secs(22), "silence is noticed too late");
 }
