@@ -2,16 +2,40 @@
 //!
 //! A *bookmark* is stored as a batch of a stream that no reader lists, so it is copied and expires as the feed
 //! does. All that it has passed is older, and expires first. If it is lost sooner, events only come again.
+//!
+//! Any reader can cause one, so each is named by its contents, and a host saves few of them.
 
 use crate::{Archive, COPIES_NEEDED, Cell, Lookup, Name, Result, checksum, read_json};
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
-use ironfield_protocol::CellId;
+use ironfield_protocol::{CellId, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 /// The stream that holds them. Every other has a random number.
 pub const BOOKMARKS: u64 = 0;
+
+/// A host saves this many at once, and then one in each period. A reader needs one for every 3,000 streams.
+const BURST: u32 = 20;
+const PERIOD: Duration = Duration::from_secs(300);
+
+/// When the whole burst is allowed again.
+#[derive(Default)]
+pub struct Allowance(Mutex<Option<Instant>>);
+
+impl Allowance {
+    fn is_left(&self) -> bool {
+        let whole_at = *self.0.lock().expect("no holder panics");
+        whole_at.is_none_or(|it| it <= Instant::now() + PERIOD * (BURST - 1))
+    }
+
+    fn spend(&self) {
+        let (mut whole_at, now) = (self.0.lock().expect("no holder panics"), Instant::now());
+        *whole_at = Some(whole_at.map_or(now, |it| it.max(now)) + PERIOD);
+    }
+}
 
 /// The next batch to read in each stream.
 pub type Positions = BTreeMap<u64, u64>;
@@ -32,15 +56,28 @@ struct File {
 
 impl Archive {
     pub async fn save_bookmark(&self, cell: &impl Cell, positions: Positions) -> Result<Bookmark> {
-        let (number, date) = (crate::random(), self.date_of_new_object()?);
-        let name = Name::Batch { stream: BOOKMARKS, number };
+        let mut bytes = Vec::new();
+        frame::put_value(&mut bytes, &positions);
+        let hash = blake3::hash(&bytes);
+        let number = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32"));
+        let (name, date) = (Name::Batch { stream: BOOKMARKS, number }, self.date_of_new_object()?);
+        let bookmark =
+            Bookmark { cell: self.store.cell, number, saved_unix_s: self.latest_unix_s() };
+        let is_new = !matches!(self.store.checksum_of(name).await, Ok(Lookup::Found(_)));
+        ensure!(
+            !is_new || self.bookmarks.is_left(),
+            "too many long cursors have been saved lately"
+        );
         let file = checksum::with_checksum(&serde_json::to_vec(&File { name, positions })?);
         let hosts = self.other_keepers(cell, |keeper| !keeper.is_suspect).chain([cell.me()]);
         let puts = join_all(hosts.map(|host| cell.put(host, name, file.clone(), date))).await;
         let copies = puts.iter().flatten().count();
+        if is_new && copies > 0 {
+            self.bookmarks.spend();
+        }
         let needed = if self.store.is_folder() { COPIES_NEEDED } else { 1 };
         ensure!(copies >= needed, "cannot save the reader's place in the feed");
-        Ok(Bookmark { cell: self.store.cell, number, saved_unix_s: self.latest_unix_s() })
+        Ok(bookmark)
     }
 
     /// A bookmark that is gone has no positions.
@@ -53,5 +90,17 @@ impl Archive {
             }
             Lookup::Absent | Lookup::Unreadable => Ok(Positions::new()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_saves_only_so_many_bookmarks_at_once() {
+        let allowance = Allowance::default();
+        let saved = (0..100).take_while(|_| allowance.is_left()).map(|_| allowance.spend());
+        assert_eq!(saved.count(), BURST as usize);
     }
 }

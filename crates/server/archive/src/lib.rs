@@ -63,6 +63,7 @@ pub struct Archive {
     store: Store,
     identity: identity::Identity,
     gaps: gaps::Gaps,
+    bookmarks: bookmarks::Allowance,
     ingest: ingest::Queue,
     monitor: monitor::Monitor,
     clock: expiry::CellClock,
@@ -73,8 +74,8 @@ impl Archive {
     pub fn new(mut store: Store, home: Home, retention: Option<Duration>) -> Archive {
         store.settle_in(&home);
         let identity = identity::Identity::new(&store, home, retention);
-        let (gaps, ingest, monitor, clock) = Default::default();
-        Archive { store, identity, gaps, ingest, monitor, clock }
+        let (gaps, bookmarks, ingest, monitor, clock) = Default::default();
+        Archive { store, identity, gaps, bookmarks, ingest, monitor, clock }
     }
 
     /// How long this host keeps replays. `None` is for ever.

@@ -11,6 +11,7 @@ use ironfield_protocol::frame;
 use ironfield_server_archive::{Bookmark, Positions};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
 /// A request's head may have 64 KiB.
 const TEXT_BYTES_MAX: usize = 48 << 10;
@@ -56,16 +57,26 @@ pub struct Place {
 }
 
 impl Place {
-    pub async fn into_text(self, node: &Node) -> Result<String> {
-        let Place { bookmark, saved, positions } = self;
-        let mut changes = positions.clone();
-        changes.retain(|stream, next| *next != saved.get(stream).copied().unwrap_or(0));
-        let text = Cursor { bookmark, changes }.text();
-        if text.len() <= TEXT_BYTES_MAX {
+    /// If it is too long, it first drops the streams that are not `listed`, since they may be made up. One
+    /// that a silent host has is then read again.
+    pub async fn into_text(mut self, node: &Node, listed: &BTreeSet<u64>) -> Result<String> {
+        if let Some(text) = self.short_text() {
             return Ok(text);
         }
-        let bookmark = node.host()?.archive.save_bookmark(node, positions).await.map_err(failed)?;
+        self.positions.retain(|stream, next| *next > 0 && listed.contains(stream));
+        if let Some(text) = self.short_text() {
+            return Ok(text);
+        }
+        let bookmark =
+            node.host()?.archive.save_bookmark(node, self.positions).await.map_err(failed)?;
         Ok(Cursor { bookmark: Some(bookmark), changes: Positions::new() }.text())
+    }
+
+    fn short_text(&self) -> Option<String> {
+        let mut changes = self.positions.clone();
+        changes.retain(|stream, next| *next != self.saved.get(stream).copied().unwrap_or(0));
+        Some(Cursor { bookmark: self.bookmark, changes }.text())
+            .filter(|it| it.len() <= TEXT_BYTES_MAX)
     }
 }
 

@@ -64,8 +64,8 @@ impl Rpc for ReadResults {
                 held_up = Err(Error::unavailable("there was no time to list all of the feed"));
             }
         }
+        let streams = BTreeSet::from_iter(listed.keys().map(|&(stream, _)| stream));
         if lists.iter().all(Result::is_ok) {
-            let streams = BTreeSet::from_iter(listed.keys().map(|&(stream, _)| stream));
             cursor.retain(|stream, _| streams.contains(stream));
         }
         let mut events = Vec::new();
@@ -85,7 +85,7 @@ impl Rpc for ReadResults {
             ensure_nothing_is_hidden(node, &silent).await?;
             ensure_others_are_current(node, &silent, &lists).await?;
         }
-        let page = FeedPage { events, cursor: place.into_text(node).await? };
+        let page = FeedPage { events, cursor: place.into_text(node, &streams).await? };
         Ok(serde_json::to_vec(&page).expect("events serialise").into())
     }
 }

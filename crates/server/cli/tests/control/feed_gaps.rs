@@ -139,16 +139,19 @@ fn a_batch_that_has_expired_is_not_waited_for_after_the_cells_time_has_been_behi
     lab.await_members(1, 3);
 }
 
-/// Asks over HTTP/2 with a cursor that is as long as after this many runs of hosts.
-fn assert_cursor_is_taken(streams: u64) {
+fn made_up_cursor(streams: u64) -> String {
     use base64::Engine;
-    let lab = Lab::new(false).with_cell("");
     let (positions, mut bytes) = ((0..streams).map(|n| (u64::MAX - n, 1u64)), Vec::new());
     ironfield_protocol::frame::put_value(
         &mut bytes,
         &std::collections::BTreeMap::from_iter(positions),
     );
-    let cursor = base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(bytes);
+    base64::engine::general_purpose::URL_SAFE_NO_PAD.encode(bytes)
+}
+
+/// Asks over HTTP/2 with a cursor that is as long as after this many runs of hosts.
+fn assert_cursor_is_taken(streams: u64) {
+    let (lab, cursor) = (Lab::new(false).with_cell(""), made_up_cursor(streams));
     let http = reqwest::blocking::Client::builder().http2_prior_knowledge().build().unwrap();
     let ask = || http.get(format!("{}/v1/feed?cursor={cursor}", lab.url(1)));
     let status = until("an answer", || {
@@ -156,6 +159,16 @@ fn assert_cursor_is_taken(streams: u64) {
         (status != Some(503)).then_some(status)
     });
     assert_eq!(status, Some(200), "the cursor is too long");
+}
+
+#[test]
+fn a_cursor_that_is_made_up_is_not_saved() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    // The silent host might have those streams.
+    lab.kill(3);
+    let path = format!("/v1/feed?cursor={}", made_up_cursor(4000));
+    until("a page", || lab.api(1).try_get::<FeedPage>(&path));
+    assert!(!folder(&lab, 1).join("feed/0/0").exists(), "it has a bookmark");
 }
 
 #[test]
@@ -204,6 +217,13 @@ fn the_feed_takes_its_cursor_however_many_restarts_there_were() {
     // These two streams were read first and last.
     [RUNS - 1, 0].into_iter().for_each(|run| write_batch(run, 1));
     assert_eq!(read_on(&mut cursor), [format!("{}-1", RUNS - 1), "0-1".into()]);
+
+    // Readers who come to the same place share a bookmark.
+    let bookmarks = || objects(&lab.path("shared/feed/0/0")).len();
+    read_on(&mut String::new());
+    let saved = bookmarks();
+    read_on(&mut String::new());
+    assert_eq!(bookmarks(), saved);
 
     // If the saved part of the cursor is lost, events come again and none is skipped.
     fs::remove_dir_all(lab.path("shared/feed/0/0")).unwrap();
