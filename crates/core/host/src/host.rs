@@ -88,6 +88,7 @@ impl Host {
             unsaved_orders: Vec::new(),
             lookups: Lookups::default(),
             last_tick: now,
+            has_owned_up: false,
         }
     }
 

@@ -105,6 +105,8 @@ struct State {
     absence: Absence,
     /// The id of a folder that held no object at that stage.
     empty_at: Option<(u64, Stage)>,
+    /// Whether the data directory had a record when this process started.
+    had_record: bool,
     comparers: Comparers,
 }
 
@@ -134,6 +136,8 @@ impl Identity {
             history: History::Unwitnessed,
             may_have_last_copies: false,
             is_beside_lost_host: false,
+            is_beside_old_disk: false,
+            comparers: Comparers::All,
             roster: roster.clone(),
         };
         let problem = Some("is checking that its archive is the cell's".into());
@@ -141,6 +145,7 @@ impl Identity {
         let comparers = saved.as_ref().map_or(Comparers::none(), |it| it.comparers.clone());
         let state = State {
             comparers,
+            had_record: saved.is_some(),
             own,
             saved,
             roster,
@@ -240,7 +245,8 @@ impl Archive {
             self.look_at_store().await;
         }
         let sees_token = self.store.has_token(token).await;
-        Whereabouts { sees_token, ..self.identity.state().own.clone() }
+        let state = self.identity.state();
+        Whereabouts { sees_token, comparers: state.comparers.clone(), ..state.own.clone() }
     }
 
     async fn look_at_store(&self) {
@@ -366,6 +372,8 @@ impl Archive {
             state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me());
             state.own.is_beside_lost_host =
                 members.iter().any(|it| it.id != cell.me() && lost.contains(&it.id));
+            state.own.is_beside_old_disk =
+                hosts.values().any(|it| it.comparers.is_old() && !it.comparers.include(cell.me()));
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();

@@ -55,6 +55,8 @@ pub struct ProbeAnswer {
     epoch: Epoch,
     /// The asker's epoch, as it was when this host last found all of its own objects safe.
     checked_against: Option<Epoch>,
+    /// Whether that check was of the folder that it has now, and this is the cell's and not one being filled.
+    is_whole: bool,
     unix_s: u64,
     /// Whether its folder has no room for repairs.
     is_full: bool,
@@ -133,7 +135,9 @@ impl State {
     /// The hosts that have checked their objects against this host's folder as it is now.
     fn comparers(&self) -> Vec<NodeId> {
         let has_compared = |peer: &Peer| {
-            peer.answer.as_ref().is_some_and(|it| it.checked_against == Some(self.epoch))
+            peer.answer
+                .as_ref()
+                .is_some_and(|it| it.is_whole && it.checked_against == Some(self.epoch))
         };
         self.peers.iter().filter(|(_, peer)| has_compared(peer)).map(|(&id, _)| id).collect()
     }
@@ -283,7 +287,14 @@ impl Archive {
         let damaged = self.store.damaged().clone();
         let Some(&first) = damaged.first() else {
             let problem = self.monitor.state().problem(&hosts, &inherited).or(unmarked);
-            return problem.or_else(|| {
+            let comparers = self.comparers();
+            let owing = hosts
+                .iter()
+                .find(|it| it.id != cell.me() && !it.is_leaving && !comparers.include(it.id));
+            let owing = owing.map(|it| {
+                format!("waits for host {} to send the archive copies that it lacks", it.id)
+            });
+            return problem.or(owing).or_else(|| {
                 let Keeper { id, is_leaving, .. } =
                     hosts.iter().find(|it| self.may_have_last_copies(it.id))?;
                 let way_out = format!(". Start it, or run `ironfield admin accept-loss {id}`");
@@ -298,6 +309,7 @@ impl Archive {
     }
 
     pub fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
+        let is_confirmed = matches!(*self.store.standing(), Standing::Confirmed(_));
         let lacks_folder = self.store.is_folder() && self.identity.lacks_folder_of(probe.from);
         let mut state = self.monitor.state();
         let known = state.peers.get(&probe.from);
@@ -309,6 +321,7 @@ impl Archive {
         ProbeAnswer {
             epoch: state.epoch,
             checked_against,
+            is_whole: is_confirmed && state.checked.values().any(|it| it.0 == state.epoch),
             unix_s: ironfield_server_net::clock::own_unix().as_secs(),
             is_full: state.is_full,
             lacks_folder,

@@ -87,9 +87,10 @@ pub enum StartError {
 ///
 /// `archiver` is called on a background thread with each job for the archive, and may take its time.
 /// `on_unproven_disk` is called if the disk may be a backup, before anything is written that would hide that.
+/// It is told whether the disk is known to be one.
 pub fn start(
     config: Config,
-    on_unproven_disk: impl FnOnce(),
+    on_unproven_disk: impl FnOnce(bool),
     archiver: impl Fn(ArchiveJob) + Send + Sync + 'static,
 ) -> Result<Handle, StartError> {
     let Config { mut replica, data, listener, membership, keys, faults, tuning } = config;
@@ -100,13 +101,13 @@ pub fn start(
     replica.seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
     let (marker_file, marker) = open_marker(&data, &replica, &faults).unzip();
     restored.marker(marker.flatten());
-    let is_proven = restored.is_proven();
+    let (is_proven, is_old) = (restored.is_proven(), restored.is_old());
     let core = Host::new(replica, restored, clock::now());
     if let Some(unreadable) = core.halted() {
         return Err(OpenError::from(unreadable.clone()).into());
     }
     if !is_proven {
-        on_unproven_disk();
+        on_unproven_disk(is_old);
     }
     membership.versions().advance_to(core.format());
 

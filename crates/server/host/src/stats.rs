@@ -3,6 +3,7 @@
 use ironfield_core_host::{GroupSize, Stats};
 use ironfield_protocol::NodeId;
 use ironfield_server_net::clock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -31,6 +32,7 @@ pub struct Board {
     latest: Arc<Mutex<Stats>>,
     group_sizes: Arc<Mutex<Vec<GroupSize>>>,
     given_up: Arc<Mutex<Vec<NodeId>>>,
+    has_owned_up: Arc<AtomicBool>,
     /// What the replica thread had used when it last published.
     processor_time: Arc<Mutex<Duration>>,
     levels: Arc<[(metrics::Gauge, Read)]>,
@@ -43,6 +45,7 @@ impl Board {
             latest: Arc::default(),
             group_sizes: Arc::default(),
             given_up: Arc::default(),
+            has_owned_up: Arc::default(),
             processor_time: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
             counts: COUNTS.iter().map(|&(name, read)| (metrics::counter!(name), read)).collect(),
@@ -76,6 +79,14 @@ impl Board {
 
     pub fn given_up(&self) -> Vec<NodeId> {
         self.given_up.lock().expect("no holder panics").clone()
+    }
+
+    pub fn publish_owned_up(&self, has_owned_up: bool) {
+        self.has_owned_up.store(has_owned_up, Relaxed);
+    }
+
+    pub fn has_owned_up(&self) -> bool {
+        self.has_owned_up.load(Relaxed)
     }
 
     pub fn latest(&self) -> Stats {

@@ -40,7 +40,7 @@ fn start(root: &Path, id: u32, knows: &[&Running]) -> Running {
     };
     let (archiver, archive) = mpsc::channel();
     let handle =
-        ironfield_server_host::start(config, || (), move |job| drop(archiver.send(job))).unwrap();
+        ironfield_server_host::start(config, drop, move |job| drop(archiver.send(job))).unwrap();
     Running { handle, seed, membership, archive }
 }
 

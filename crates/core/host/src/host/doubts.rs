@@ -15,6 +15,7 @@ impl Host {
     pub(super) fn own_up(&mut self) {
         cov_mark::hit!(witness_showed_that_the_disk_is_old);
         tracing::warn!("other hosts have heard this one save more than its disk has: it is old");
+        self.has_owned_up = true;
         let cx = &mut self.cx;
         cx.wal.begin_doubt();
         let groups: Vec<_> = self.replicas.iter().map(|(id, _)| id).collect();
@@ -24,6 +25,11 @@ impl Host {
             }
         }
         cx.wal.add_ages(&cx.cell.register.ages);
+    }
+
+    /// Whether a witness has shown, in this run, that the disk is old.
+    pub fn has_owned_up(&self) -> bool {
+        self.has_owned_up
     }
 
     /// Ends the doubt once this host cannot lack a group without knowing.

@@ -24,6 +24,8 @@ pub struct Host {
     pub(super) unsaved_orders: Vec<UnsavedOrder>,
     pub(super) lookups: Lookups,
     pub(super) last_tick: Time,
+    /// Whether a witness has shown, in this run, that the disk is old.
+    pub(super) has_owned_up: bool,
 }
 
 /// The `Allocate` calls that are waiting for a place.

@@ -160,6 +160,11 @@ impl Restored {
         self.notes.is_proven()
     }
 
+    /// Whether the marker shows that it is a backup.
+    pub fn is_old(&self) -> bool {
+        self.notes.is_behind_its_marker()
+    }
+
     /// Notes that this segment's file is on the disk.
     pub fn segment(&mut self, id: SegmentId) {
         self.segments.insert(id);

@@ -96,11 +96,14 @@ impl Node {
     }
 
     /// An operator has had these hosts go on without what their disks have lost. If two of them have lost
-    /// their folders with those disks, that need not be accepted a second time.
+    /// their folders with those disks, or one has and another is on a backup, that need not be accepted a second time.
     pub(crate) async fn accept_wiped_folders(&self, hosts: &[NodeId]) -> Result<()> {
         let archive = &self.host()?.archive;
         let wiped = archive.wiped_among(self, hosts).await;
-        if wiped.len() >= COPIES_NEEDED {
+        let others = Vec::from_iter(hosts.iter().copied().filter(|it| !wiped.contains(it)));
+        if wiped.len() >= COPIES_NEEDED
+            || !wiped.is_empty() && archive.has_old_disk_among(self, &others).await
+        {
             archive.write_off(&wiped, fastrand::u64(..)).await.map_err(failed)?;
         }
         Ok(())

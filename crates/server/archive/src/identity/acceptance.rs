@@ -40,6 +40,15 @@ impl Archive {
         join_all(hosts.iter().map(if_wiped)).await.into_iter().flatten().collect()
     }
 
+    /// Whether one of `hosts` is on a backup of its whole disk, and has yet to get all that its folder lacks.
+    pub async fn has_old_disk_among(&self, cell: &impl Cell, hosts: &[NodeId]) -> bool {
+        let is_old = async |&host| {
+            let answer = timeout(ANSWER_TIMEOUT, cell.whereabouts(host, Inquiry::default()));
+            matches!(answer.await, Ok(Ok(it)) if it.comparers.is_old())
+        };
+        join_all(hosts.iter().map(is_old)).await.contains(&true)
+    }
+
     /// If some of `hosts` wait for an operator to accept a move, a digest of how things stand.
     pub async fn pending_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<Option<u64>> {
         let all = self.survey(cell, hosts, None).await?;

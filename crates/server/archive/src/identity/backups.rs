@@ -3,7 +3,7 @@
 //! Such a folder has the right stamp, and lacks what was stored after the backup. Each of those objects is on
 //! some other host, which sends it when it next compares folders. Until then, that host may have the only copy.
 
-use super::save;
+use super::{State, save};
 use crate::{Archive, Cell, Keeper};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -13,30 +13,39 @@ use std::collections::BTreeSet;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Comparers {
     All,
-    Only(BTreeSet<NodeId>),
+    Only {
+        hosts: BTreeSet<NodeId>,
+        /// Whether it is known to have been restored. After a mere reboot, that is only possible.
+        is_old: bool,
+    },
 }
 
 impl Comparers {
     pub(super) fn none() -> Comparers {
-        Comparers::Only(BTreeSet::new())
+        Comparers::Only { hosts: BTreeSet::new(), is_old: false }
     }
 
     pub fn include(&self, host: NodeId) -> bool {
         match self {
             Comparers::All => true,
-            Comparers::Only(hosts) => hosts.contains(&host),
+            Comparers::Only { hosts, .. } => hosts.contains(&host),
         }
+    }
+
+    pub(super) fn is_old(&self) -> bool {
+        matches!(self, Comparers::Only { is_old: true, .. })
     }
 }
 
 impl Archive {
-    /// Notes that this host's disk may be a backup. Call it before [`run`](Self::run). It writes to the data
+    /// Notes that this host's disk may be a backup, or `is_old` for sure. Call it before [`run`](Self::run). It writes to the data
     /// directory, and so may block.
-    pub fn doubt_folder(&self) {
+    pub fn doubt_folder(&self, is_old: bool) {
         let state = &mut *self.identity.state();
-        state.comparers = Comparers::none();
         let Some(mut saved) = state.saved.clone() else { return };
-        saved.comparers = Comparers::none();
+        let is_old = is_old || state.comparers.is_old();
+        state.comparers = Comparers::Only { hosts: BTreeSet::new(), is_old };
+        saved.comparers = state.comparers.clone();
         // A host must start on a full disk too. Each round of asking tries again.
         if save(&self.identity.home.data, &saved).is_ok() {
             state.saved = Some(saved);
@@ -50,8 +59,10 @@ impl Archive {
     /// Notes that these hosts have found enough copies of their objects since this one started.
     pub(crate) fn note_comparers(&self, cell: &impl Cell, new: Vec<NodeId>) {
         let keepers = cell.keepers();
-        let comparers = &mut self.identity.state().comparers;
-        let Comparers::Only(hosts) = comparers else { return };
+        let State { comparers, had_record, .. } = &mut *self.identity.state();
+        let Comparers::Only { hosts, is_old } = comparers else { return };
+        // A blank disk has forgotten too, but its folder is judged by what is in it.
+        *is_old |= *had_record && cell.has_old_disk();
         let known = hosts.len();
         hosts.extend(new);
         if hosts.len() > known {

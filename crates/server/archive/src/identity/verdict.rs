@@ -1,5 +1,6 @@
 //! Whether a host's store is its cell's archive, given what every host that answers has found.
 
+use super::Comparers;
 use super::roster::{History, Roster};
 use crate::store::{FOLDERS, FOREIGN_FOLDER};
 use crate::{COPIES_NEEDED, Lookup};
@@ -38,6 +39,9 @@ pub struct Whereabouts {
     pub(super) may_have_last_copies: bool,
     /// Whether another member's loss has been accepted. An order that was cut short may not have told the roster.
     pub(super) is_beside_lost_host: bool,
+    /// Whether a host is on a backup of its whole disk, and has not been sent what this one had.
+    pub(super) is_beside_old_disk: bool,
+    pub(super) comparers: Comparers,
     /// The roster that it has on its disk.
     pub(super) roster: Roster,
 }
@@ -140,7 +144,8 @@ fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verd
     let may_have_lost = |host: &&&Whereabouts| {
         host.mark == Lookup::Absent && !matches!(host.history, History::New(_))
     };
-    let is_alone = all.iter().filter(may_have_lost).count() < COPIES_NEEDED;
+    let is_alone =
+        all.iter().filter(may_have_lost).count() < COPIES_NEEDED && !own.is_beside_old_disk;
     let was_right = own.right_at == Some(record.moves);
     match own.history {
         History::Unwitnessed => Verdict::Unwitnessed,
@@ -211,6 +216,8 @@ mod tests {
             history,
             may_have_last_copies: false,
             is_beside_lost_host: false,
+            is_beside_old_disk: false,
+            comparers: Comparers::All,
             roster,
         }
     }

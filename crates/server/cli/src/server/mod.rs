@@ -247,7 +247,7 @@ fn start_host(
     // A job that cannot be sent is dropped, which reports it as failed.
     let core = ironfield_server_host::start(
         config,
-        || archive.doubt_folder(),
+        |is_old| archive.doubt_folder(is_old),
         move |job| drop(jobs.blocking_send(job)),
     )?;
     Ok(HostConfig { core, rooms_max, archive, archive_jobs })

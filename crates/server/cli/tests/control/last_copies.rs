@@ -357,6 +357,27 @@ fn the_feed_waits_for_a_silent_holder_until_an_old_disks_folder_has_been_filled(
     until("the feed answers", || catch_up(&lab, String::new()));
 }
 
+#[test]
+fn an_empty_folder_waits_for_its_volume_beside_a_disk_that_is_known_to_be_old() {
+    let (mut lab, id) = restore_one_holder_from_a_backup();
+    rename(folder(&lab, 2), lab.path("volume")).unwrap();
+    [1, 3].into_iter().for_each(|host| lab.start(host));
+    assert_it_waits_for_its_volume(lab, id);
+}
+
+#[test]
+fn accepting_the_damage_of_an_old_disk_and_a_wiped_one_covers_the_wiped_folder() {
+    let (mut lab, _) = restore_one_holder_from_a_backup();
+    wipe(&mut lab, 2);
+    (1..=3).for_each(|host| lab.start(host));
+    lab.await_problem(1, "Host 2 has lost its archive folder");
+    until("the feed answers", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        cell.groups.iter().for_each(|it| _ = lab.run(1, &format!("admin accept-damage {}", it.id)));
+        catch_up(&lab, String::new())
+    });
+}
+
 fn await_caught_up(lab: &Lab, hosts: usize) {
     until("they have caught up", || {
         let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;

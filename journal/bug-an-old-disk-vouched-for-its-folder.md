@@ -1,0 +1,26 @@
+# A host that knew its disk to be old vouched for its folder
+
+**State:** fixed. **Found by:** an independent tester of the runbook.
+
+## How it showed
+
+Ten matches were archived on two hosts. One came back on a backup of its whole disk, and logged that. The other came back without its archive volume, and marked the empty folder. `health` passed, and the replays got a 404.
+
+## Cause
+
+A folder that is restored with its data directory has the right stamp, and what the core knew of the disk never reached the archive.
+
+## Fix
+
+The archive is told if the restart marker or a witness shows the disk to be old. Until a host has compared its own whole folder with that one, it takes it for a second empty folder, and so waits for its volume or an order.
+`accept-damage` covers a wiped host beside an old one, as it does two wiped hosts.
+
+A mere reboot does not count, since every power cut that broke one disk would then need an order. Nor do two old disks wait for each other, since neither folder is seen to lack anything.
+
+## Test
+
+`an_empty_folder_waits_for_its_volume_beside_a_disk_that_is_known_to_be_old`, `accepting_the_damage_of_an_old_disk_and_a_wiped_one_covers_the_wiped_folder`.
+
+## Cost
+
+The order is needed even if the two shared nothing. The record, and the calls by which hosts compare it, have new members.
