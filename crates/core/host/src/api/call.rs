@@ -152,6 +152,14 @@ pub enum Refusal {
         "the match has no replay: some of its turns are damaged or missing on every disk that could be read"
     )]
     TurnsLost,
+    /// The match was given up while it was loading. Its creation must begin again.
+    #[error("the replay's turns were given up before the last had come; send the request again")]
+    LoadingInterrupted,
+    /// The id that a creation was given is of a group that is gone. The archive may have the match.
+    #[error(
+        "match {0} was never made, or is no longer in the archive, and its group has been disbanded; send the request again with a new Idempotency-Key"
+    )]
+    Disbanded(MatchId),
     #[error("the match has not ended")]
     NotEnded,
     #[error("that idempotency key was used for a different request")]
@@ -254,8 +262,8 @@ pub struct GroupView {
     pub recent_elections: u32,
     /// Whether it waits for a part of its log that may be on no disk.
     pub log_lost: bool,
-    /// Set with `log_lost` if two parts of the cell have each gone on after a loss, and the clocks cannot
-    /// tell which order came last. It is a host with the log that `AcceptDamage` would keep.
+    /// Set with `log_lost` if two parts of the cell have each gone on after a loss, and no order shows
+    /// which is to give way. It is a host with the log that `AcceptDamage` would keep.
     pub rival: Option<NodeId>,
     /// Whether it has gone on after a loss, and cannot learn which of its matches are archived.
     pub waits_for_archive: bool,
