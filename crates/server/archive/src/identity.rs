@@ -16,6 +16,7 @@ mod roster;
 mod verdict;
 
 pub use backups::Comparers;
+pub use roster::Stage;
 pub use verdict::Whereabouts;
 
 use crate::folder::Folder;
@@ -25,7 +26,7 @@ use absence::Absence;
 use anyhow::bail;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
-use roster::{History, Roster, Stage};
+use roster::{History, Roster};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -104,6 +105,8 @@ struct State {
     absence: Absence,
     /// The id of a folder that held no object at that stage.
     empty_at: Option<(u64, Stage)>,
+    /// Whether the data directory had a record when this process started.
+    had_record: bool,
     comparers: Comparers,
 }
 
@@ -133,6 +136,8 @@ impl Identity {
             history: History::Unwitnessed,
             may_have_last_copies: false,
             is_beside_lost_host: false,
+            is_beside_old_disk: false,
+            comparers: Comparers::All,
             roster: roster.clone(),
         };
         let problem = Some("is checking that its archive is the cell's".into());
@@ -140,6 +145,7 @@ impl Identity {
         let comparers = saved.as_ref().map_or(Comparers::none(), |it| it.comparers.clone());
         let state = State {
             comparers,
+            had_record: saved.is_some(),
             own,
             saved,
             roster,
@@ -208,7 +214,7 @@ impl Identity {
     /// The longest retention of any host, so that one host's setting deletes nothing for all.
     pub fn retention(&self, cell: &impl Cell) -> Result<Duration> {
         let (state, mut longest) = (self.state(), Duration::ZERO);
-        for keeper in cell.keepers().iter().filter(|it| !it.is_leaving || it.id == cell.me()) {
+        for keeper in cell.keepers() {
             match state.retentions.get(&keeper.id) {
                 Some(&Some(retention)) => longest = longest.max(retention),
                 Some(None) => bail!("host {} keeps replays for ever", keeper.id),
@@ -239,7 +245,8 @@ impl Archive {
             self.look_at_store().await;
         }
         let sees_token = self.store.has_token(token).await;
-        Whereabouts { sees_token, ..self.identity.state().own.clone() }
+        let state = self.identity.state();
+        Whereabouts { sees_token, comparers: state.comparers.clone(), ..state.own.clone() }
     }
 
     async fn look_at_store(&self) {
@@ -365,6 +372,8 @@ impl Archive {
             state.own.may_have_last_copies = state.roster.may_have_last_copies(cell.me());
             state.own.is_beside_lost_host =
                 members.iter().any(|it| it.id != cell.me() && lost.contains(&it.id));
+            state.own.is_beside_old_disk =
+                hosts.values().any(|it| it.comparers.is_old() && !it.comparers.include(cell.me()));
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
