@@ -468,13 +468,15 @@ class Match:
                 f"seat {seat} is {got}",
             )
         outcomes = {seat: got["outcome"] for seat, got in enumerate(result["seats"]) if got["outcome"] and seat in ever}
+        last = min((n for n, event, _ in self.replay["events"] if event == "Ending"), default=inf)
+        timely = {seat for seat in outcomes if result["seats"][seat]["turns_at_outcome"] <= last + 1}
         wanted = (
             "disagreed"
             if len(set(outcomes.values())) > 1 or len({h for seat, h in final_hashes if seat in ever}) > 1
             else "no_show"
             if any(got["no_show"] and not got["removed"] for got in result["seats"])
             else "agreed"
-            if len(outcomes) > 1 and in_play <= outcomes.keys()
+            if len(timely) > 1 and in_play <= timely
             else "unconfirmed"
         )
         self.expect(

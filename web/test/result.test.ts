@@ -47,3 +47,25 @@ test("a substitute answers only for the hashes of its own turns", () => {
   assert.deepEqual(forfeitsAtOnce([lie], reissuedAt(1)), [1]);
   assert.deepEqual(forfeitsAtOnce([lie], reissuedAt(2)), []);
 });
+
+test("the turns after `ending` decide nothing, and make no liar of a seat that plays them", () => {
+  const rule = (decidedAfter: number) => {
+    const first = [
+      { kind: "started", present: [0, 1] },
+      { kind: "dropped", seat: 1 },
+    ];
+    const all = [...first, { kind: "ending" }, { kind: "resumed" }, { kind: "ended", hashes: [] }];
+    const turns = all.map((item, number) => ({ number, items: [item] }));
+    const seat = { noShow: false, removed: false, outcome: null };
+    const seats = [{ ...seat, outcome: Uint8Array.of(1), turnsAtOutcome: 4 }, seat];
+    const game = {
+      begin: () => [0],
+      step: (world: number[]) => void world.push(0),
+      hash: () => 0n,
+    };
+    const outcomeOf = (world: number[]) => (world.length > decidedAfter ? Uint8Array.of(1) : null);
+    return adjudicate(game, { turns, result: { seats } } as unknown as Replay, outcomeOf);
+  };
+  assert.deepEqual(rule(4), { outcome: null, honest: [0], dishonest: [], forfeits: [1] });
+  assert.deepEqual(rule(3).outcome, Uint8Array.of(1));
+});

@@ -95,7 +95,9 @@ export function readRemarks(from: Reader): Remarks | undefined {
  *
  * `outcomeOf` is the function that the game's players use for `finishWith`. It returns `null` while
  * the game is undecided, and its first other answer is the true outcome. A seat's outcome is
- * judged at the turn at which it was given, so one that came true only later is false.
+ * judged at the turn at which it was given, so one that came true only later is false. The turns
+ * after `ending` decide nothing, since nobody could play in them, but a seat that says what they led
+ * to is no liar.
  *
  * Take the replay from your own cluster, never from a player: anyone can write a valid replay.
  */
@@ -129,6 +131,8 @@ export function adjudicate<World>(
     const wasDecided = decidedAt < (turnsAtOutcome ?? 0);
     if (outcome === null || !wasDecided || !equalBytes(said, outcome)) lied.add(seat);
   }
+  const ending = turns.find((turn) => hasEvent(turn, "ending"));
+  if (ending && decidedAt > ending.number) outcome = null;
   const seats = [...spoke].sort();
   const [honest, dishonest] = [seats.filter((it) => !lied.has(it)), [...lied].sort()];
   const quit = outcome === null ? quitters(turns) : [];

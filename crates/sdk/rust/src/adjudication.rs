@@ -43,6 +43,8 @@ pub enum AdjudicationError {
 /// `outcome_of` is the function that the game's players use for `finish_with`. It gives `None`
 /// while the game is undecided. Its first answer other than `None` is the true outcome. A seat's
 /// outcome is judged at the turn at which it was given, so one that came true only later is false.
+/// The turns after `Ending` decide nothing, since nobody could play in them, but a seat that says
+/// what they led to is no liar.
 ///
 /// Take the replay from your own cluster, never from a player: anyone can write a valid replay.
 pub fn adjudicate<G: Game>(
@@ -69,7 +71,10 @@ pub fn adjudicate<G: Game>(
             }
         }
     }
-    let quitters = if decided.is_none() { quitters(replay) } else { SeatSet::EMPTY };
+    let is_ending = |event| matches!(event, Event::Ending { .. });
+    let ending = replay.turns().find(|turn| turn.events().any(is_ending)).map(|it| it.number());
+    let in_play = decided.clone().filter(|&(turn, _)| ending.is_none_or(|last| turn <= last));
+    let quitters = if in_play.is_none() { quitters(replay) } else { SeatSet::EMPTY };
     let mut absent = SeatSet::EMPTY;
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {
@@ -85,7 +90,7 @@ pub fn adjudicate<G: Game>(
             absent.insert(seat);
         }
     }
-    let outcome = decided.map(|(_, outcome)| outcome);
+    let outcome = in_play.map(|(_, outcome)| outcome);
     Ok(Ruling { outcome, honest: spoke - dishonest, dishonest, forfeits: dishonest | absent })
 }
 

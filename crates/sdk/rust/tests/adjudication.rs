@@ -109,6 +109,18 @@ fn an_outcome_that_came_true_only_after_it_was_given_is_dishonest() {
 }
 
 #[test]
+fn the_turns_after_ending_decide_nothing_and_make_no_liar_of_a_seat_that_plays_them() {
+    let first = [Event::Started { present: SeatSet(0b11) }, Event::Dropped { seat: Seat(1) }];
+    let mut events = played(4, &first, &[4]);
+    events.insert(4, Event::SnapshotDue);
+    let (honest, forfeits) = (SeatSet(0b01), SeatSet(0b10));
+    let expected = Ruling { outcome: None, honest, dishonest: SeatSet::EMPTY, forfeits };
+    assert_eq!(rule(&replay(events, [Some(5), None])), Ok(expected));
+    let in_time = replay(played(5, &first, &[5]), [Some(5), None]);
+    assert_eq!(rule(&in_time).unwrap().outcome, Some(Outcome(vec![5])));
+}
+
+#[test]
 fn a_substitute_answers_only_for_the_hashes_of_its_own_turns() {
     let lie = Divergence { turn: 1, minority: SeatSet::EMPTY, hashes: hashes(&[9, 2]) };
     let events = played(8, &[Event::SnapshotDue, Event::Diverged(lie)], &[8, 8]);

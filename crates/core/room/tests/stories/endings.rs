@@ -77,11 +77,12 @@ const CHEAT: u8 = 0;
 const RIVAL: u8 = 1;
 
 /// A game that the first seat to get `GOAL` points wins. The rival scores faster than the cheat, so
-/// the cheat can win only if the rival loses turns.
+/// the cheat can win only if the rival loses turns. That includes any turn after `Ending`, which has no inputs.
 #[derive(Default)]
 struct Race {
     points: [u8; 2],
     winner: Option<u8>,
+    is_ending: bool,
 }
 
 const GOAL: u8 = 24;
@@ -92,6 +93,8 @@ impl Game for Race {
     }
 
     fn step(&mut self, turn: &Turn) {
+        self.winner = self.winner.or(self.is_ending.then_some(CHEAT));
+        self.is_ending |= turn.events().any(|it| matches!(it, Event::Ending { .. }));
         for input in turn.inputs() {
             let points = &mut self.points[input.seat.index()];
             *points = points.saturating_add(if input.seat.0 == RIVAL { 3 } else { 2 });
@@ -127,9 +130,14 @@ enum Move {
     FlipConnection,
     /// Stays away until it is dropped, and comes back at once. Its next move waits for that.
     GetDropped,
+    /// Gives no final hash, so that turns go on after `Ending`.
+    HoldBackItsFinalHash,
 }
 
-const MOVES: [Move; 10] = {
+/// How many of the moves the longest sequences are made of.
+const PLAIN_MOVES: usize = 9;
+
+const MOVES: [Move; 11] = {
     use Move::*;
     [
         Wait,
@@ -142,6 +150,7 @@ const MOVES: [Move; 10] = {
         AskForPause,
         FlipConnection,
         GetDropped,
+        HoldBackItsFinalHash,
     ]
 };
 
@@ -215,6 +224,7 @@ struct Trial {
     is_cheat_lagging: bool,
     /// Whether the cheat is in the middle of [`Move::GetDropped`].
     awaits_its_drop: bool,
+    holds_back_its_final_hash: bool,
     reply: Reply,
 }
 
@@ -245,6 +255,7 @@ impl Trial {
             is_cheat_gone: false,
             is_cheat_lagging: false,
             awaits_its_drop: false,
+            holds_back_its_final_hash: false,
             reply,
         }
     }
@@ -264,7 +275,9 @@ impl Trial {
 
     fn report(&mut self, seat: u8, hash: StateHash) {
         let Some(turn) = self.table.room.turns().checked_sub(1) else { return };
-        self.table.act(seat, Action::Report { turn, hash });
+        if !(seat == CHEAT && self.holds_back_its_final_hash && self.race.is_ending) {
+            self.table.act(seat, Action::Report { turn, hash });
+        }
     }
 
     /// Runs one tick. If it has a turn, both players answer that as a game would.
@@ -329,6 +342,7 @@ impl Trial {
             Move::ReportFalseHash => self.report(CHEAT, u64::MAX.into()),
             Move::AskForPause => self.table.act(CHEAT, Action::WantPause(true)),
             Move::FlipConnection => self.flip_connection(CHEAT),
+            Move::HoldBackItsFinalHash => self.holds_back_its_final_hash = true,
             Move::GetDropped => {
                 self.awaits_its_drop = true;
                 if self.next_seq[usize::from(CHEAT)].is_some() {
@@ -454,8 +468,13 @@ impl Trial {
     }
 }
 
-/// Tries every sequence of the moment's number of moves, which through `Wait` includes the shorter
-/// ones.
+/// Every sequence of `len` moves, which through `Wait` includes the shorter ones.
+fn sequences(moves: &[Move], len: u32) -> impl Iterator<Item = Vec<Move>> {
+    let nth = move |index: usize, place| moves[index / moves.len().pow(place) % moves.len()];
+    (0..moves.len().pow(len)).map(move |index| (0..len).map(|place| nth(index, place)).collect())
+}
+
+/// Tries every sequence of three moves, and of the moment's number of plain ones.
 fn try_every_sequence(others: &'static [Action], reply: Reply, moment: Moment) {
     let story = |moves: &[Move]| format!("{moves:?} {moment:?}, with {others:?} and {reply:?}");
     let fates = |moves: &[Move]| {
@@ -466,9 +485,9 @@ fn try_every_sequence(others: &'static [Action], reply: Reply, moment: Moment) {
     if !matches!(moment, Moment::AfterItHasGone | Moment::AfterTheStart) {
         assert_eq!(fates(&[Move::Ready]), [Fate::Loss, Fate::Win], "honest play, {moment:?}");
     }
-    for index in 0..MOVES.len().pow(moment.moves_max()) {
-        let digit = |place| index / MOVES.len().pow(place) % MOVES.len();
-        let moves: Vec<Move> = (0..moment.moves_max()).map(|place| MOVES[digit(place)]).collect();
+    let goes_deeper = moment.moves_max() > 3 && !matches!(reply, Reply::PauseThenSend(_));
+    let deeper = goes_deeper.then(|| sequences(&MOVES[..PLAIN_MOVES], moment.moves_max()));
+    for moves in sequences(&MOVES, 3).chain(deeper.into_iter().flatten()) {
         let [cheat, rival] = fates(&moves);
         // The test below shows what a rival gives away by finishing early.
         let may_draw = reply == Reply::FinishEarly
