@@ -156,14 +156,23 @@ impl Digest {
     }
 }
 
+/// How many shares of a seat's input numbers are held back, and how many numbers each has.
+const SHARES: u32 = 64;
+const SHARE: u32 = 1 << 22;
+
 impl PassGeneration {
+    /// The generation of a seat's first passes, in a match that goes on from a recorded log in
+    /// which this was the seat's last input. It is the first that leaves ample numbers.
+    pub fn first_after(last: Option<crate::InputSeq>) -> PassGeneration {
+        let is_ample = |it: &PassGeneration| last < Some(it.last_input() - SHARE / 2);
+        (0..SHARES).map(PassGeneration).find(is_ample).unwrap_or(PassGeneration(SHARES))
+    }
+
     /// The highest input number that a pass of this generation may use.
     ///
     /// A seat's numbers only rise, so a thief could otherwise use them all up with one input. The
     /// highest are therefore held back, and each of a seat's first reissues releases a share.
     pub fn last_input(self) -> crate::InputSeq {
-        const SHARES: u32 = 64;
-        const SHARE: u32 = 1 << 22;
         u32::MAX - SHARE * SHARES.saturating_sub(self.0).max(1)
     }
 }

@@ -22,7 +22,7 @@ pub enum Order {
     /// Take this seat out of the match for good, and revoke its passes, which are of this generation.
     Remove(Seat, PassGeneration),
     /// Revoke the seat's passes below `generation`, and name its new player if there is one. The
-    /// random `token` tells a copy of this order from another order that names the same generation.
+    /// `token` tells a copy of this order from another order that names the same generation.
     Reissue { seat: Seat, generation: PassGeneration, player: Option<String>, token: u64 },
 }
 

@@ -150,8 +150,10 @@ impl Room {
             // The others were removed after the last turn that is kept.
             let officials = &mut self.state.officials;
             officials.removed = officials.removed & self.state.left;
-            for seat in officials.removed.iter() {
-                officials.revoke_passes_below(seat, PassGeneration(1));
+            for seat in SeatSet::all(self.spec.seats).iter() {
+                let first = PassGeneration::first_after(self.state.last_seq[seat.index()]);
+                let revoked = u32::from(officials.removed.contains(seat));
+                officials.revoke_passes_below(seat, PassGeneration(first.0 + revoked));
             }
         }
     }

@@ -52,10 +52,12 @@ impl Node {
         request.spec.seed = seed.choose(request.spec.seed);
         let CreateMatch { spec, label, cell, .. } = request;
         let wanted = NewMatch { spec, label, registration, recorded: log.is_some(), key, cell };
+        let last_inputs = log.as_ref().map(|log| log.last_inputs.clone()).unwrap_or_default();
         let status = self.preload(self.run_creation(wanted).await?, log).await?;
         // These are the first players' passes. A late retry must not hand one of them a pass for a
         // seat that has since been reissued or removed.
-        let seats = (0..status.spec.seats).map(|seat| (Seat(seat), PassGeneration::default()));
+        let first = |seat| (seat, PassGeneration::first_after(last_inputs.get(&seat).copied()));
+        let seats = (0..status.spec.seats).map(Seat).map(first);
         let passes = self.seat_passes(&status, seats, lifetime).await?;
         Ok(Created { status, passes })
     }

@@ -13,7 +13,7 @@ use ironfield_core_host::{Call, Order, OrderError, Refusal};
 use ironfield_protocol::api::{
     EndPauseRequest, MatchStatus, PauseRequest, Phase, ReissueRequest, Reissued, RemoveRequest,
 };
-use ironfield_protocol::{MatchId, PassGeneration, Seat};
+use ironfield_protocol::{Digest, MatchId, PassGeneration, Seat, frame};
 use serde::{Deserialize, Serialize};
 
 /// An order about a match. The answer is the match's status, once the order's effect is saved.
@@ -62,18 +62,21 @@ impl Node {
         self.officiate(id, Order::Remove(seat, generation)).await
     }
 
-    /// Revokes a seat's passes, and then issues one of the next generation.
+    /// Revokes a seat's passes, and then issues one of the next generation. A request with the same
+    /// idempotency `key`, generation and player counts as a copy of this one.
     pub(crate) async fn reissue(
         &self,
         id: MatchId,
         seat: Seat,
+        key: Option<&[u8]>,
         request: ReissueRequest,
     ) -> Result<Reissued> {
         let ReissueRequest { player, ticket_ttl_s, pass_generation } = request;
         let lifetime = passes::lifetime(ticket_ttl_s)?;
         let before = self.pass_generation(id, seat, pass_generation).await?;
         let generation = PassGeneration(before.0.saturating_add(1));
-        let order = Order::Reissue { seat, generation, player, token: fastrand::u64(1..) };
+        let token = key.map_or_else(|| fastrand::u64(1..), |key| token_of(key, &player));
+        let order = Order::Reissue { seat, generation, player, token };
         let status = self.officiate(id, order).await?;
         if passes::generation(&status, seat) != generation {
             return Err(Error::conflict("another order about that seat came at the same time"));
@@ -118,6 +121,13 @@ impl Node {
         }
         Ok(status)
     }
+}
+
+fn token_of(key: &[u8], player: &Option<String>) -> u64 {
+    let mut bytes = Vec::new();
+    frame::put_value(&mut bytes, &(key, player));
+    let Digest(digest) = Digest::of(&bytes);
+    u64::from_le_bytes(std::array::from_fn(|at| digest[at])).max(1)
 }
 
 /// The caller's count if it gave one, or else the present one. The match must have reached it.

@@ -10,11 +10,14 @@ use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::replay::stream::{self, StreamError, Turns};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Header, MATCH_BYTES_MAX, ReplayError};
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{SeatResult, SeatSet, TurnNumber, frame};
+use ironfield_protocol::{InputSeq, Seat, SeatResult, SeatSet, TurnNumber, frame};
 use ironfield_server_archive::Blob;
+use std::collections::BTreeMap;
 
 /// A frame's length takes at most this many bytes.
 const PREFIX_MAX: usize = 5;
+
+pub type LastInputs = BTreeMap<Seat, InputSeq>;
 
 /// A replay that is known to be sound, and how much of it to resume from.
 pub struct Recorded {
@@ -25,6 +28,8 @@ pub struct Recorded {
     pub last_piece: Bytes,
     /// The seats that an official removed, if the replay has a result to say so.
     pub removed: SeatSet,
+    /// The number of each seat's last input in those turns.
+    pub last_inputs: LastInputs,
 }
 
 /// A run of framed turns that is small enough for one call to the core.
@@ -78,6 +83,7 @@ impl Recorded {
             turns: count,
             last_piece: last.turns,
             removed,
+            last_inputs: std::mem::take(&mut pieces.last_inputs),
         });
         Ok((pieces.turns.header().clone(), recorded))
     }
@@ -94,13 +100,14 @@ pub struct Pieces {
     count: TurnNumber,
     /// The piece that is being filled.
     piece: Vec<u8>,
+    last_inputs: LastInputs,
 }
 
 impl Pieces {
     fn new(file: &Blob, wanted: TurnNumber) -> Result<Pieces> {
         let body = stream::unpack(file.reader(), file.size()).map_err(refused)?;
         let turns = Turns::new(body, BODY_BYTES_MAX).map_err(refused)?;
-        Ok(Pieces { turns, wanted, count: 0, piece: Vec::new() })
+        Ok(Pieces { turns, wanted, count: 0, piece: Vec::new(), last_inputs: LastInputs::new() })
     }
 
     /// Reads the next piece on a blocking thread, and returns it with the reader for the rest.
@@ -121,6 +128,7 @@ impl Pieces {
             let is_full = self.piece.len() + PREFIX_MAX + turn.bytes().len() > PRELOAD_BYTES_MAX;
             let full = if is_full { std::mem::take(&mut self.piece) } else { Vec::new() };
             frame::put_bytes(&mut self.piece, turn.bytes());
+            self.last_inputs.extend(turn.inputs().map(|input| (input.seat, input.seq)));
             self.count += 1;
             if !full.is_empty() {
                 return Ok(Some(Piece { turns: full.into(), end: self.count - 1, is_last: false }));

@@ -229,9 +229,10 @@ async fn reissue(
     State(node): Shared,
     _: Query<Nothing>,
     SeatOfMatch(id, seat): SeatOfMatch,
+    IdempotencyKey(key): IdempotencyKey,
     Json(request): Json<ReissueRequest>,
 ) -> Result<Reply<Reissued>> {
-    node.reissue(id, seat, request).await.map(Reply)
+    node.reissue(id, seat, key.as_deref(), request).await.map(Reply)
 }
 
 async fn passes(

@@ -10,8 +10,9 @@ use ironfield_client::{Client, Failure, Game, Notice, Options, Request};
 use ironfield_protocol::api::ProblemCode::*;
 use ironfield_protocol::api::*;
 use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start, VERSION};
-use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
-use ironfield_protocol::{Agreement, MatchId, frame};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
+use ironfield_protocol::turn::{Input, TurnWriter};
+use ironfield_protocol::{Agreement, MatchId, PassGeneration, Seat, frame};
 use referee::Referee;
 use referee::first_match::Tug;
 use serde_json::{Value, json};
@@ -289,4 +290,45 @@ fn a_seat_that_was_removed_is_no_no_show_in_a_match_that_goes_on_from_the_replay
         );
         assert_eq!(seats[1].pass_generation.0 > 0, is_removed, "its passes are revoked");
     }
+}
+
+#[test]
+fn a_reissue_that_is_sent_again_with_its_key_gets_its_pass() {
+    let lab = Lab::new(false).with_cell("");
+    let line = format!("POST /v1/matches/{}/seats/1/reissue", lab.api(1).create_running("m"));
+    let reissue = |host, key, player| {
+        let body = json!({ "pass_generation": 0, "player": player }).to_string();
+        let attempt = || lab.api(host).try_send(&line, key, body.clone().into());
+        until("it is answered", || attempt().filter(|it| it.status != 503))
+    };
+    for host in 1..=2 {
+        let Reissued { status, .. } = reissue(host, Some("k"), "max").json();
+        assert_eq!(status.result.unwrap().seats[1].pass_generation.0, 1);
+    }
+    for (key, player) in [(None, "max"), (Some("other"), "max"), (Some("k"), "eve")] {
+        reissue(3, key, player).assert_refused(409, Conflict, "another order came first");
+    }
+}
+
+#[test]
+fn a_seat_whose_numbers_a_thief_had_used_up_plays_on_in_a_match_from_its_replay() {
+    let lab = Lab::new(false).with_cell("");
+    let (mut old, mut bytes) = (Replay::new(Header::default()), Vec::new());
+    let mut turn = TurnWriter::new(&mut bytes, 0);
+    turn.input(Input { seat: Seat(1), seq: PassGeneration(0).last_input() + 512, payload: &[1] });
+    turn.finish(old.link());
+    old.push(&bytes).unwrap();
+    let Created { status, passes } = {
+        let line = "POST /v1/matches/from-replay";
+        let attempt = || lab.api(1).try_send(line, Some("k"), old.write(Codec::Zstd));
+        until("it is answered", || attempt().filter(|it| it.status != 503)).json::<Created>()
+    };
+    let play_on = Arc::new(AtomicBool::new(true));
+    let players = Vec::from_iter(passes.iter().map(|it| play(it, Conduct::Honest, &play_on)));
+    players.into_iter().for_each(|player| assert_eq!(player.join().unwrap(), None));
+    lab.api(1).status_once(status.id, |status| status.room.phase == Phase::Ended);
+    let file = crate::archive::replay(&lab.api(1), status.id);
+    let played = Replay::read(&file, BODY_BYTES_MAX).unwrap();
+    let has_pulled = played.turns().skip(1).any(|it| it.inputs().any(|it| it.seat == Seat(1)));
+    assert!(has_pulled, "every input of the seat was refused");
 }
