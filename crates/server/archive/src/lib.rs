@@ -21,6 +21,7 @@
 #![forbid(unsafe_code)]
 
 mod anti_entropy;
+mod bookmarks;
 mod bucket;
 mod cell;
 mod checksum;
@@ -42,9 +43,10 @@ mod store;
 pub mod streaming;
 mod watchdog;
 
+pub use bookmarks::{Bookmark, Positions};
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
-pub use identity::{Home, Inquiry, Whereabouts};
+pub use identity::{Comparers, Home, Inquiry, Whereabouts};
 pub use inventory::{Difference, Summary};
 pub use ironfield_core_archive::{Batch, COPIES_NEEDED, Keeper, Name, with_failure_domains};
 pub use ironfield_server_storage::Blob;
