@@ -18,6 +18,9 @@ Beside our flood the upload then took 0.1 s.
 A first version left out connections beyond the key's share, and those with an upload open. A tester shut new callers out with 600 of the former.
 Beside either flood 8 MB now take about 2 s on a busy machine, where they took 11 s or more. An upload's ration fell from 32 to 12 KiB, since one turn cannot be cut short.
 
+Beside four open uploads that flood headers, 8 MB later took 2.6 to 4.2 s on an overloaded machine, against 0.5 s with no flood, and small calls took 0.2 s at most. We tried letting an upload read
+on for 0.5 ms in each round, and also writing it to disk in larger pieces. It then took 2.1 to 4.9 s, so neither was kept. It takes a key that may upload, and costs only time.
+
 ## Test
 
 `many_connections_of_one_key_leave_short_rounds_for_the_others`, `so_do_those_beyond_its_share`, `so_do_those_that_keep_an_upload_open`.
