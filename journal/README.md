@@ -162,6 +162,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
+| [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |
 | [A quitter gets back in if its rival's own network holds her answer up](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
@@ -178,6 +179,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A cell admitted more than it could fail over within 2 s](bug-cell-admits-more-than-it-can-fail-over.md) | fixed | L4 |
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
 | [A cell that was founded again denied a match for a moment](bug-a-refounded-cell-denied-a-match-for-a-moment.md) | fixed | a tester |
+| [A cheat could win in the turns after `Ending`](bug-the-turns-after-ending-decided-a-game.md) | fixed | a tester |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
 | [A copied log could take a replica into a later era with no survey](bug-a-copied-log-led-into-a-later-era.md) | fixed |  |
@@ -203,8 +205,10 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
 | [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
+| [A host that knew its disk to be old vouched for its folder](bug-an-old-disk-vouched-for-its-folder.md) | fixed | a tester |
 | [A host that remembered an abandoned era unseated every later leader](bug-an-abandoned-era-unseated-every-leader.md) | fixed | bug-a-returning-host-reuses-an-era.md |
 | [A host that returned after its loss was accepted could commit a second log in one era](bug-a-returning-host-reuses-an-era.md) | fixed | two seeds |
+| [A host that returned kept a segment of the lost history, under a number in use](bug-a-segment-of-the-lost-history-was-kept.md) | fixed | a tester |
 | [A host that was moved to another address was never dialed again](bug-a-moved-host-was-never-dialed.md) | fixed | N7 |
 | [A host was taken to have the last copies from its own loss](bug-a-host-was-blamed-for-its-own-loss.md) | fixed |  |
 | [A host whose data disk hung could not be stopped](bug-a-hung-disk-kept-a-host-from-exiting.md) | fixed | S3 |
@@ -230,6 +234,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A match that went on from a replay inherited its divergences](bug-a-resumed-match-inherited-its-flags.md) | fixed | a tester |
 | [A match was given up just as its replay had finished loading](bug-a-match-was-given-up-as-its-replay-finished-loading.md) | fixed | a tester |
 | [A name that DNS did not answer for stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
+| [A new cell that was first to find etcd again took itself for the only cell](bug-a-new-cell-read-etcd-too-early.md) | fixed | a tester |
 | [A new host was taken to have the last copies from a loss before it joined](bug-a-new-host-was-blamed-for-an-earlier-loss.md) | fixed | a tester |
 | [A node sent the servers' own key to any address that it was given](bug-servers-key-sent-to-any-address.md) | fixed | X3 |
 | [A node that booted with its clock in 1970 never joined](bug-a-node-in-1970-never-joined.md) | fixed | G7 |
@@ -244,16 +249,20 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A reader that had fallen behind got no page from a slow bucket](bug-a-slow-bucket-gave-no-page-of-the-feed.md) | fixed | a tester |
 | [A refusal closed its connection without saying so](bug-a-refusal-closed-its-connection-unannounced.md) | fixed |  |
 | [A refused request for passes held other cells' room](bug-a-refused-request-held-room.md) | fixed | L18 |
+| [A reissue that was sent again was refused by its own first copy](bug-a-retried-reissue-was-refused.md) | fixed | a tester |
 | [A replacement went ahead without the pieces of a segment that it was sent](bug-a-learner-threw-pieces-away.md) | fixed | K8 |
 | [A replay that needed over 30 s to come from the bucket could never be downloaded](bug-a-slow-bucket-gave-no-replay.md) | fixed | S15 |
 | [A replay was called lost while the host that had it was down](bug-replay-was-called-lost-while-its-holder-was-down.md) | fixed |  |
 | [A request beyond its key's share was cut off after 20 s, and a stalled download never was](bug-two-limits-on-connections-were-not-as-documented.md) | fixed | a tester |
 | [A request to resume was lost in a failover](bug-a-request-to-resume-was-lost-in-a-failover.md) | fixed | a tester |
+| [A restarted replica waited for a dead host to bring a segment that was given up](bug-a-restart-waited-for-a-segment-that-was-given-up.md) | fixed | a tester |
 | [A retired API key kept its connections, and strangers could then shut the API](bug-a-retired-key-kept-its-connections.md) | fixed | G4 |
 | [A retried create missed its match once the group was disbanded](bug-a-retry-missed-its-match-in-a-disbanded-group.md) | fixed |  |
 | [A revoked pass got its substitute flagged as a liar](bug-a-revoked-pass-framed-its-substitute.md) | fixed | K6, M9 |
 | [A run on empty volumes left a group stopped after the true ones were back](bug-run-on-empty-volumes-leaves-a-needless-stop.md) | fixed | F11 |
+| [A running replica of a rival side stayed for ever, with no leader](bug-a-dismissed-rival-stayed-for-ever.md) | fixed | seed 980010777 |
 | [A scrub that hung passed `health` for ever](bug-a-hung-scrub-passed-health.md) | fixed | S9 |
+| [A seat could send no input in a match that went on from a thief's](bug-a-thiefs-numbers-outlived-its-match.md) | fixed | a tester |
 | [A seat that an official had removed forfeited the match that went on from the replay](bug-a-removed-seat-forfeited-a-resumed-match.md) | fixed | a tester |
 | [A segment that vanished under a running host was never noticed](bug-a-vanished-segment-was-never-noticed.md) | fixed | S7, R9 |
 | [A silent bucket held up a replay that its replicas had](bug-a-silent-bucket-held-up-a-replay.md) | fixed | a tester |
@@ -268,6 +277,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [After 1,024 removed nodes, no node could join a cell again](bug-removed-nodes-filled-the-cell.md) | fixed | L17 |
 | [After a failover, an outcome overtook its seat's inputs](bug-an-outcome-overtook-inputs-after-a-failover.md) | fixed | a tester |
 | [After a move into one folder, nobody missed that folder](bug-the-only-folder-of-a-move-was-not-missed.md) | fixed | a tester |
+| [After a zone had been away, groups kept two replicas in one zone for good](bug-replicas-stayed-in-one-zone.md) | fixed | a tester |
 | [After an accepted loss, some clients that had seen the lost turns reported no fork](bug-some-clients-reported-no-fork.md) | fixed | C11 |
 | [After an order on a fast clock, the earlier of two accepted losses could prevail](bug-fast-clock-lets-an-earlier-order-prevail.md) | fixed | F6 |
 | [After hosts had been replaced, one crash stranded every client of a live match](bug-replaced-hosts-stranded-clients.md) | fixed | C3 |
@@ -282,6 +292,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [An edge that was cut off from the leader served a withdrawn forgery, and fed a revoked pass](bug-a-cut-off-edge-served-what-was-revoked.md) | fixed | K5, A7 |
 | [An edge thread that was short of time stayed just full, and its turns were late](bug-a-full-thread-left-no-time-to-spare.md) | fixed |  |
 | [An heir with folders never copied what it had inherited](bug-an-heir-never-copied-what-it-inherited.md) | fixed | a tester |
+| [An idempotency key could expire before its hour was over](bug-a-key-expired-early.md) | fixed | a tester |
 | [An order about a retired cell's match got a 404](bug-orders-denied-a-retired-cells-match.md) | fixed | a tester |
 | [An order that had been answered ran again, and undid a later one](bug-an-answered-order-ran-again.md) | fixed | K1, A2, L3 |
 | [An order that had been carried out got a 409 because of its own retry](bug-an-order-was-refused-for-its-own-retry.md) | fixed | N6 |
@@ -289,7 +300,9 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Another cluster's folder passed for the archive](bug-another-clusters-folder-passed-for-the-archive.md) | fixed | a tester |
 | [Any folder with a mark passed for the one that its host had](bug-any-marked-folder-passed-for-the-archive.md) | fixed | a tester |
 | [Any stall of half a second threw a snapshot's download away](bug-a-stall-threw-a-download-away.md) | fixed | C2 |
+| [Backups that were restored into new directories forked a match](bug-a-backup-in-a-new-directory-had-no-marker.md) | fixed | a tester |
 | [Behind a NAT that does not reflect, a host's edge could not reach its own host](bug-an-edge-could-not-reach-its-own-host.md) | fixed | D6 |
+| [Beside a silent bucket, requests took 30 s and 60 s](bug-a-silent-bucket-held-requests-too-long.md) | fixed |  |
 | [Callers of the API kept trying the same dead hosts](bug-callers-went-back-and-forth-between-dead-hosts.md) | fixed | `seven`, seed 601 |
 | [Damage to hash reports alone cost a replay, and ended late flags](bug-lost-reports-cost-a-replay.md) | fixed | K7 |
 | [Disks that filled during an outage of the archive never freed themselves](bug-full-disks-could-not-free-themselves.md) | fixed | S5 |
@@ -302,6 +315,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Former hosts on backups brought a group's old log back](bug-former-hosts-revived-an-old-log.md) | fixed | R4 |
 | [Four connections with no key held `/readyz` up for 20 s](bug-flood-of-probes-held-readyz-up.md) | fixed | X10 |
 | [Full edges paid again and again for standbys that they refused](bug-full-edges-paid-for-standbys-that-they-refused.md) | fixed | the bursts |
+| [Giving a host up let a shorter retention delete replays](bug-give-up-shortened-the-retention.md) | fixed | a tester |
 | [Hash reports were dropped in silence, so a divergence was never flagged](bug-bursts-of-reports-were-dropped.md) | fixed | K9, A3 |
 | [Hostile matches could delay an honest match's flag](bug-hostile-matches-delayed-an-honest-flag.md) | fixed | by reading |
 | [Hosts that each took the other for superseded never heard each other again](bug-two-superseded-hosts-never-heard-each-other.md) | fixed |  |
@@ -338,6 +352,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Over TLS, a slow edge was taken for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md) | fixed | the bursts |
 | [Over WebSocket, the C library failed in an `atexit` handler](bug-websocket-fails-at-exit.md) | fixed | C6 |
 | [Retiring a cell by the runbook lost replays and results](bug-retiring-a-cell-lost-its-results.md) | fixed | L5, S17 |
+| [Retiring a cell gave up a group of which no disk had a trace](bug-retiring-a-cell-gave-up-an-untraced-group.md) | fixed | a tester |
 | [Retiring stolen keys did not put the thief out](bug-retired-keys-kept-the-thief-in.md) | fixed | X1 |
 | [Rotating the datagram key by the runbook locked games out of UDP](bug-rotation-locked-games-out-of-udp.md) | fixed | L13 |
 | [Six tests on real processes had races of their own](bug-six-tests-had-races.md) | fixed | T7 |
@@ -368,12 +383,14 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Two volumes that were away for seconds needed `accept-archive`](bug-two-volumes-that-came-back-needed-an-order.md) | fixed | a tester |
 | [Two wiped or restored disks beside a lagging third forked every match](bug-two-forgetful-disks-forked-a-match.md) | fixed | R1, A1 |
 | [Uploads whose callers hung up took 4 GiB, and stopped the feed for every key](bug-abandoned-uploads-took-every-thread.md) | fixed | G2 |
+| [What an operator copied into a running host's folder kept one copy while `health` passed](bug-what-was-copied-in-by-hand-kept-one-copy.md) | fixed | a tester |
 | [While DNS was down, no link between servers could be made again](bug-no-link-was-made-while-dns-was-down.md) | fixed | D2 |
 | [With a bucket, the feed stopped answering after some hundreds of restarts](bug-many-streams-stopped-the-feed.md) | fixed | S16 |
 | [`Finish` overtook its own seat's inputs](bug-finish-overtook-inputs.md) | fixed | K13 |
 | [`accept-damage` for a segment was forgotten at a restart](bug-accepted-loss-of-a-segment-is-forgotten.md) | fixed |  |
 | [`admin remove` took a host that groups counted on](bug-remove-took-a-host-that-groups-counted-on.md) | fixed | R6 |
 | [`admin remove` took away the hosts that had the archive's last copies](bug-remove-took-the-last-copies.md) | fixed | S11, L7 |
+| [`close-cell` succeeded beside a live match, just after a restart](bug-a-cell-closed-beside-a-match-not-yet-applied.md) | fixed | a tester |
 | [`drain` counted on hosts that could save no turn](bug-drain-counted-on-hosts-that-could-save-nothing.md) | fixed | a tester |
 | [`drain` was allowed when it stopped or ended matches](bug-a-drain-stopped-matches.md) | fixed | L8 |
 | [`health` passed for a host that could not read its new keys](bug-health-passed-with-unread-keys.md) | fixed | K12 |
