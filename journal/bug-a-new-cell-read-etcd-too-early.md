@@ -12,12 +12,13 @@ One read of etcd counted as the list of all cells, though the old ones were stil
 
 ## Fix
 
-A node that knows no cell waits up to 10 s for one to appear, if its first read took over 2 s or found records that no accepted key has signed. The longest back-off is now 3 s.
+A node that knows no cell waits 10 s for records to appear, if its first read took over 2 s or found records that no accepted key has signed. The longest back-off is now 3 s.
+At first the wait ended with the first record. An independent tester showed that a cell could then still take a number that was retired.
 [A cell that has seen no sign of an outage](bug-a-new-cell-passes-for-the-first.md) is still open.
 
 ## Test
 
-`a_new_cell_that_has_waited_for_etcd_lets_the_others_write_themselves_back`.
+`a_new_cell_that_has_waited_for_etcd_lets_the_others_write_themselves_back` and `a_waiting_cell_takes_no_number_whose_record_is_the_second_to_be_written_back`.
 
 ## Cost
 

@@ -13,10 +13,11 @@ Zones counted only when a replica was placed. A group that is in use never chang
 ## Fix
 
 A leader adds a replica if two voters share a zone and a settled host with room is in one that the group lacks. Of four voters that all keep up, it removes one that shares a zone.
+An independent tester showed that the first form of this added and removed a learner for ever if the copy filled it. A learner now counts whatever its room.
 
 ## Test
 
-`a_voter_that_shares_a_zone_with_another_is_replaced_once_a_host_in_a_third_is_back`.
+`a_voter_that_shares_a_zone_with_another_is_replaced_once_a_host_in_a_third_is_back` and `a_move_to_another_zone_ends_though_its_copy_fills_the_new_host`.
 
 ## Cost
 

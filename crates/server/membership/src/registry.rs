@@ -138,13 +138,12 @@ impl Registry {
         let (cells, mut cell_watch) = etcd.watch(CELLS).await?;
         published.take_cells(membership, cells)?;
         // After an outage or a change of keys, an etcd that lists no cell does not show that this is the first.
-        let is_first = || !membership.view().knows_cells();
-        if is_first() && (began.elapsed() > OUTAGE_MIN || published.ignored > 0) {
+        let is_first = !membership.view().knows_cells();
+        if is_first && (began.elapsed() > OUTAGE_MIN || published.ignored > 0) {
             tracing::info!("etcd lists no cell; waiting for other cells to write themselves back");
+            // Records come back one at a time, and any of them may show that this cell's number is taken.
             let until = tokio::time::Instant::now() + WRITE_BACK_TIME;
-            while is_first()
-                && let Ok(changes) = tokio::time::timeout_at(until, cell_watch.next()).await
-            {
+            while let Ok(changes) = tokio::time::timeout_at(until, cell_watch.next()).await {
                 published.take_cells(membership, changes?)?;
             }
         }

@@ -127,15 +127,19 @@ pub fn shares_a_zone(cell: &Cell, voters: &[NodeId], host: NodeId) -> bool {
     voters.iter().any(|&other| other != host && zone(other) == zone(host))
 }
 
-/// Whether two voters share a zone, though a settled host that is not `unfit` could add another. That
-/// is so once a zone is back whose replicas were replaced.
-pub fn lacks_a_zone(cell: &Cell, now: Time, voters: &[NodeId], unfit: &[NodeId]) -> bool {
-    voters.iter().any(|&host| shares_a_zone(cell, voters, host))
-        && with_room(cell, now).any(|(id, peer)| {
-            closeness(cell, voters, &peer.member) == Some((false, false))
-                && cell.is_settled(now, id)
-                && !unfit.contains(&id)
-        })
+/// The hosts that could add a zone to a group of which two voters share one. There are some once a zone
+/// is back whose replicas were replaced. A learner counts even if its copy has filled it.
+pub fn in_other_zones(cell: &Cell, now: Time, members: &Members) -> Vec<NodeId> {
+    let Members { voters, learners, .. } = members;
+    if !voters.iter().any(|&host| shares_a_zone(cell, voters, host)) {
+        return Vec::new();
+    }
+    let able = cell.hosts().filter(|&(id, peer)| {
+        closeness(cell, voters, &peer.member) == Some((false, false))
+            && cell.is_settled(now, id)
+            && (!peer.status.full || learners.contains(&id))
+    });
+    able.map(|(id, _)| id).collect()
 }
 
 /// Whether `host` shares a machine, and a zone, with any of `beside`. `None` if it is too close to

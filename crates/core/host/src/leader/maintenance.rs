@@ -205,17 +205,13 @@ impl Leading<'_> {
         let lost = members.voters.iter().copied().find(given_up);
         let lost = lost.or_else(|| placement::crowding(&cx.cell, &members.voters));
         let maintenance = &mut self.leader.maintenance;
+        let in_other_zones = placement::in_other_zones(&cx.cell, cx.now, members);
         let lacks_a_voter = members.voters.len() < REPLICAS
             || lost.is_some()
-            || placement::lacks_a_zone(
-                &cx.cell,
-                cx.now,
-                &members.voters,
-                &maintenance.slow_learners,
-            );
+            || in_other_zones.iter().any(|host| !maintenance.slow_learners.contains(host));
         if lacks_a_voter {
             maintenance.last_lacked_a_voter = cx.now;
-        } else {
+        } else if in_other_zones.is_empty() {
             maintenance.slow_learners.clear();
         }
         // Copying a large group may rightly take long, so that time is not held against a learner.

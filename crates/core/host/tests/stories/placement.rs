@@ -207,6 +207,20 @@ fn a_voter_that_shares_a_zone_with_another_is_replaced_once_a_host_in_a_third_is
 }
 
 #[test]
+fn a_move_to_another_zone_ends_though_its_copy_fills_the_new_host() {
+    let mut cell = Cell::configured(4, |config| config.rooms_max = 1);
+    let (id, [home, twin, third]) = cell.play();
+    let zone = |id| if id == twin { home } else { id }.to_string();
+    let member = |id| Member { id, machine: id.to_string(), zone: zone(id) };
+    let hosts = [1, 2, 3, 4].map(NodeId);
+    let spare = hosts.into_iter().find(|it| ![home, twin, third].contains(it)).unwrap();
+    hosts.into_iter().for_each(|host| cell.give(host, Input::Roster(hosts.map(member).into())));
+    cell.run_ms(30_000);
+    let group = cell.overview(home).groups.into_iter().find(|it| it.id == id.group()).unwrap();
+    assert_eq!(group.replicas, [home, third, spare]);
+}
+
+#[test]
 fn rolling_restarts_under_a_stream_of_new_matches_add_no_group() {
     let mut cell = Cell::new(3);
     for _ in 0..12 {

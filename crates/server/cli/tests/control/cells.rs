@@ -323,8 +323,7 @@ fn retry_at_a_new_cell_beside_an_empty_etcd(after_its_return: bool) {
     }
     until("the new cell has read etcd", || {
         assert!(retry(&lab, 21).is_none_or(|it| it.status == 503), "a second match was made");
-        let log = std::fs::read_to_string(lab.path("node-21.log")).unwrap();
-        (!after_its_return && log.contains("waiting for other cells")).then_some(())
+        (!after_its_return && waits_for_other_cells(&lab, 21)).then_some(())
     });
     old.into_iter().for_each(|id| lab.signal(id, libc::SIGCONT));
     assert_eq!(lab.api(21).create("k", json!({})).status.id, first);
@@ -344,4 +343,31 @@ fn a_new_cell_that_has_waited_for_etcd_lets_the_others_write_themselves_back() {
 #[should_panic(expected = "a second match was made")]
 fn a_cell_that_begins_beside_an_emptied_etcd_does_not_take_itself_for_the_first() {
     retry_at_a_new_cell_beside_an_empty_etcd(true);
+}
+
+#[test]
+fn a_waiting_cell_takes_no_number_whose_record_is_the_second_to_be_written_back() {
+    let mut lab = Lab::new(false).with_cell("");
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let (etcd, by_hand) = (start_etcd(&lab, "etcd", ports), Intruder(ports[0]));
+    let old = [4, 5, 6, 11, 12, 13];
+    old.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    let records =
+        ["cells/1", "cells/0"].map(|key| (key, until("it is there", || by_hand.get(key))));
+    old.into_iter().for_each(|id| lab.kill(id));
+    drop(etcd);
+    lab.kill(1);
+    lab.server(1).arguments.push(format!("--etcd=http://{}", ports[0]));
+    lab.start(1);
+    until("it runs", || retry(&lab, 1));
+    std::thread::sleep(Duration::from_secs(2));
+    let _etcd = start_etcd(&lab, "etcd-anew", ports);
+    until("it has read etcd", || waits_for_other_cells(&lab, 1).then_some(()));
+    records.iter().for_each(|(key, record)| by_hand.put(key, record));
+    lab.await_error(1, "the cell number 0 is in use");
+}
+
+fn waits_for_other_cells(lab: &Lab, node: u32) -> bool {
+    let log = std::fs::read_to_string(lab.path(&format!("node-{node}.log")));
+    log.unwrap().contains("waiting for other cells")
 }

@@ -18,12 +18,12 @@ impl Intruder {
         client.post(format!("http://{}/v3/kv/{verb}", self.0)).json(&body).send().ok()?.json().ok()
     }
 
-    fn get(&self, key: &str) -> Option<Vec<u8>> {
+    pub fn get(&self, key: &str) -> Option<Vec<u8>> {
         let found = self.call("range", key.as_bytes(), json!({}))?;
         BASE64.decode(found["kvs"][0]["value"].as_str()?).ok()
     }
 
-    fn put(&self, key: impl AsRef<[u8]>, value: &[u8]) {
+    pub fn put(&self, key: impl AsRef<[u8]>, value: &[u8]) {
         self.call("put", key.as_ref(), json!({ "value": BASE64.encode(value) })).unwrap();
     }
 
