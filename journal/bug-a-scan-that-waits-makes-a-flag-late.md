@@ -8,18 +8,18 @@ No node could open a file for 12 s. A late report for an old turn differed, and 
 
 ## Cause
 
-A reader [waits out a shortage](bug-a-shortage-of-descriptors-passed-for-lost-turns.md), so the scan of old reports neither ended nor failed. Only a scan that had failed was
-given to the followers, or held turns back. A read that hangs, or a long queue of scans, did the same.
+A reader [waits out a shortage](bug-a-shortage-of-descriptors-passed-for-lost-turns.md), so the scan of old reports neither ended nor failed. Only a scan that has failed is
+given to the followers, or holds turns back.
 
 ## Fix
 
-Whatever the reason, a scan that has had no answer for 10 turns goes to the followers too, and so does one that the leader cannot begin. Once a late report has waited for
-35 turns, the match waits for the answer, for 10 s at most.
+A scan that meets a shortage fails at once, and no segment counts as damaged. The followers are then asked, and if they cannot answer either, the match waits, for 10 s at most.
+A first fix treated [every slow scan](bug-a-slow-scan-makes-a-flag-late.md) so, and was undone.
 
 ## Test
 
-`turns_wait_for_a_scan_that_neither_ends_nor_fails`, `the_wait_for_a_scan_counts_towards_its_flags_deadline` and `followers_answer_for_a_leader_whose_scan_hangs`.
+`followers_answer_for_a_leader_that_is_out_of_descriptors` and `a_match_waits_for_its_flag_while_every_replica_is_out_of_descriptors`. The check's `descriptors` has a real shortage.
 
 ## Cost
 
-A slow scan is run three times. A match whose scan is slow on all three replicas now stands still, even if the report turns out to agree.
+A match with a late report stands still while all its replicas are short, even if the report turns out to agree.

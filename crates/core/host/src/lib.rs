@@ -50,6 +50,7 @@ pub use api::keys::{KeyRequest, OtherKeys};
 pub use host::state::Host;
 pub use ids::*;
 pub use interface::*;
+pub use ironfield_core_room::ScanResult;
 pub use ironfield_core_room::{Order, OrderError};
 pub use storage::late_reports_job::{LateReportsError, LateReportsJob};
 pub use storage::notes::{Marker, Stamp};

@@ -32,7 +32,7 @@ pub enum Purpose {
         job: LateReportsJob,
         term: u64,
     },
-    /// A scan that this host runs for a leader whose own scan has failed or is slow.
+    /// A scan that this host runs for a leader whose own segments are damaged.
     DelegatedScan {
         room: MatchId,
         term: u64,

@@ -299,7 +299,7 @@ impl Sequencer {
         if matches!(self.record.state.phase, Phase::Loading | Phase::Ended) {
             return false;
         }
-        if self.detector.scans.holds_turns_back(now, self.record.state.turns) {
+        if self.detector.scans.holds_turns_back(now) {
             cov_mark::hit!(turns_wait_for_old_reports_to_be_repaired);
             return false;
         }
@@ -439,7 +439,7 @@ impl Sequencer {
         self.detector.scan_finished(now, answer, self.record.state.turns);
     }
 
-    /// Notes that a scan met a damaged segment, which the host is now fetching from a peer.
+    /// Notes that a scan met a shortage, or a damaged segment that the host is now fetching from a peer.
     /// Returns how often that scan has failed, or 0 if it is over.
     pub fn scan_failed(&mut self, now: Time) -> u32 {
         self.detector.scans.failed(now)

@@ -4,7 +4,7 @@
 //! A repair takes longer the more is damaged, but P17 (divergence flagged) has a deadline. So a
 //! leader whose scan fails does not only wait for the repair. It also sends the scan to its
 //! followers, which have the same segments, and takes whichever result comes first. It does the same
-//! with a scan that is merely slow.
+//! in a shortage, but not with a scan that is merely slow, since any player can cause one.
 
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
@@ -33,6 +33,10 @@ impl Host {
                     self.on_own_scan_failed(term, job);
                 }
             }
+            (Purpose::LateReports { job, term }, Err(LateReportsError::Shortage)) => {
+                self.on_own_scan_failed(term, job);
+            }
+            (_, Err(LateReportsError::Shortage)) => {}
             (_, Err(LateReportsError::Unreadable)) => {
                 let why = FormatError::Mismatch(self.format());
                 self.cx.out.halt(why.in_reading(format_args!("the hash reports of match {room}")));
@@ -61,12 +65,15 @@ impl Host {
             failures = sequencer.scan_failed(now);
         });
         if failures.is_power_of_two()
-            && let Some(mut leading) = self.replicas.leading(job.room.group(), &mut self.cx)
+            && let Some(group) = self.replicas.get(job.room.group()).and_then(Replica::active)
         {
             if failures > 1 {
                 cov_mark::hit!(report_scan_delegated_again);
             }
-            leading.delegate_scan(job);
+            let request = PeerMessage::ScanReports { term, job };
+            for follower in group.consensus.members.all().filter(|&it| it != self.cx.config.id) {
+                self.cx.out.peer(follower, &request);
+            }
         }
     }
 

@@ -8,7 +8,6 @@ use crate::interface::Job;
 use crate::leader::state::{Leading, Led};
 use crate::pending::Purpose;
 use crate::storage::late_reports_job::LateReportsJob;
-use crate::wire::PeerMessage;
 use ironfield_core_room::{ReportScan, RoomEffect, Sequencer};
 use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
@@ -70,30 +69,22 @@ impl Leading<'_> {
     }
 
     /// Has late reports compared on another thread. If the disk is too busy, or the room's last job
-    /// is still out, the followers are asked instead, and the sequencer asks again.
+    /// is still out, this does nothing and the sequencer asks again.
     fn scan_reports(&mut self, hosted: &Hosted, request: Arc<ReportScan>) {
         let (room, term) = (hosted.id, self.leader.term);
+        if !self.cx.pending.has_room(Urgency::Player)
+            || self.cx.pending.is_judging_late_reports(room, term)
+        {
+            return;
+        }
         let (segments, warm) = hosted.history.blocks_from(request.first_turn());
         let warm = warm.iter().map(|block| block.reports.clone()).collect();
         let is_lost =
             |&number: &_| self.cx.segments.is_lost(SegmentId { group: room.group(), number });
         let lost = segments.iter().copied().filter(is_lost).collect();
         let job = LateReportsJob { room, segments, lost, warm, request };
-        if !self.cx.pending.has_room(Urgency::Player)
-            || self.cx.pending.is_judging_late_reports(room, term)
-        {
-            return self.delegate_scan(job);
-        }
         let token = self.cx.pending.begin(Purpose::LateReports { job: job.clone(), term });
         self.cx.out.job(Job::ScanReports { token, job });
-    }
-
-    /// Asks the followers, which have the same segments, to run a scan.
-    pub fn delegate_scan(&mut self, job: LateReportsJob) {
-        let request = PeerMessage::ScanReports { term: self.leader.term, job };
-        for follower in self.consensus.members.all().filter(|&it| it != self.cx.config.id) {
-            self.cx.out.peer(follower, &request);
-        }
     }
 
     /// Tells a room's sequencer something, and then does whatever that leads to.

@@ -28,6 +28,8 @@ pub enum LateReportsError {
     Damaged(SegmentNumber),
     /// The reports passed their checksum and still cannot be decoded, which stops the host.
     Unreadable,
+    /// The host is out of descriptors or memory, which says nothing about the segments.
+    Shortage,
 }
 
 impl LateReportsJob {

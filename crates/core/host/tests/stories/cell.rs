@@ -74,8 +74,10 @@ pub struct Cell {
     /// These hosts' logs work, but their segments wait in `unwritten` until `write_segments`.
     pub slow_segments: BTreeSet<NodeId>,
     unwritten: Vec<(NodeId, Job)>,
-    /// These hosts' scans of old reports neither end nor fail.
-    pub hung_scans: BTreeSet<NodeId>,
+    /// These hosts' scans of old reports take longer than any story.
+    pub slow_scans: BTreeSet<NodeId>,
+    /// These hosts' scans meet a shortage of descriptors.
+    pub short_scans: BTreeSet<NodeId>,
     /// While this is set, no host can store a peer's copy of a damaged segment.
     pub repairs_fail: bool,
     pub archive_is_down: bool,
@@ -404,7 +406,11 @@ impl Cell {
             Effect::Job(job @ Job::WriteSegment { .. }) if self.slow_segments.contains(&from) => {
                 self.unwritten.push((from, job))
             }
-            Effect::Job(Job::ScanReports { .. }) if self.hung_scans.contains(&from) => {}
+            Effect::Job(Job::ScanReports { .. }) if self.slow_scans.contains(&from) => {}
+            Effect::Job(Job::ScanReports { token, .. }) if self.short_scans.contains(&from) => {
+                let answer = Err(LateReportsError::Shortage);
+                self.give(from, Input::Done(Done::ReportsScanned { token, answer }));
+            }
             Effect::Job(job) => self.work(from, job),
             Effect::Reply(_, reply) => self.replies.push_back(reply),
             Effect::Adopt(_) => {}

@@ -17,18 +17,49 @@ fn report(cell: &mut Cell, seat: u8, hash: u64) {
     cell.tell(LEADER, &ToHost::Act { feed, seat, action });
 }
 
-#[test]
-fn followers_answer_for_a_leader_whose_scan_hangs() {
+/// A cell that has just had a late report with this hash, where the first had 7, and its match's length then.
+fn reported_late(hash: u64, afflict: fn(&mut Cell)) -> (Cell, usize) {
     let mut cell = Cell::new(3);
     cell.play();
     report(&mut cell, 0, 7);
     cell.run_ms(60_000);
-    cell.hung_scans.insert(LEADER);
-    report(&mut cell, 1, 8);
-    let reported_at = cell.turns.len();
-    cell.run_ms(3900);
+    afflict(&mut cell);
+    report(&mut cell, 1, hash);
+    let turns = cell.turns.len();
+    (cell, turns)
+}
+
+fn assert_flagged_in_time(cell: &Cell, reported_at: usize) {
     let is_flag = |event| matches!(event, Event::Diverged(_));
-    let mut since = cell.turns[reported_at..].iter().map(|(_, turn)| Turn::parse(turn).unwrap());
-    assert!(since.any(|turn| turn.events().any(is_flag)), "the flag is overdue");
+    let mut in_time = cell.turns[reported_at..].iter().take(40);
+    let is_flagged = in_time.any(|(_, turn)| Turn::parse(turn).unwrap().events().any(is_flag));
+    assert!(is_flagged, "the flag is overdue");
+}
+
+#[test]
+fn followers_answer_for_a_leader_that_is_out_of_descriptors() {
+    let (mut cell, reported_at) = reported_late(8, |cell| _ = cell.short_scans.insert(LEADER));
+    cell.run_ms(3900);
+    assert_flagged_in_time(&cell, reported_at);
+    assert!(cell.longest_gap_since(reported_at) < Duration::from_millis(150));
+}
+
+#[test]
+fn a_match_waits_for_its_flag_while_every_replica_is_out_of_descriptors() {
+    let (mut cell, reported_at) =
+        reported_late(8, |cell| cell.short_scans.extend((1..=3).map(NodeId)));
+    cell.run_ms(12_000);
+    assert_eq!(cell.stats(LEADER).segments_missing, 0);
+    cell.short_scans.clear();
+    cell.run_ms(1000);
+    assert_flagged_in_time(&cell, reported_at);
+}
+
+/// P11 (a slow player stalls nobody): a player can make scans slow with true reports.
+#[test]
+fn a_scan_that_is_merely_slow_holds_no_turn_back() {
+    let (mut cell, reported_at) =
+        reported_late(7, |cell| cell.slow_scans.extend((1..=3).map(NodeId)));
+    cell.run_ms(8000);
     assert!(cell.longest_gap_since(reported_at) < Duration::from_millis(150));
 }

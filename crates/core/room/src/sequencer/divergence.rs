@@ -219,7 +219,6 @@ impl DivergenceDetector {
                 self.reporting.remove(seat);
             }
         }
-        self.scans.note_waiting(self.uncompared.first().is_some(), turns);
         if turns - self.pruned_at >= self.window
             || self.reports.len() > self.len_after_pruning + TURNS_ADDED_MAX
         {

@@ -19,10 +19,6 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// A scan that has failed this often, two turns apart, was not rescued by a follower either.
 const FAILURES_BEFORE_HOLDING: u32 = 4;
 
-/// How many turns a late report may go without a scan's answer before turns are held back. Its flag
-/// is due within 40.
-const UNANSWERED_TURNS_MAX: TurnNumber = 35;
-
 /// The longest that turns are held back for a scan. By then its segments are repaired or lost.
 const HOLD_MAX: Duration = Duration::from_secs(10);
 
@@ -34,8 +30,6 @@ pub(super) struct ScanSchedule {
     next_due: Time,
     /// When turns were first held back, since the last scan that succeeded.
     held_since: Option<Time>,
-    /// The length of the match when the oldest report that waits for the next scan came.
-    waiting_from: Option<TurnNumber>,
 }
 
 #[derive(Debug)]
@@ -47,8 +41,6 @@ enum ScanState {
         again: Time,
         until: Time,
         failures: u32,
-        /// The length of the match when the oldest of its reports came, if that is known.
-        waiting_from: Option<TurnNumber>,
     },
 }
 
@@ -59,13 +51,7 @@ impl ScanSchedule {
             spacing: period * SPACING_TURNS,
             next_due: Time::ZERO,
             held_since: None,
-            waiting_from: None,
         }
-    }
-
-    /// Notes whether any report waits for the next scan, in a match that has `turns` turns.
-    pub fn note_waiting(&mut self, is_any_waiting: bool, turns: TurnNumber) {
-        self.waiting_from = is_any_waiting.then(|| self.waiting_from.unwrap_or(turns));
     }
 
     /// Whether no scan is under way. During a scan the detector must forget nothing, because the
@@ -88,8 +74,7 @@ impl ScanSchedule {
         // A scan that begins early must not put the next one off by more than the spacing.
         self.next_due = self.next_due.clamp(now, now + BURST * self.spacing) + self.spacing;
         let (request, until) = (Arc::new(request), now + TIMEOUT);
-        let waiting_from = self.waiting_from.take();
-        self.state = ScanState::Asked { request, again: now, until, failures: 0, waiting_from };
+        self.state = ScanState::Asked { request, again: now, until, failures: 0 };
     }
 
     /// The oldest turn that the scan under way will compare.
@@ -104,7 +89,7 @@ impl ScanSchedule {
     pub fn poll(&mut self, now: Time) -> Option<Arc<ReportScan>> {
         let ScanState::Asked { request, again, .. } = &mut self.state else { return None };
         (now >= *again).then(|| {
-            *again = now + self.spacing / 2;
+            *again = now + self.spacing;
             request.clone()
         })
     }
@@ -129,14 +114,9 @@ impl ScanSchedule {
         *failures
     }
 
-    /// Whether a match of `turns` turns must wait for a scan. A flag's deadline is counted in turns, so
-    /// waiting keeps P17 (divergence flagged) when no replica can read the old reports just now.
-    pub fn holds_turns_back(&mut self, now: Time, turns: TurnNumber) -> bool {
-        if let ScanState::Asked { waiting_from, .. } = &mut self.state
-            && turns - *waiting_from.get_or_insert(turns) >= UNANSWERED_TURNS_MAX
-        {
-            self.held_since.get_or_insert(now);
-        }
+    /// Whether the match must wait for a repair. A flag's deadline is counted in turns, so waiting
+    /// keeps P17 (divergence flagged) when no replica can read the old reports just now.
+    pub fn holds_turns_back(&self, now: Time) -> bool {
         self.held_since.is_some_and(|since| now - since < HOLD_MAX)
     }
 

@@ -140,11 +140,7 @@ impl Jobs {
                 });
             }
             Job::ScanReports { token, job } => self.scan(job.room, move |reader| {
-                let room = job.room;
-                Done::ReportsScanned {
-                    token,
-                    answer: job.run(|number| reader.reports(room, number)),
-                }
+                Done::ReportsScanned { token, answer: reader.scan_reports(job) }
             }),
             Job::ExportSegment { id, to } => {
                 answer(&self.repair, move |reader| Done::SegmentExported {

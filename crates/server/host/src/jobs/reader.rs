@@ -5,7 +5,9 @@ use super::watch::Watch;
 use super::{Task, on_disk};
 use crate::mailbox::{Mailbox, Message};
 use crossbeam_channel::Sender;
-use ironfield_core_host::{Block, SegmentFile, SegmentId, SegmentNumber};
+use ironfield_core_host::{
+    Block, LateReportsError, LateReportsJob, ScanResult, SegmentFile, SegmentId, SegmentNumber,
+};
 use ironfield_protocol::MatchId;
 use ironfield_server_storage::is_shortage;
 use ironfield_server_storage::segment::{self, SegmentError, Segments};
@@ -60,6 +62,14 @@ fn retry<T>(read: impl Fn() -> Result<T, SegmentError>) -> Result<T, SegmentErro
     }
 }
 
+/// Turns a shortage into `None`, so that [`retry`] does not wait it out.
+fn unless_short<T>(read: Result<T, SegmentError>) -> Result<Option<T>, SegmentError> {
+    match read {
+        Err(SegmentError::Io(error)) if is_shortage(&error) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
 impl Reader {
     /// Runs `read` with retries. If this build cannot read the file's format, it stops the host.
     fn with_retries<T>(
@@ -101,14 +111,20 @@ impl Reader {
         }))
     }
 
-    /// The room's hash reports in one segment, or `None` if they cannot be read.
-    pub fn reports(&mut self, room: MatchId, number: SegmentNumber) -> Option<Vec<u8>> {
-        let id = SegmentId { group: room.group(), number };
-        let reports =
-            self.with_retries(|| self.segments.read_reports(on_disk(id), room)).inspect_err(
+    /// Compares late reports with those on disk. A flag has a deadline, so this does not wait out a
+    /// shortage, but says that it has met one.
+    pub fn scan_reports(&mut self, job: LateReportsJob) -> Result<ScanResult, LateReportsError> {
+        let (room, mut is_short) = (job.room, false);
+        let answer = job.run(|number| {
+            let id = SegmentId { group: room.group(), number };
+            let read = || unless_short(self.segments.read_reports(on_disk(id), room));
+            let reports = self.with_retries(read).inspect_err(
                 |error| tracing::warn!(group = %id.group, number, %error, "cannot read a segment"),
             );
-        reports.ok()
+            is_short |= matches!(reports, Ok(None));
+            reports.ok()?
+        });
+        if is_short { Err(LateReportsError::Shortage) } else { answer }
     }
 
     /// Reads a segment's whole file for a peer, even if it is damaged.
