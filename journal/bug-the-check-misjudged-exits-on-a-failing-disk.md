@@ -16,7 +16,7 @@ Status 2 is right. The host could not finish its writes, and status 0 would tell
 
 ## Fix
 
-The server is unchanged, and the guarantees now say what the runbook did. The check allows that exit only with those words, and only if a hang that it injected in that host's
+The server is unchanged, and the guarantees now say what the runbook did. The check allows that exit only with those words, after 10 s, and only if a hang that it injected in that host's
 data disk lasted into the stop's final second. It allows a refusal to start only if it injected errors of reading or syncing there during that process's life.
 
 ## Test

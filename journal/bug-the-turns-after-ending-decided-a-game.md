@@ -14,7 +14,7 @@ The exhaustive test's game stood still without inputs.
 
 ## Fix
 
-An outcome confirms a result only if it came before any turn followed `Ending`. Both SDKs' `adjudicate` count a game as decided only up to the turn that holds `Ending`. A seat that
+An outcome confirms a result only if it came before `Ending`, since a game may also take that event for its final whistle. Both SDKs' `adjudicate` count a game as decided only up to the turn that holds `Ending`. A seat that
 truthfully reports a later decision is not dishonest.
 
 ## Test

@@ -167,7 +167,8 @@ class Verdict:
             return False
         if stop["asked"] == "SIGTERM" and stop["words"].startswith(HUNG_STOP):
             # A host whose disk answered again must have finished within a second.
-            return was_injected("hang", stop["until"] - 1000, stop["until"])
+            has_waited = stop["until"] - stop["t"] >= 10_000
+            return has_waited and was_injected("hang", stop["until"] - 1000, stop["until"])
         return bool(REFUSED_START.match(stop["words"])) and was_injected("fail", stop["started"], stop["until"])
 
     def check_nodes(self):

@@ -469,7 +469,7 @@ class Match:
             )
         outcomes = {seat: got["outcome"] for seat, got in enumerate(result["seats"]) if got["outcome"] and seat in ever}
         last = min((n for n, event, _ in self.replay["events"] if event == "Ending"), default=inf)
-        timely = {seat for seat in outcomes if result["seats"][seat]["turns_at_outcome"] <= last + 1}
+        timely = {seat for seat in outcomes if result["seats"][seat]["turns_at_outcome"] <= last}
         wanted = (
             "disagreed"
             if len(set(outcomes.values())) > 1 or len({h for seat, h in final_hashes if seat in ever}) > 1

@@ -65,7 +65,7 @@ pub enum Agreement {
     Disagreed,
     /// Some seat was never in play, and no official had removed it.
     NoShow,
-    /// At least two seats gave an outcome before any turn followed `Ending`, among them every seat
+    /// At least two seats gave an outcome before `Ending`, among them every seat
     /// that was in play at the end.
     Agreed,
     /// Nobody disputes anything, but too few seats gave an outcome.

@@ -84,8 +84,8 @@ impl MatchState {
         let with_outcomes = self.seats_with_outcomes();
         let outcomes = with_outcomes.iter().map(|seat| &self.results.outcomes[&seat].outcome);
         let hashes = self.final_hashes.iter().filter(|(seat, _)| self.played.contains(*seat));
-        // A later outcome may rest on the turns after `Ending`, in which nobody could play.
-        let turns_played = self.ending.map_or(self.turns, |(last, _)| last + 1);
+        // A later outcome may rest on `Ending` itself, or on the turns after it, in which nobody could play.
+        let turns_played = self.ending.map_or(self.turns, |(last, _)| last);
         let is_timely = |seat: &Seat| self.results.outcomes[seat].turns <= turns_played;
         let confirming: SeatSet = with_outcomes.iter().filter(is_timely).collect();
         if differ(outcomes) || differ(hashes.map(|(_, hash)| hash)) {

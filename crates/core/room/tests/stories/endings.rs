@@ -134,9 +134,6 @@ enum Move {
     HoldBackItsFinalHash,
 }
 
-/// How many of the moves the longest sequences are made of.
-const PLAIN_MOVES: usize = 9;
-
 const MOVES: [Move; 11] = {
     use Move::*;
     [
@@ -474,7 +471,7 @@ fn sequences(moves: &[Move], len: u32) -> impl Iterator<Item = Vec<Move>> {
     (0..moves.len().pow(len)).map(move |index| (0..len).map(|place| nth(index, place)).collect())
 }
 
-/// Tries every sequence of three moves, and of the moment's number of plain ones.
+/// Tries every sequence of the moment's number of moves.
 fn try_every_sequence(others: &'static [Action], reply: Reply, moment: Moment) {
     let story = |moves: &[Move]| format!("{moves:?} {moment:?}, with {others:?} and {reply:?}");
     let fates = |moves: &[Move]| {
@@ -485,9 +482,7 @@ fn try_every_sequence(others: &'static [Action], reply: Reply, moment: Moment) {
     if !matches!(moment, Moment::AfterItHasGone | Moment::AfterTheStart) {
         assert_eq!(fates(&[Move::Ready]), [Fate::Loss, Fate::Win], "honest play, {moment:?}");
     }
-    let goes_deeper = moment.moves_max() > 3 && !matches!(reply, Reply::PauseThenSend(_));
-    let deeper = goes_deeper.then(|| sequences(&MOVES[..PLAIN_MOVES], moment.moves_max()));
-    for moves in sequences(&MOVES, 3).chain(deeper.into_iter().flatten()) {
+    for moves in sequences(&MOVES, moment.moves_max()) {
         let [cheat, rival] = fates(&moves);
         // The test below shows what a rival gives away by finishing early.
         let may_draw = reply == Reply::FinishEarly

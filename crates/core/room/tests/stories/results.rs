@@ -222,10 +222,10 @@ fn a_match_can_end_at_once_on_a_no_show_and_a_seat_that_is_reconnecting_is_not_o
     assert_eq!(table.room.result().agreement, Some(Agreement::NoShow));
 }
 
-/// The second seat's game may have been decided by turns in which it could send nothing.
+/// The second seat's game may have been decided by `Ending`, or by turns in which it could send nothing.
 #[test]
 fn an_outcome_that_is_given_after_turns_without_inputs_confirms_nothing() {
-    for (turns_after_ending, agreement) in [(0, Agreement::Agreed), (1, Agreement::Unconfirmed)] {
+    for turns_after_ending in [0, 1] {
         let mut table = Table::playing(spec(2));
         table.say_outcome(1, b"1 won");
         while table.room.phase() != Phase::Ending {
@@ -233,6 +233,6 @@ fn an_outcome_that_is_given_after_turns_without_inputs_confirms_nothing() {
         }
         table.run(turns_after_ending);
         table.finish_with(0, b"1 won");
-        assert_eq!(agreement_at_the_end(&mut table), agreement);
+        assert_eq!(agreement_at_the_end(&mut table), Agreement::Unconfirmed);
     }
 }
