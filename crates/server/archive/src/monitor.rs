@@ -12,6 +12,7 @@ mod reliance;
 
 pub use reliance::{Reliance, Testimony};
 
+use crate::identity::Stage;
 use crate::layout::Partition;
 use crate::store::Standing;
 use crate::{Archive, Cell, Name, Result};
@@ -54,6 +55,8 @@ pub struct ProbeAnswer {
     epoch: Epoch,
     /// The asker's epoch, as it was when this host last found all of its own objects safe.
     checked_against: Option<Epoch>,
+    /// Whether that check was of the folder that it has now, and this is the cell's and not one being filled.
+    is_whole: bool,
     unix_s: u64,
     /// Whether its folder has no room for repairs.
     is_full: bool,
@@ -83,6 +86,8 @@ struct State {
     peers: BTreeMap<NodeId, Peer>,
     /// The view in which all of this host's objects were last found to have enough copies.
     checked: View,
+    /// The stage at which that check began. An operator may copy objects in by hand before an order.
+    checked_at: Stage,
     /// The retired cells whose objects are among those.
     inherited: Vec<CellId>,
     /// Whether this host's folder has been seen to hold anything.
@@ -110,10 +115,11 @@ impl State {
     }
 
     /// Whether all of this host's objects are on other machines, which answered the last probe.
-    fn is_copied(&self) -> bool {
+    fn is_copied(&self, stage: Stage) -> bool {
         let machines =
             BTreeSet::from_iter(keepers_in(&self.checked).into_iter().map(|it| it.machine));
         self.is_checked()
+            && self.checked_at == stage
             && machines.len() >= COPIES_NEEDED
             && self.checked.keys().all(|id| !self.peers[id].is_silent)
     }
@@ -129,7 +135,9 @@ impl State {
     /// The hosts that have checked their objects against this host's folder as it is now.
     fn comparers(&self) -> Vec<NodeId> {
         let has_compared = |peer: &Peer| {
-            peer.answer.as_ref().is_some_and(|it| it.checked_against == Some(self.epoch))
+            peer.answer
+                .as_ref()
+                .is_some_and(|it| it.is_whole && it.checked_against == Some(self.epoch))
         };
         self.peers.iter().filter(|(_, peer)| has_compared(peer)).map(|(&id, _)| id).collect()
     }
@@ -188,6 +196,7 @@ impl Default for Monitor {
             epoch: crate::random(),
             peers: BTreeMap::new(),
             checked: View::new(),
+            checked_at: Stage::default(),
             inherited: Vec::new(),
             has_objects: false,
             reliances: BTreeMap::new(),
@@ -278,7 +287,14 @@ impl Archive {
         let damaged = self.store.damaged().clone();
         let Some(&first) = damaged.first() else {
             let problem = self.monitor.state().problem(&hosts, &inherited).or(unmarked);
-            return problem.or_else(|| {
+            let comparers = self.comparers();
+            let owing = hosts
+                .iter()
+                .find(|it| it.id != cell.me() && !it.is_leaving && !comparers.include(it.id));
+            let owing = owing.map(|it| {
+                format!("waits for host {} to send the archive copies that it lacks", it.id)
+            });
+            return problem.or(owing).or_else(|| {
                 let Keeper { id, is_leaving, .. } =
                     hosts.iter().find(|it| self.may_have_last_copies(it.id))?;
                 let way_out = format!(". Start it, or run `ironfield admin accept-loss {id}`");
@@ -293,6 +309,7 @@ impl Archive {
     }
 
     pub fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
+        let is_confirmed = matches!(*self.store.standing(), Standing::Confirmed(_));
         let lacks_folder = self.store.is_folder() && self.identity.lacks_folder_of(probe.from);
         let mut state = self.monitor.state();
         let known = state.peers.get(&probe.from);
@@ -304,6 +321,7 @@ impl Archive {
         ProbeAnswer {
             epoch: state.epoch,
             checked_against,
+            is_whole: is_confirmed && state.checked.values().any(|it| it.0 == state.epoch),
             unix_s: ironfield_server_net::clock::own_unix().as_secs(),
             is_full: state.is_full,
             lacks_folder,
@@ -334,7 +352,7 @@ impl Archive {
             self.advance_feed_expiry(cell).ok();
             self.review_gaps(cell).await;
             self.replace_damaged(cell).await;
-            let failure = self.check_copies(cell).await.err();
+            let failure = self.check_copies(cell, stage).await.err();
             {
                 let (mut state, failure) =
                     (self.monitor.state(), failure.map(|it| format!("{it:#}")));
@@ -348,7 +366,7 @@ impl Archive {
                 }
             }
             if self.may_have_last_copies(cell.me())
-                && self.monitor.state().is_copied()
+                && self.monitor.state().is_copied(stage)
                 && self.store.is_in_place().await.unwrap_or(false)
             {
                 self.identity.note_copied(cell.me(), stage);
@@ -393,8 +411,8 @@ impl Archive {
         self.clock.set(clocks.into_values().collect());
     }
 
-    /// Runs anti-entropy over every partition if the view has changed, or else over the short ones.
-    async fn check_copies(&self, cell: &impl Cell) -> Result<()> {
+    /// Runs anti-entropy over every partition if the view or the stage has changed, or else over the short ones.
+    async fn check_copies(&self, cell: &impl Cell, stage: Stage) -> Result<()> {
         if self.store.is_folder() && *self.store.standing() == Standing::Doubted {
             return Ok(());
         }
@@ -414,7 +432,7 @@ impl Archive {
             let machines: BTreeSet<_> =
                 keepers_in(&view).into_iter().map(|it| it.machine).collect();
             state.copies_possible = machines.len().min(COPIES_WANTED);
-            let is_new_view = view != state.checked;
+            let is_new_view = view != state.checked || stage != state.checked_at;
             (view, is_new_view, state.short.keys().copied().collect::<BTreeSet<_>>())
         };
         if is_new_view {
@@ -434,7 +452,8 @@ impl Archive {
                 state.short.remove(&partition);
             }
         }
-        self.monitor.state().checked = view;
+        let mut state = self.monitor.state();
+        (state.checked, state.checked_at) = (view, stage);
         Ok(())
     }
 
