@@ -13,12 +13,13 @@ Only a replica that is recovering looks at other logs. Nothing sent the higher s
 
 ## Fix
 
-A replica whose log is a rival tells the members of the best log, at each survey. They recover again and ask it, and so stand still too. They go on once an operator has chosen.
+A replica whose log is a rival tells the members of the best log, at each survey. They recover again and ask it, and so stand still too.
+A second tester found the mirror, in which the lower side is playing when the higher returns. So any replica that sees a rival tells its holders as well. They go on once an operator has chosen.
 If the rival's hosts fall silent, and the playing side has a majority that has forgotten nothing, it goes on as it did before they met.
 
 ## Test
 
-`a_side_that_is_playing_stops_for_a_rival_until_the_operator_has_chosen`.
+`a_side_that_is_playing_stops_for_a_rival_until_the_operator_has_chosen`, `the_lower_side_stops_too_if_it_is_playing_when_the_higher_returns`.
 
 ## Cost
 

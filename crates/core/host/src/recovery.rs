@@ -116,6 +116,8 @@ pub struct Recovery {
     newcomer: Option<NodeId>,
     /// The end of the best log that a complete survey has approved.
     approved: Position,
+    /// Whether this host is no member of that log.
+    is_left_out: bool,
     /// The latest era that the last complete survey showed.
     latest_era: LatestEra,
     /// The date of an order whose log prevails over that of a higher era, if the survey shows one.
@@ -187,6 +189,7 @@ impl Recovery {
             after_loss: None,
             newcomer: None,
             approved: Position::default(),
+            is_left_out: false,
             latest_era: LatestEra::default(),
             prevailing_order: None,
             answered: Incarnations::default(),
@@ -229,6 +232,11 @@ impl Recovery {
     /// Whether a survey has found that this replica's log is to give way to one of a later era.
     pub fn has_given_way(&self) -> bool {
         self.log.as_ref().is_some_and(|log| era(log.last().term) < era(self.approved.term))
+    }
+
+    /// Whether it only waits to be dismissed by a later era, and so will never apply its log.
+    pub fn awaits_its_dismissal(&self) -> bool {
+        self.is_left_out && self.has_given_way()
     }
 
     /// The hosts without whose answer it is not safe to go on.
@@ -465,6 +473,7 @@ impl Recovery {
         self.answered.merge(survey.answers.iter().map(|(&host, it)| (host, it.incarnation)));
         let earlier = self.requested.take().filter(|it| it.after_loss == self.after_loss);
         let is_member = best.members.contains(cx.me());
+        self.is_left_out = !is_member;
         if !is_member && self.log.is_none() {
             return false;
         }

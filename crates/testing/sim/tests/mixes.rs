@@ -96,3 +96,8 @@ fn a_witness_that_was_cut_off_heeds_the_late_frames_of_a_restored_host() {
 fn running_replicas_of_the_side_that_an_operator_gave_up_do_not_stay_for_ever() {
     play("plain,losses,forget", [980_010_777]);
 }
+
+#[test]
+fn a_survivor_does_not_wait_for_a_segment_from_a_host_that_it_has_removed() {
+    play("plain,losses,forget", [980_023_543]);
+}

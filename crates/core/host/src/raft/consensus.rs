@@ -449,9 +449,10 @@ impl Consensus {
         Some(self.node.raft.raft_log.last_index())
     }
 
-    /// Appends the accepted losses that stand. Returns whether it could.
-    pub fn propose_losses(&mut self, losses: &Losses) -> bool {
-        self.can_propose() && self.node.propose(Format::FIRST.tagged(losses), Vec::new()).is_ok()
+    /// Appends the accepted losses that stand at this time. Returns whether it could.
+    pub fn propose_losses(&mut self, losses: &Losses, unix_s: u64) -> bool {
+        self.can_propose()
+            && self.node.propose(Format::FIRST.tagged(&(losses, unix_s)), Vec::new()).is_ok()
     }
 
     pub fn can_propose(&self) -> bool {

@@ -36,8 +36,8 @@ pub enum Body {
     /// its term.
     Command(Bytes),
     Members(Change),
-    /// The accepted losses that stood, as far as the leader knew.
-    LossAccepted(Losses),
+    /// The accepted losses that stood, as far as the leader knew, and the time by its wall clock.
+    LossAccepted((Losses, u64)),
 }
 
 /// The group's state just after a `Compact`, when every turn so far is in a segment.
@@ -173,8 +173,9 @@ impl Log {
         for entry in self.after(self.checkpoint.at.index).take_while(|it| it.at.index <= index) {
             let is_committed = entry.at.index <= self.hard_state.commit;
             lineage.extend(entry.at, is_committed);
-            if let (Body::LossAccepted(losses), true) = (&entry.body, is_committed) {
+            if let (Body::LossAccepted((losses, unix_s)), true) = (&entry.body, is_committed) {
                 lineage.note_order(losses);
+                lineage.note_leader(*unix_s);
             }
         }
         lineage
@@ -214,8 +215,8 @@ impl Entry {
                 Body::Members(change.expect("this process encoded it"))
             }
             _ if !entry.context.is_empty() => {
-                let losses = Format::FIRST.read_tagged(&entry.context).map(|(_, losses)| losses);
-                Body::LossAccepted(losses.expect("this process encoded it"))
+                let noted = Format::FIRST.read_tagged(&entry.context).map(|(_, noted)| noted);
+                Body::LossAccepted(noted.expect("this process encoded it"))
             }
             _ => Body::Command(entry.data.clone()),
         };
@@ -227,7 +228,7 @@ impl Entry {
         let mut entry = eraftpb::Entry { term, index, ..Default::default() };
         match &self.body {
             Body::Command(command) => entry.data = command.clone(),
-            Body::LossAccepted(losses) => entry.context = Format::FIRST.tagged(losses).into(),
+            Body::LossAccepted(noted) => entry.context = Format::FIRST.tagged(noted).into(),
             Body::Members(change) => {
                 entry.entry_type = EntryType::EntryConfChange;
                 entry.context = Format::FIRST.tagged(change).into();

@@ -43,12 +43,14 @@ impl Survey {
             || self.holdings().any(|(host, _)| self.is_rival(host, best, now_unix_s))
     }
 
-    /// The members of the best log, if this host's is its rival. They may be playing, and know of no other.
+    /// The hosts that may be playing, and know of no other log: those with a rival of the best one, and its
+    /// members if this host's is such a rival.
     pub fn hosts_to_stop(&self, now_unix_s: u64) -> Vec<NodeId> {
-        let Some(best) = self.best().filter(|&it| self.is_rival(self.me, it, now_unix_s)) else {
-            return Vec::new();
-        };
-        best.members.all().filter(|&host| host != self.me).collect()
+        let Some(best) = self.best() else { return Vec::new() };
+        let is_rival = |host: &NodeId| self.is_rival(*host, best, now_unix_s);
+        let rivals = self.holdings().map(|(host, _)| host).filter(is_rival);
+        let members = best.members.all().filter(|_| is_rival(&self.me));
+        rivals.chain(members).filter(|&host| host != self.me).collect()
     }
 
     fn is_rival(&self, host: NodeId, best: BestLog, now_unix_s: u64) -> bool {

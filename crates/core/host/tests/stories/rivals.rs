@@ -1,8 +1,9 @@
 //! Two parts of a cell each have the other accepted as lost, and a wrong clock dates one of the orders.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::{Call, GroupView};
+use ironfield_core_host::{Call, Config, GroupView};
 use ironfield_protocol::{MatchId, NodeId};
+use std::time::Duration;
 
 const NOW_S: u64 = 1_800_000_000;
 const EARLIER: [NodeId; 2] = [NodeId(1), NodeId(2)];
@@ -637,4 +638,68 @@ fn a_side_that_is_playing_stops_for_a_rival_until_the_operator_has_chosen() {
         let views: Vec<_> = (1..=6).flat_map(|host| view(&mut cell, NodeId(host), id)).collect();
         assert!(views.iter().all(|view| view.leader == Some(leader)), "{views:?}");
     }
+}
+
+/// Each side goes on in an era of its own, and stops. The first is then restarted, and plays on with no
+/// further era.
+fn play_again_after_the_last_order(
+    compact: fn(&mut Config),
+) -> (Cell, MatchId, Vec<NodeId>, [NodeId; 2]) {
+    let (mut cell, id, first, second, _) = part_beside_a_spare();
+    first.iter().for_each(|&it| drop(cell.call(second[0], Call::AcceptLoss(it)).unwrap()));
+    second.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(5000);
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+    second.into_iter().for_each(|host| cell.stop(host));
+    cell.configure = Some(compact);
+    for _beyond_the_fence in 0..2 {
+        first.iter().for_each(|&host| cell.start(host));
+        cell.run_ms(3000);
+    }
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+    (cell, id, first, second)
+}
+
+#[test]
+fn the_lower_side_stops_too_if_it_is_playing_when_the_higher_returns() {
+    let (mut cell, id, _, second) = play_again_after_the_last_order(|_| {});
+    second.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(3000);
+    for _ in 0..12 {
+        assert_eq!(cell.raft_leaders(id), [], "one side plays on");
+        cell.run_ms(1000);
+    }
+}
+
+#[test]
+fn a_side_that_has_had_a_leader_since_the_last_order_is_not_replaced_for_lack_of_a_checkpoint() {
+    let seldom = |config: &mut Config| config.compact_every = Duration::from_secs(3600);
+    let (mut cell, id, first, second) = play_again_after_the_last_order(seldom);
+    first.iter().chain(&second).for_each(|&host| cell.start(host));
+    cell.run_ms(10_000);
+    let is_kept = |view: GroupView| view.rival.is_some();
+    assert!(first.iter().all(|&host| view(&mut cell, host, id).is_some_and(is_kept)));
+}
+
+/// The first side was only paused, so it plays on with the leader that it had.
+#[test]
+fn a_side_that_has_woken_since_the_last_order_is_not_replaced_for_lack_of_a_checkpoint() {
+    let mut cell = Cell::configured(4, |config| config.compact_every = Duration::from_secs(3600));
+    cell.unix_s = NOW_S;
+    let (id, [a, b, c]) = cell.play();
+    let spare = ALL.into_iter().find(|it| ![a, b, c].contains(it)).unwrap();
+    cell.stop_watching();
+    cell.cut_links.extend([[a, c], [a, spare], [b, c], [b, spare]]);
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    cell.run_ms(8000);
+    let paused = [a, b].map(|host| (host, cell.set_aside(host)));
+    [a, b].into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(6000);
+    paused.into_iter().for_each(|(host, process)| cell.wake(host, process));
+    cell.run_ms(1000);
+    assert_eq!(cell.raft_leaders(id).len(), 2);
+    cell.cut_links.clear();
+    cell.run_ms(10_000);
+    assert!(view(&mut cell, a, id).is_some_and(|view| view.rival.is_some()));
 }

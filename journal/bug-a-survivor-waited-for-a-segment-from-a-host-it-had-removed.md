@@ -1,0 +1,23 @@
+# A survivor waited for ever for a segment from a host that it had removed
+
+**State:** fixed. **Found by:** the simulator (seed 980023543).
+
+## How it showed
+
+In `--mix plain,losses,forget`, two hosts were accepted as lost, and the third went on without them. It lacked a segment, and they returned before it had finished recovery. The group never played again, and asked for no order.
+
+## Cause
+
+A host with a log answers that it may yet make a segment, so the survivor waited for it. But that host was no member any more. It would never apply its log, and was waiting for a running member to dismiss it.
+
+## Fix
+
+A replica that only waits to be dismissed by a later era says that it lacks the segment.
+
+## Test
+
+The seed, in `a_survivor_does_not_wait_for_a_segment_from_a_host_that_it_has_removed`.
+
+## Cost
+
+If that host's entries alone could have made the segment, it counts as lost, and `health` asks for `accept-damage`.
