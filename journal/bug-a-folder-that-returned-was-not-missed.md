@@ -16,6 +16,9 @@ For the archive, the loss stands until the folder has been recorded again. No ho
 from it while a host that answers its probe says that it has not heard. Either case begins a round of asking at once.
 
 If the host is wiped in the moment before that, what only it had gets a 404, as the operator's order allowed. No host that knew of the order has served it since.
+A host that was only frozen or cut off does not know of it until its next probe, and serves until then.
+
+A second tester found that a download of a replay read the host's own folder directly. It now waits as every other read does.
 
 ## Test
 

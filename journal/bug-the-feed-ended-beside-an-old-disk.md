@@ -30,4 +30,5 @@ A second tester got the empty page back by draining both hosts, which hid that t
 
 While one host is silent, an empty page takes one more round of calls, and is a 503 for as long as another host is not ready.
 No server can tell a reboot from a backup. So if a host reboots beside a dead one, readers get every result that can be found, and then a 503 in place of the empty page,
-until the dead host returns, is accepted as lost or is removed. That is so with a shared folder too. The record and the listing of the feed each have a new member.
+until the dead host returns or is accepted as lost. The 503 says so, and `health` does not if that host has been given up.
+If the data disk is too full to save the doubt, and the host restarts before it has room, the doubt is forgotten. That is so with a shared folder too. The record and the listing of the feed each have a new member.

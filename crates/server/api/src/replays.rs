@@ -95,9 +95,9 @@ impl Transfer for Download {
             tokio::time::sleep(STORE_HEAD_START).await;
             from_replicas(node, self.0).await
         };
-        let (store, began) = (node.host()?.archive.store(), Instant::now());
+        let (archive, began) = (&node.host()?.archive, Instant::now());
         let failure = tokio::select! {
-            stored = store.get(name) => match stored {
+            stored = archive.get_own(name) => match stored {
                 Ok(Lookup::Found(file)) => return Ok(Some(file)),
                 other => other.err(),
             },
@@ -105,7 +105,7 @@ impl Transfer for Download {
         };
         // There is no time to wait for a silent bucket twice, and no other host has a copy of its own.
         let mut silence =
-            failure.filter(|_| !store.is_folder() && began.elapsed() > FAILOVER_TIMEOUT);
+            failure.filter(|_| !archive.store().is_folder() && began.elapsed() > FAILOVER_TIMEOUT);
         let deadline = Instant::now() + FAILOVER_TIMEOUT;
         loop {
             let otherwise = match from_replicas(node, self.0).await {

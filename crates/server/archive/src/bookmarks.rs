@@ -70,7 +70,12 @@ impl Archive {
         );
         let file = checksum::with_checksum(&serde_json::to_vec(&File { name, positions })?);
         let hosts = self.other_keepers(cell, |keeper| !keeper.is_suspect).chain([cell.me()]);
-        let puts = join_all(hosts.map(|host| cell.put(host, name, file.clone(), date))).await;
+        // As a repair, it stays clear of a disk's reserve.
+        let put = async |host| match self.store.is_folder() {
+            true => cell.repair(host, name, file.clone(), date).await,
+            false => cell.put(host, name, file.clone(), date).await,
+        };
+        let puts = join_all(hosts.map(put)).await;
         let copies = puts.iter().flatten().count();
         if is_new && copies > 0 {
             self.bookmarks.spend();

@@ -1,23 +1,31 @@
 //! Reads an object from whichever host has it.
 
-use crate::{Archive, Blob, Cell, Lookup, Name, checksum};
+use crate::{Archive, Blob, Cell, Lookup, Name, Result, checksum};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use ironfield_protocol::NodeId;
 
 impl Archive {
+    /// Reads an object from this host's store, for a client. A folder has none until the others would miss it.
+    pub async fn get_own(&self, name: Name) -> Result<Lookup<Blob>> {
+        Ok(match self.store.get(name).await? {
+            Lookup::Found(_) if self.store.is_folder() && !self.monitor.is_recorded() => {
+                Lookup::Unreadable
+            }
+            other => other,
+        })
+    }
+
     /// Finds an undamaged copy of an object, looking on this host first. Of the other hosts, only
     /// the first that has one sends it. The object is absent only if every host says so.
     ///
     /// A folder that comes back after its loss was accepted is not read until it would be missed again.
     pub async fn find(&self, cell: &impl Cell, name: Name) -> Lookup<Blob> {
-        let mut outcome = match self.store.get(name).await {
-            Ok(Lookup::Found(blob)) if !self.store.is_folder() || self.monitor.is_recorded() => {
-                return Lookup::Found(blob);
-            }
+        let mut outcome = match self.get_own(name).await {
+            Ok(Lookup::Found(blob)) => return Lookup::Found(blob),
             Ok(Lookup::Absent) => Lookup::Absent,
-            Ok(_) | Err(_) => Lookup::Unreadable,
+            Ok(Lookup::Unreadable) | Err(_) => Lookup::Unreadable,
         };
         let ask = |host| async move { (host, cell.checksum_of(host, name).await) };
         let mut answers: FuturesUnordered<_> =

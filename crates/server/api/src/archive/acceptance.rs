@@ -86,13 +86,21 @@ impl Node {
         let (archive, mut others) = (&self.host()?.archive, self.own_hosts());
         others.retain(|other| other.id != host);
         let others = Vec::from_iter(others.iter().map(|other| other.id));
-        let mut hosts = archive.wiped_among(self, &others).await;
+        let (mut hosts, mut doubted) = tokio::join!(
+            archive.wiped_among(self, &others),
+            archive.doubted_among(self, &others, host)
+        );
+        // A repeated order comes too late to tell how things stood.
+        doubted.retain(|_| is_new);
         if !is_new || hosts.len() >= COPIES_NEEDED {
             hosts.clear();
         }
         hosts.retain(|&wiped| archive.is_copied_since_move(wiped));
         hosts.push(host);
-        archive.write_off(&hosts, (u64::from(host.0) << 32) ^ version).await.map_err(failed)
+        archive
+            .write_off(&hosts, &doubted, (u64::from(host.0) << 32) ^ version)
+            .await
+            .map_err(failed)
     }
 
     /// An operator has had these hosts go on without what their disks have lost. If two of them have lost
@@ -104,7 +112,7 @@ impl Node {
         if wiped.len() >= COPIES_NEEDED
             || !wiped.is_empty() && archive.has_old_disk_among(self, &others).await
         {
-            archive.write_off(&wiped, fastrand::u64(..)).await.map_err(failed)?;
+            archive.write_off(&wiped, &[], fastrand::u64(..)).await.map_err(failed)?;
         }
         Ok(())
     }

@@ -11,9 +11,14 @@ use tokio::time::timeout;
 
 impl Archive {
     /// Takes an operator's word that the folders which these hosts have lost are gone for good.
-    /// `loss` names the order, so that it counts once however often it is given.
-    pub async fn write_off(&self, hosts: &[NodeId], loss: u64) -> Result<()> {
-        self.identity.state().roster.write_off(hosts, loss);
+    /// `loss` names the order, so that it counts once however often it is given. The `doubted` hosts may lack
+    /// what they had shared with those.
+    pub async fn write_off(&self, hosts: &[NodeId], doubted: &[NodeId], loss: u64) -> Result<()> {
+        {
+            let roster = &mut self.identity.state().roster;
+            roster.write_off(hosts, loss);
+            roster.widen_loss(loss, doubted);
+        }
         self.identity.wake.notify_one();
         self.save_record().await
     }
@@ -38,6 +43,20 @@ impl Archive {
             (place == FOLDERS && mark == Lookup::Absent && right_at.is_none()).then_some(host)
         };
         join_all(hosts.iter().map(if_wiped)).await.into_iter().flatten().collect()
+    }
+
+    /// Those of `hosts` that are silent, or may have been restored since `lost` last compared folders with them.
+    pub async fn doubted_among(
+        &self,
+        cell: &impl Cell,
+        hosts: &[NodeId],
+        lost: NodeId,
+    ) -> Vec<NodeId> {
+        let if_doubted = async |&host| {
+            let answer = timeout(ANSWER_TIMEOUT, cell.whereabouts(host, Inquiry::default()));
+            (!matches!(answer.await, Ok(Ok(it)) if it.comparers.include(lost))).then_some(host)
+        };
+        join_all(hosts.iter().map(if_doubted)).await.into_iter().flatten().collect()
     }
 
     /// Whether one of `hosts` is on a backup of its whole disk, and has yet to get all that its folder lacks.

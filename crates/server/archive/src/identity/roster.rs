@@ -7,7 +7,8 @@
 //!
 //! The roster also remembers each loss of a folder that an operator has accepted. Any other host may then
 //! have the last copy of an object, until it has compared its folder with those that are left. Its own loss leaves
-//! a host with no last copy, even if it returns with its folder: the other copies are still where they were.
+//! a host with no last copy, even if it returns with its folder: the other copies are still where they were,
+//! unless another host may be on a backup. The loss then counts as that one's too.
 
 use ironfield_core_archive::{Keeper, with_failure_domains};
 use ironfield_protocol::NodeId;
@@ -86,6 +87,11 @@ impl Roster {
             entry.insert(hosts.iter().copied().collect());
             hosts.iter().for_each(|&host| self.begin_life(host));
         }
+    }
+
+    /// Has a loss that was written off also cover the copies which these hosts may lack without knowing.
+    pub fn widen_loss(&mut self, loss: u64, hosts: &[NodeId]) {
+        self.losses.entry(loss).and_modify(|covered| covered.extend(hosts));
     }
 
     pub fn stage(&self, host: NodeId) -> Stage {

@@ -15,7 +15,7 @@ async fn a_last_copy_is_served_again_only_once_its_folder_would_be_missed() {
         }
         cell.silent.lock().unwrap().extend([1, 2]);
         for host in [2, 1] {
-            reader.archive().write_off(&[NodeId(host)], host.into()).await.unwrap();
+            reader.archive().write_off(&[NodeId(host)], &[], host.into()).await.unwrap();
         }
         // The round of asking that the orders began must not find it back already.
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
@@ -34,7 +34,7 @@ async fn what_is_copied_in_by_hand_before_a_loss_is_accepted_is_copied_on_before
         let path = hosts[0].file("replay");
         std::fs::create_dir_all(path.parent().unwrap()).unwrap();
         std::fs::write(path, bytes(&version(3).1)).unwrap();
-        hosts[0].archive().write_off(&[NodeId(9)], 1).await.unwrap();
+        hosts[0].archive().write_off(&[NodeId(9)], &[], 1).await.unwrap();
         until("it has checked", async || !hosts[0].archive().may_have_last_copies(NodeId(0))).await;
         assert!(hosts.iter().all(|host| host.file("replay").exists()), "it has one copy");
     })

@@ -194,6 +194,34 @@ fn a_host_that_returns_from_the_only_loss_and_is_wiped_is_filled_without_an_orde
 }
 
 #[test]
+fn a_host_that_returns_from_its_loss_beside_a_rebooted_one_is_missed_if_it_is_wiped() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    archive_a_match(&lab, "kept");
+    lab.await_members(1, 3);
+    lab.kill(3);
+    // No server can tell this from a reboot on a backup.
+    lab.switch(2, "power_loss");
+    lab.kill(2);
+    lab.start(2);
+    lab.await_problem(1, "Host 2 is checking that its archived matches");
+    accept_loss(&lab, 3);
+    // While this host is silent, host 3 cannot check its copies.
+    lab.kill(2);
+    lab.start(3);
+    until("host 1 has recorded its folder", || {
+        let record = std::fs::read_to_string(lab.path("data-1/archive-id")).ok()?;
+        record.contains(r#""3":[1,"Used"]"#).then_some(())
+    });
+    wipe(&mut lab, 3);
+    [2, 3].into_iter().for_each(|host| lab.start(host));
+    until("host 3 has judged its folder", || {
+        assert!(!folder(&lab, 3).join("cells").exists(), "it is filled with no order");
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        cell.problems.iter().any(|it| it.contains("Host 3 has lost its archive")).then_some(())
+    });
+}
+
+#[test]
 fn an_accept_loss_that_is_cut_short_and_repeated_covers_the_hosts_folder() {
     let mut lab = Lab::new(false).with_cell(HASTY);
     wipe(&mut lab, 3);
