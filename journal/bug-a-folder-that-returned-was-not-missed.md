@@ -26,4 +26,4 @@ A second tester found that a download of a replay read the host's own folder dir
 
 ## Cost
 
-The answer to a probe has one more byte. After a start, a host serves from its own folder only once its first probes have been answered or have failed, and fetches from the others until then.
+The answer to a probe has one more byte. After a start, a host serves from its own folder only once another host has answered its probe, or none has for 3 s, and fetches from the others until then.

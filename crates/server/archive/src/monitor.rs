@@ -31,6 +31,9 @@ const ROUND_GAP_MIN: Duration = Duration::from_millis(50);
 const ROUND_GAP: Duration = Duration::from_secs(5);
 /// The longest gap while a host waits for the others to record its folder.
 const UNRECORDED_GAP: Duration = Duration::from_millis(250);
+/// A host's first probes may be refused until the others have met its new process. If none is answered in this
+/// time, it serves from its folder all the same.
+const ALONE_AFTER: Duration = Duration::from_secs(3);
 
 const CANARY_EVERY: Duration = Duration::from_secs(1);
 
@@ -129,7 +132,13 @@ impl State {
     fn is_recorded(&self) -> bool {
         let lacks_it =
             |peer: &Peer| !peer.is_silent && peer.answer.as_ref().is_some_and(|it| it.lacks_folder);
-        !self.peers.is_empty() && !self.peers.values().any(lacks_it)
+        // One of the answers is this host's own.
+        let is_heard = self.peers.values().filter(|peer| peer.answer.is_some()).count() > 1;
+        let is_alone = self
+            .peers
+            .values()
+            .any(|it| it.answer.is_none() && it.heard_at.elapsed() >= ALONE_AFTER);
+        (is_heard || is_alone || self.peers.len() == 1) && !self.peers.values().any(lacks_it)
     }
 
     /// The hosts that have checked their objects against this host's folder as it is now.
