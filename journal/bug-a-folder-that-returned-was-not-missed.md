@@ -1,6 +1,6 @@
 # A folder that came back after its accepted loss was not missed if it went again at once
 
-**State:** fixed. **Found by:** an independent tester of the archive.
+**State:** fixed, but for a host that never stopped. **Found by:** an independent tester of the archive.
 
 ## How it showed
 
@@ -22,7 +22,8 @@ A second tester found that a download of a replay read the host's own folder dir
 
 ## Test
 
-`a_last_copy_is_served_again_only_once_its_folder_would_be_missed`.
+`a_last_copy_is_served_again_only_once_its_folder_would_be_missed`. `a_running_host_serves_nothing_until_it_has_heard_of_its_accepted_loss` is expected to fail.
+The download and the wait after a start were checked by hand, on real processes.
 
 ## Cost
 

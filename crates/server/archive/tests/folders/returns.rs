@@ -40,3 +40,19 @@ async fn what_is_copied_in_by_hand_before_a_loss_is_accepted_is_copied_on_before
     })
     .await;
 }
+
+/// A known bug: see `journal/bug-a-folder-that-returned-was-not-missed.md`.
+#[tokio::test]
+#[should_panic(expected = "it serves what would not be missed")]
+async fn a_running_host_serves_nothing_until_it_has_heard_of_its_accepted_loss() {
+    in_a_cell(async |cell| {
+        let (other, lost) = (cell.host(0), cell.host(1));
+        lost.add(3).await.unwrap();
+        cell.silent.lock().unwrap().extend([1, 2]);
+        other.archive().write_off(&[NodeId(1), NodeId(2)], &[], 1).await.unwrap();
+        let is_missed = other.archive().may_have_last_copies(NodeId(1));
+        let served = lost.archive().get_own(Name::Replay(ID)).await.unwrap().found();
+        assert!(is_missed || served.is_none(), "it serves what would not be missed");
+    })
+    .await;
+}
