@@ -160,6 +160,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
+| [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |
@@ -265,9 +266,11 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A seat could send no input in a match that went on from a thief's](bug-a-thiefs-numbers-outlived-its-match.md) | fixed | a tester |
 | [A seat that an official had removed forfeited the match that went on from the replay](bug-a-removed-seat-forfeited-a-resumed-match.md) | fixed | a tester |
 | [A segment that vanished under a running host was never noticed](bug-a-vanished-segment-was-never-noticed.md) | fixed | S7, R9 |
+| [A side that had played since the last order was replaced, if it had taken no checkpoint](bug-a-side-that-played-between-checkpoints-was-replaced.md) | fixed | a tester |
 | [A silent bucket held up a replay that its replicas had](bug-a-silent-bucket-held-up-a-replay.md) | fixed | a tester |
 | [A slow but steady download was cut off as stalled](bug-a-slow-download-was-cut-off-as-stalled.md) | fixed | a tester |
 | [A slow link between servers carried turns, but could never be made again](bug-a-slow-link-was-never-made-again.md) | fixed | D7 |
+| [A survivor waited for ever for a segment from a host that it had removed](bug-a-survivor-waited-for-a-segment-from-a-host-it-had-removed.md) | fixed | seed 980023543 |
 | [A thief kept a seat after every key was retired and the seat was reissued](bug-a-forged-ticket-outlasted-its-key.md) | fixed | G1 |
 | [A very late retry could create an archived match again](bug-a-late-retry-created-a-match-again.md) | fixed | a tester |
 | [A visible page never freed a match that it had closed](bug-page-keeps-closed-matches.md) | fixed | C8 |
