@@ -60,13 +60,46 @@ These are all the runs since, unshortened, in their order. The first eight had p
 | `burst-udp` | 7f01c8df | 224 | 612, 914 | 1,926 | **1,108:** P10, P12 |
 | `cold-udp` | 7f01c8df | 334 | 1,684, 1,754 | 1,754 | **1:** P10 |
 
-The last twelve have all the fixes, and **no row held in three runs of three.** None broke P8 or P13. The three whose cores waited under 20 s broke nothing, and seven of the other nine broke P10.
+The last twelve of these have the fixes below, and **no row held in three runs of three.** None broke P8 or P13. The three whose cores waited under 20 s broke nothing, and seven of the other nine broke P10.
 Most breaches came outside the failover, many while the matches were still being created. A client was at most 430 ms behind, but for the `burst-udp` that waited 224 s, where it was 1,117.
+
+These are all the later runs, unshortened, in their order, on three machines: five, three and six runs. In each, a script read the kernel's counts for every thread 20 times a second.
+All but the two marked "plain" also had probes compiled in. The trials are described under [Fix](#fix). "Behind" is the worst breach of P10 or P12.
+
+| Row | Commit | Trial | Waited, s | Gap p99, max | Join p99 | Violations | Behind |
+|---|---|---|---|---|---|---|---|
+| `burst-tls` | 34e02f0f | | 36 | 1,172, 1,531 | 1,229 | **44:** P10, P12 | 393 |
+| `cold-tls` | 34e02f0f | | 16 | 1,528, 1,666 | 1,504 | None | |
+| `burst-udp` | 34e02f0f | | 19 | 262, 276 | 1,488 | None | |
+| `burst-tls` | 34e02f0f, plain | | 99 | 1,120, 1,663 | 1,728 | **359:** P10, P12 | 442 |
+| `cold-udp` | 34e02f0f, plain | | 34 | 2,064, 2,106 | 1,571 | **6,499:** P8, P10, P12 | **11,568** |
+| `burst-tls` | 34e02f0f | Priority, on and off | 3 | 918, 1,273 | 1,514 | None | |
+| `burst-tls` | 34e02f0f | The same, and longer pairs | 30 | 1,920, 2,589 | 2,458 | **189:** P8, P10, P12 | 456 |
+| `cold-udp` | 34e02f0f | | 19 | 1,428, 1,529 | 1,651 | None | |
+| `burst-tls` | 856d1ad6 | Priority | 58 | 1,176, 1,768 | 1,958 | **29:** P10, P12 | 354 |
+| `burst-tls` | 856d1ad6 | | 8 | 746, 1,140 | 1,539 | None | |
+| `burst-tls` | 856d1ad6 | Priority | 26 | 852, 1,162 | 1,715 | **1:** P10 | 251 |
+| `burst-tls` | 856d1ad6 | | 9 | 1,076, 1,287 | 1,194 | None | |
+| `burst-tls` | 856d1ad6 | Priority | 12 | 868, 1,293 | 1,350 | **334:** P10, P12 | 523 |
+| `burst-tls` | 856d1ad6 | | 33 | 928, 1,424 | 1,549 | **43:** P10, P12 | 296 |
+
+Of the nine that were not trials, **the five whose cores waited under 20 s broke nothing, and the four that waited over 30 s broke P10 and P12.** No row has held in three runs of three.
+Every `burst-tls` and `burst-udp` run missed an aim of its workload.
+
+The checker sees only the sampled matches. The probes applied P10's rule to every bot, and in the run that waited 9 s they found 217 players of one node up to 297 ms behind.
+In most runs they also found bots up to 743 ms behind just as the crowd left. Bots that are leaving wait in a queue of their own, and we did not separate that wait from the edges'.
 
 ## Cause
 
-Over TLS the machine is nearly full before the fault, so little is left for a core that is taken away. We think that this explains the breaches that remain, since they
-go with the waiting, but we have not matched single breaches to single stalls. Pairs use up 100 ms of P10's 250, and so may have caused the smallest.
+Over TLS the machine is nearly full before the fault, so little is left for a core that is taken away. The breaches that remain go with the waiting.
+
+**The late turns wait in the queue of an edge thread that is itself waiting for a core.** We read six clusters of breaches outside the failover, in the probed runs that were not trials. Each hit mostly one or two nodes.
+Turns reached those edges at most 45 ms late, and then waited there for 264 to 420 ms, of which pairs account for up to 100. In the 0.5 to 0.7 s around each, the worst edge thread was runnable but not running for 177 to 455 ms.
+No core lost more than 70 ms to other machines in that time, so it waited mostly for our own threads: 28 busy ones share 16 cores, which were 85 to 90% busy.
+
+**The `cold-udp` run that fell 11.6 s behind is not explained.** It had no probes. In spells that began before the fault, the replica threads used half as much time again as usual, and the bots a quarter to two thirds more.
+The worst came after the measured time, when edge and replica threads were often in uninterruptible sleep. Our script's own analysis then took three times as long as usual. So we suspect that the machine's
+memory had become slow, but we have not ruled out an overload that feeds itself. It did not recur in the one later run of that row.
 
 In `cold-tls` with probes, the median client took 490 to 540 ms to notice its silent edge, and 670 to connect again. Of that, it waited 200 to 380 ms in its own bot thread's queue.
 
@@ -77,6 +110,13 @@ which is just under the 60% at which a cell of four stops. They wanted more, but
 
 Clients no longer race their own handshakes, or [take a slow edge for a dead one](bug-a-slow-edge-was-taken-for-a-dead-one.md). [Searches](bug-spectators-waited-a-minute-for-a-search.md) no longer
 collapse, and [a full thread makes time to spare](bug-a-full-thread-left-no-time-to-spare.md).
+
+Two more changes were tried, and neither was kept.
+
+- **Priority.** Replica and log threads run at niceness -5 where they may, so an edge thread beside one gets a quarter of the core. We gave edge threads the same. Switched on and off every 4 s within a run,
+  it seemed to help: turns waited over 170 ms in 63 of the edges' sweeps against 108, and in 211 against 374. Left on, it broke P10 in three runs of three, against one of three without it, though two of its runs also waited longer.
+  The replica threads then waited about two fifths longer for their cores, so it only moves the shortage.
+- **Longer pairs,** for 20 s and not 2, so that a thread does not fall behind each time that it stops. Most breaches of that one run came while the threads were writing pairs, and its failover broke P8.
 
 Admission is unchanged, and took all 12,000 matches each time. By arithmetic, one that knew of the shared cores would stop at about 10 of the 16, which is three quarters of the load over TLS.
 These workloads could then not start, since they wait for every match. We did not build it. Nodes that share cores should be given one `--machine`, or cores of their own.
