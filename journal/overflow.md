@@ -61,8 +61,8 @@ The cores were 69 to 84% busy, and waited 89, 6 and 103 s for real ones in the t
 | 200 | 300 | 7,949 | 0, 0, 0 | 128, 124, 126 | 108, 108, 108 | 129, 156, 111 |
 | 200 | 1,200 | 15,909 | 0, 0, 0 | 130, 125, 143 | 109, 109, 110 | 190, 199, 168 |
 
-The larger run was made once more at 856d1ad6, on such a machine, whose cores waited 76 s. It had 200 hosts, 1,200 matches and 15,900 spectators. **No join failed, and no promise broke.**
-The join p99 was 149 ms, the command p99 110, and the longest failover gap 152. The earlier runs' flags were not recorded, so these were chosen to give the same sizes:
+The larger run was made twice more, at 856d1ad6 and 716e545c, on such machines, whose cores waited 76 and 14 s. It had 200 hosts, 1,200 matches and about 15,900 spectators. **No join failed, and no promise broke.**
+The join p99 was 149 and 129 ms, the command p99 110 in both, and the longest failover gap 152 and 179. The earlier runs' flags were not recorded, so these were chosen to give the same sizes:
 
 ```sh
 LOAD=0.02 deploy/league/rehearse /dev/shm/rehearsal 200 --set spectators.0.count=2000000 --set spectators.1.count=2000000 \
