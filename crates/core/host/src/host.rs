@@ -164,7 +164,10 @@ impl Host {
         self.announce_proposal();
         self.answer_saved_orders();
         self.tick_lookups();
-        self.cx.segments.tick(now, &self.cx.cell, &mut self.cx.out);
+        let end_of = |id| {
+            self.replicas.end_of_segment(id).filter(|_| self.replicas.has_had_a_loss(id.group))
+        };
+        self.cx.segments.tick(now, &self.cx.cell, end_of, &mut self.cx.out);
         self.cx.wal.flush(now, &mut self.cx.out);
         self.cx.failure_detector.send_heartbeats(now, &mut self.cx.out);
     }

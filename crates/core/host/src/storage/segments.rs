@@ -8,6 +8,7 @@ use crate::group::history::History;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Job, SegmentFile};
 use crate::outbox::Outbox;
+use crate::raft::position::Position;
 use crate::wire::{Lack, PeerMessage};
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,6 +46,8 @@ struct Missing {
     /// The holders that have not said that they lack it. One of them may have the only copy, or the
     /// only entries to rebuild it from, and would throw those away if the group went on without it.
     may_have: Vec<NodeId>,
+    /// The holders that have a file which may be from another history. It is taken only as a last resort.
+    unsure: BTreeSet<NodeId>,
     retry_at: Option<Time>,
     timeout: Duration,
     /// The number of rounds in a row after which no running host had a whole copy, or could rebuild
@@ -71,6 +74,12 @@ impl Missing {
     /// Whether a host that may have the segment has yet to say, though it may be down.
     fn is_awaited(&self, cell: &Cell) -> bool {
         self.may_have.iter().any(|&host| host != cell.me && !cell.is_lost(host))
+    }
+
+    /// Whether some holder may yet send a file that it knows to be the right one.
+    fn may_get_a_sure_copy(&self, cell: &Cell) -> bool {
+        let mut awaited = self.may_have.iter().filter(|&&it| it != cell.me && !cell.is_lost(it));
+        awaited.any(|host| !self.unsure.contains(host))
     }
 
     /// Whether a host that may have the segment can still be asked. If this host hears nobody, it
@@ -119,6 +128,8 @@ pub struct Segments {
     /// The files that are on disk but damaged. They are remembered so that they are deleted like
     /// any other.
     damaged: BTreeSet<SegmentId>,
+    /// Those of them that are only distrusted, and may be whole files of another history.
+    distrusted: BTreeSet<SegmentId>,
     missing: BTreeMap<SegmentId, Missing>,
     /// The segments whose loss an operator has accepted. Each group's leader saves these in its log.
     given_up: BTreeSet<SegmentId>,
@@ -135,8 +146,19 @@ fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
 
 impl Segments {
     pub fn new(present: BTreeSet<SegmentId>) -> Segments {
-        let (damaged, missing, given_up, to_verify, fetches, stores) = Default::default();
-        Segments { present, damaged, missing, given_up, to_verify, fetches, stores, exports: 0 }
+        let (damaged, distrusted, missing, given_up, to_verify, fetches, stores) =
+            Default::default();
+        Segments {
+            present,
+            damaged,
+            distrusted,
+            missing,
+            given_up,
+            to_verify,
+            fetches,
+            stores,
+            exports: 0,
+        }
     }
 
     pub fn missing(&self) -> usize {
@@ -204,6 +226,7 @@ impl Segments {
     pub fn on_stored(&mut self, id: SegmentId) {
         self.present.insert(id);
         self.damaged.remove(&id);
+        self.distrusted.remove(&id);
         self.missing.remove(&id);
         self.given_up.remove(&id);
         self.fetches.remove(&id);
@@ -217,7 +240,10 @@ impl Segments {
 
     /// Takes these files of a group for damaged, so that they are fetched again or mended.
     pub fn distrust(&mut self, group: GroupId, is_suspect: impl Fn(SegmentNumber) -> bool) {
-        self.damaged.extend(self.present.extract_if(all_of(group), |id| is_suspect(id.number)));
+        for id in self.present.extract_if(all_of(group), |id| is_suspect(id.number)) {
+            self.damaged.insert(id);
+            self.distrusted.insert(id);
+        }
     }
 
     /// Makes sure that these segments of a group are here, by fetching any that are not from
@@ -334,7 +360,7 @@ impl Segments {
     ) {
         self.given_up.extract_if(all_of(group), |id| unneeded(id.number)).for_each(drop);
         let mut doomed = BTreeSet::new();
-        for files in [&mut self.present, &mut self.damaged] {
+        for files in [&mut self.present, &mut self.damaged, &mut self.distrusted] {
             doomed.extend(files.extract_if(all_of(group), |id| unneeded(id.number)));
         }
         for (id, _) in self.missing.extract_if(all_of(group), |id, _| unneeded(id.number)) {
@@ -351,7 +377,14 @@ impl Segments {
     }
 
     /// Times out old fetches, and asks the next holder for each segment that is still missing.
-    pub fn tick(&mut self, now: Time, cell: &Cell, out: &mut Outbox) {
+    /// `end_of` gives the last entry of a segment whose number another history may have used.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        cell: &Cell,
+        end_of: impl Fn(SegmentId) -> Option<Position>,
+        out: &mut Outbox,
+    ) {
         self.fetches.retain(|_, fetch| match *fetch {
             Fetch::Asked { until, .. } if now >= until => {
                 cov_mark::hit!(segment_fetch_timed_out);
@@ -384,7 +417,10 @@ impl Segments {
             missing.untried.retain(|&host| host != cell.me && cell.may_be_alive(now, host));
             // Followers come last in `holders`, and have more time to spare than the leader.
             if let Some(from) = missing.untried.pop() {
-                out.peer(from, &PeerMessage::WantSegment(id));
+                let is_last_resort =
+                    missing.unsure.contains(&from) && !missing.may_get_a_sure_copy(cell);
+                let end = end_of(id).filter(|_| !is_last_resort);
+                out.peer(from, &PeerMessage::WantSegment(id, end));
                 self.fetches.insert(id, Fetch::Asked { from, until: now + missing.timeout });
             } else {
                 if missing.may_have.iter().any(|&host| !cell.may_be_alive(now, host)) {
@@ -392,6 +428,22 @@ impl Segments {
                 }
                 missing.begin_next_round(now, cell);
             }
+        }
+    }
+
+    /// Why this host's file is not to be sent for the segment that ends at `end`. `own_end` is where this
+    /// host's log says that its own ends.
+    pub fn doubt_about(
+        &self,
+        id: SegmentId,
+        end: Position,
+        own_end: Option<Position>,
+    ) -> Option<Lack> {
+        match own_end {
+            _ if !self.present.contains(&id) && !self.damaged.contains(&id) => None,
+            Some(own_end) if own_end != end => Some(Lack::Missing),
+            Some(_) if !self.distrusted.contains(&id) => None,
+            _ => Some(Lack::Unsure),
         }
     }
 
@@ -449,6 +501,7 @@ impl Segments {
         match lack {
             Lack::Obsolete => missing.may_have.clear(),
             Lack::Missing => missing.may_have.retain(|&host| host != from),
+            Lack::Unsure => _ = missing.unsure.insert(from),
             Lack::NotYet => {}
         }
         if matches!(self.fetches.get(&id), Some(Fetch::Asked { .. })) {
@@ -502,13 +555,13 @@ mod loss_tests {
             // Host 3 is running and lacks it too, so this host knows that it is not cut off.
             cx.cell.on_status(cx.now, NodeId(3), Default::default());
             cx.segments.on_lacking(SegmentId { group: GROUP, number: 0 }, NodeId(3), Lack::Missing);
-            cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
+            cx.segments.tick(cx.now, &cx.cell, |_| None, &mut cx.out);
         }
         cx.segments.missing.values_mut().for_each(|missing| missing.unreadable.extend([room]));
         assert!(cx.segments.loss(room).is_some());
 
         cx.cell.on_status(cx.now, NodeId(2), Default::default());
-        cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
+        cx.segments.tick(cx.now, &cx.cell, |_| None, &mut cx.out);
         assert!(cx.segments.loss(room).is_none());
     }
 

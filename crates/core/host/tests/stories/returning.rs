@@ -80,38 +80,76 @@ fn a_longer_log_with_other_voters_does_not_overtake_an_era_that_is_about_to_play
     assert!(played.iter().all(|(id, blocks)| cell.disks[&leader].segments.get(id) == Some(blocks)));
 }
 
-/// A deposed leader's last entries are all that is left, and one of them closes a segment. The host that
-/// returns has a segment of that number from the turns that were given up.
+/// A deposed leader's last entries are all that is left, and one of them closes a segment. The second host is
+/// down, and has a segment of that number from the turns that were given up.
+fn use_a_segments_number_again(has_lost_its_log: bool) -> (Cell, MatchId, [NodeId; 3]) {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    run_until(&mut cell, |cell| {
+        cell.run_ms(1);
+        !cell.disks[&a].segments.is_empty()
+    });
+    cell.run_ms(1850);
+    cell.cut_off.insert(a);
+    cell.run_ms(5000);
+    cell.stop(b);
+    cell.disks.insert(c, Disk::default());
+    cell.start(c);
+    begin_an_era(&mut cell, id, [a, c], &[b]);
+    cell.cut_links.clear();
+    cell.run_ms(5000);
+    assert!(differ(&cell, a, b), "no number is used twice");
+    if has_lost_its_log {
+        cell.disks.get_mut(&b).unwrap().batches.clear();
+    }
+    (cell, id, [a, b, c])
+}
+
+fn differ(cell: &Cell, one: NodeId, other: NodeId) -> bool {
+    let mut own = cell.disks[&one].segments.iter();
+    own.any(|(id, blocks)| cell.disks[&other].segments.get(id).is_some_and(|it| it != blocks))
+}
+
 #[test]
 fn a_host_that_returns_keeps_no_segment_of_the_lost_history_under_a_number_in_use() {
     for has_lost_its_log in [false, true] {
-        let mut cell = Cell::new(3);
-        let (id, [a, b, c]) = cell.play();
-        cell.stop_watching();
-        run_until(&mut cell, |cell| {
-            cell.run_ms(1);
-            !cell.disks[&a].segments.is_empty()
-        });
-        cell.run_ms(1850);
-        cell.cut_off.insert(a);
-        cell.run_ms(5000);
-        cell.stop(b);
-        cell.disks.insert(c, Disk::default());
-        cell.start(c);
-        begin_an_era(&mut cell, id, [a, c], &[b]);
-        cell.cut_links.clear();
-        cell.run_ms(5000);
-        let differs = |cell: &Cell| {
-            let mut own = cell.disks[&b].segments.iter();
-            own.any(|(id, blocks)| cell.disks[&a].segments.get(id).is_some_and(|it| it != blocks))
-        };
-        assert!(differs(&cell), "no number is used twice");
-
-        if has_lost_its_log {
-            cell.disks.get_mut(&b).unwrap().batches.clear();
-        }
+        let (mut cell, id, [a, b, _]) = use_a_segments_number_again(has_lost_its_log);
         cell.start(b);
         cell.run_ms(10_000);
-        assert!(term(&mut cell, b, id).is_some() && !differs(&cell), "the replicas differ");
+        assert!(term(&mut cell, b, id).is_some() && !differ(&cell, a, b), "the replicas differ");
     }
+}
+
+/// The third host lacks its segments, and asks the second before that has taken up the new log.
+#[test]
+fn a_host_that_returns_gives_no_peer_a_segment_of_the_lost_history() {
+    for has_lost_its_log in [false, true] {
+        let (mut cell, id, [a, b, c]) = use_a_segments_number_again(has_lost_its_log);
+        cell.cut_links.push([a, b]);
+        cell.start(b);
+        cell.disks.get_mut(&c).unwrap().segments.clear();
+        cell.restart(c);
+        cell.run_ms(3000);
+        cell.cut_links.clear();
+        cell.run_ms(10_000);
+        for host in [b, c] {
+            assert!(term(&mut cell, host, id).is_some(), "it has not recovered");
+            assert!(!differ(&cell, a, host), "the replicas differ");
+        }
+    }
+}
+
+#[test]
+fn a_segment_that_no_log_names_is_used_if_it_is_the_last_copy() {
+    let (mut cell, id, hosts @ [a, b, c]) = use_a_segments_number_again(false);
+    cell.start(b);
+    cell.run_ms(10_000);
+    let before = cell.disks[&a].segments.clone();
+    [a, c].into_iter().for_each(|host| cell.disks.get_mut(&host).unwrap().segments.clear());
+    cell.disks.get_mut(&b).unwrap().batches.clear();
+    hosts.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(15_000);
+    assert_eq!(cell.raft_leaders(id).len(), 1);
+    assert!(before.iter().all(|(id, blocks)| cell.disks[&a].segments.get(id) == Some(blocks)));
 }
