@@ -16,6 +16,7 @@ It has since come to show that a disk is old, and a start without one passes for
 
 A marker is named after its cluster, cell and host, and is never deleted. A data directory that is moved whole on its machine now keeps its proof. That is safe for the
 same reason as a copy at the old path: the marker is locked, and once the copy has run the original no longer matches it.
+A marker that a hung process still holds is read too. It can show the new disk to be old, and never proves it current.
 
 ## Test
 

@@ -5,6 +5,7 @@
 ## How it showed
 
 In `--mix plain,losses,forget`, two hosts were accepted as lost, and the third went on without them. It lacked a segment, and they returned before it had finished recovery. The group never played again, and asked for no order.
+Seed 1010006499 of `--mix churn,damage,officials` showed the same with no accepted loss, beside a host that had been replaced.
 
 ## Cause
 
@@ -12,11 +13,11 @@ A host with a log answers that it may yet make a segment, so the survivor waited
 
 ## Fix
 
-A replica that only waits to be dismissed by a later era says that it lacks the segment.
+A replica that only waits to be dismissed says that it lacks the segment.
 
 ## Test
 
-The seed, in `a_survivor_does_not_wait_for_a_segment_from_a_host_that_it_has_removed`.
+The seeds, in `a_survivor_does_not_wait_for_a_segment_from_a_host_that_it_has_removed` and `voters_do_not_wait_for_a_segment_from_a_host_that_they_have_replaced`.
 
 ## Cost
 

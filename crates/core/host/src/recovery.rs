@@ -234,9 +234,9 @@ impl Recovery {
         self.log.as_ref().is_some_and(|log| era(log.last().term) < era(self.approved.term))
     }
 
-    /// Whether it only waits to be dismissed by a later era, and so will never apply its log.
+    /// Whether it only waits to be dismissed, and so will never apply its log.
     pub fn awaits_its_dismissal(&self) -> bool {
-        self.is_left_out && self.has_given_way()
+        self.is_left_out
     }
 
     /// The hosts without whose answer it is not safe to go on.

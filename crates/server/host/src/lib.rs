@@ -99,9 +99,9 @@ pub fn start(
     let dir = Arc::new(DataDir::open_speaking(&data, me, disk(&faults), replica.format_max)?);
     let (mut restored, wal) = restore(&dir)?;
     replica.seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-    let (marker_file, marker) =
-        open_marker(marker::path(me.cluster, me.cell, replica.id), &faults).unzip();
-    restored.marker(marker.flatten());
+    let marker_path = marker::path(me.cluster, me.cell, replica.id);
+    let (marker_file, marker) = open_marker(marker_path.clone(), &faults).unzip();
+    restored.marker(marker.unwrap_or_else(|| marker::read_held(&marker_path)));
     let (is_proven, is_old) = (restored.is_proven(), restored.is_old());
     let core = Host::new(replica, restored, clock::now());
     if let Some(unreadable) = core.halted() {

@@ -88,6 +88,14 @@ fn lock(file: &File) -> io::Result<()> {
     }
 }
 
+/// Reads a marker that another process holds, as a hung one may. It can show this disk to be old, but never
+/// to be current, so its newest batch is replaced with one that no disk has.
+pub fn read_held(path: &Path) -> Option<Marker> {
+    prepare(path.parent()?).ok()?;
+    let marker = parse(&fs::read_to_string(path).ok()?, fs::read_to_string(BOOT_ID).ok()?.trim())?;
+    Some(Marker { newest: Stamp { batch: u64::MAX, ..marker.newest }, ..marker })
+}
+
 fn parse(text: &str, boot_id: &str) -> Option<Marker> {
     let mut numbers = text.strip_prefix(boot_id)?.split_whitespace();
     let mut next = || u64::from_str_radix(numbers.next()?, 16).ok();
@@ -137,6 +145,8 @@ mod tests {
         let path = folder.path().join("host.marker");
         let first = MarkerFile::open(path.clone()).unwrap().0.store(at(300));
         assert!(MarkerFile::open(path.clone()).is_err());
+        let held = read_held(&path).unwrap();
+        assert!(held.required == at(300).required && held.newest.batch == u64::MAX);
         drop(first);
         assert_eq!(MarkerFile::open(path).unwrap().1, Some(at(300)));
     }

@@ -101,3 +101,8 @@ fn running_replicas_of_the_side_that_an_operator_gave_up_do_not_stay_for_ever() 
 fn a_survivor_does_not_wait_for_a_segment_from_a_host_that_it_has_removed() {
     play("plain,losses,forget", [980_023_543]);
 }
+
+#[test]
+fn voters_do_not_wait_for_a_segment_from_a_host_that_they_have_replaced() {
+    play("churn,damage,officials", [1_010_006_499]);
+}

@@ -501,3 +501,17 @@ fn a_waiting_group_goes_on_by_itself_after_two_hosts_have_rebooted_eight_times()
     reboot_beside_a_waiting_group(8);
     reboot_beside_a_waiting_group(40);
 }
+
+/// A known bug: see `journal/bug-another-founding-makes-a-disk-seem-old.md`.
+#[test]
+#[should_panic(expected = "it stands still")]
+fn a_cell_goes_on_by_itself_after_its_hosts_have_founded_another_elsewhere() {
+    let mut cell = Cell::new(3);
+    let (id, hosts) = cell.play();
+    let own = cell.disks.clone();
+    hosts.into_iter().for_each(|host| come_back(&mut cell, host, Restored, &Disk::default()));
+    cell.run_ms(5000);
+    hosts.into_iter().for_each(|host| come_back(&mut cell, host, Restored, &own[&host]));
+    cell.run_ms(8000);
+    assert!(!is_stopped(&mut cell, &hosts, id), "it stands still");
+}
