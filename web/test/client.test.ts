@@ -258,8 +258,10 @@ test("a snapshot is named on each connection, and given up when it is withdrawn"
   assert.deepEqual(first.heard(), framed(hello(NEWEST), { kind: "loaded", turn: 10 }));
   first.reset();
   wait(20);
-  const second = newest().open().welcome({ seat: null, head: 40 });
+  // The edge may send the rest of the match with its welcome, and then no later word is in time.
+  const second = newest().open();
   assert.deepEqual(second.heard(), framed(from(40), { kind: "loaded", turn: 10 }));
+  second.welcome({ seat: null, head: 40 });
   second.say(new Writer().u32(10).u32(10));
   assert.deepEqual(play("snapshot_rejected"), [{ kind: "snapshot_rejected", turn: 10 }]);
   wait(20);

@@ -130,7 +130,7 @@ export interface RouteOwner {
   dial: Dial;
   notify: Notify;
   hasStandby(): boolean;
-  hello(): { ticket: string; start: Start };
+  hello(): { ticket: string; start: Start; loaded: number | null };
   message(conn: EdgeConnection, message: ServerMessage): void;
 }
 
@@ -356,12 +356,14 @@ export class Route {
   }
 
   private sendHello(conn: EdgeConnection): void {
-    const { ticket, start } = this.owner.hello();
+    const { ticket, start, loaded } = this.owner.hello();
     conn.start = start;
     conn.helloSent = conn.heard = performance.now();
     conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS;
     conn.connection.send({ kind: "hello", version: VERSION, ticket, start });
     conn.connection.send({ kind: "want_advice" });
+    // After the welcome it could be too late, since the rest of the match may come with that.
+    if (loaded !== null) conn.connection.send({ kind: "loaded", turn: loaded });
   }
 
   private heard(conn: EdgeConnection): void {

@@ -92,7 +92,11 @@ export class Session {
       hasStandby: () => this.seat !== null && this.standby.ready !== null,
       dial: settings.dial,
       notify: (notice) => this.notify(notice),
-      hello: () => ({ ticket: this.ticket, start: this.stream.start }),
+      hello: () => ({
+        ticket: this.ticket,
+        start: this.stream.start,
+        loaded: this.stream.playback.snapshotTurn,
+      }),
       message: (conn, message) => this.read(conn, message),
     });
     this.standby = new Standby({
@@ -172,7 +176,12 @@ export class Session {
     const turn = this.stream.playback.snapshotTurn;
     if (turn === null) return;
     conn.connection.send({ kind: "loaded", turn });
-    if (this.seat !== null) conn.connection.send({ kind: "want_departure" });
+    this.askForDeparture(conn);
+  }
+
+  private askForDeparture(conn: EdgeConnection): void {
+    if (this.stream.playback.snapshotTurn === null || this.seat === null) return;
+    conn.connection.send({ kind: "want_departure" });
   }
 
   /** Gives up the snapshot of `turn`, and starts again from one of a turn below `before`. */
@@ -282,7 +291,7 @@ export class Session {
     this.lastSent = conn.helloSent;
     this.outbox.rewind();
     this.uploads.rewind();
-    this.nameSnapshot(conn);
+    this.askForDeparture(conn);
     const patience = this.route.downloadPatienceMs * (this.stream.isDownloading ? 2 : 1);
     this.route.downloadPatienceMs = Math.min(
       patience || DOWNLOAD_PATIENCE_MS,

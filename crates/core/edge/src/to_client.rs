@@ -127,8 +127,9 @@ impl Edge {
         }
         let feed = &mut self.feeds[client.feed];
         let seat = client.role.player().map(|player| player.seat);
-        if let Some(turn) =
-            client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn, seat))
+        if !matches!(client.cursor, Cursor::Welcome(_))
+            && let Some(turn) =
+                client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn, seat))
         {
             frame::put(out, &ServerMessage::Withdrawn { turn });
         }

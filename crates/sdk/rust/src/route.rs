@@ -10,7 +10,7 @@ use crate::output::{ConnId, Effect, Output};
 use crate::standby;
 use crate::trace::Trace;
 use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION};
-use ironfield_protocol::{EdgeAddress, NodeId, Time};
+use ironfield_protocol::{EdgeAddress, NodeId, Time, TurnNumber};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -148,6 +148,8 @@ pub(crate) struct Route {
     /// Until when edges count as slow.
     slow_until: Time,
     pub has_standby: bool,
+    /// The turn of the snapshot that the world came from, which is named with each `Hello`.
+    pub loaded: Option<TurnNumber>,
     /// Until when the client counts as having just fled to its standby from a silent edge.
     fled_until: Time,
     /// When the latest `Move` is given up.
@@ -184,6 +186,7 @@ impl Route {
             has_tried_one: false,
             slow_until: Time::ZERO,
             has_standby: false,
+            loaded: None,
             fled_until: Time::ZERO,
             leaving_until: Time::ZERO,
             interrupted: true,
@@ -614,6 +617,10 @@ impl Route {
             ClientMessage::Hello { version: VERSION, ticket, start: attempt.start },
         );
         out.send(now, attempt.id, ClientMessage::WantAdvice);
+        // After the `Welcome` it could be too late, since the rest of the match may come with that.
+        if let Some(turn) = self.loaded {
+            out.send(now, attempt.id, ClientMessage::Loaded { turn });
+        }
         self.has_tried_one = true;
         self.attempts.push(attempt);
         if now >= std::mem::replace(&mut self.abandoned_hellos_until, now + ABANDONED_HELLO_LIFE) {

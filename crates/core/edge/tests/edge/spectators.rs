@@ -154,6 +154,23 @@ fn only_those_who_say_that_they_loaded_a_snapshot_are_told_of_its_withdrawal() {
 }
 
 #[test]
+fn a_snapshot_named_with_the_hello_is_withdrawn_between_the_welcome_and_the_turns() {
+    let mut rig = delayed(1000);
+    rig.spectator(Start::Turn(900));
+    rig.play(2);
+    withdraw(&mut rig, 600);
+    let player = rig.player(1, 990);
+    rig.says(player, &ClientMessage::Loaded { turn: 600 });
+    // The answer to this is written before the leader has given the player its seat.
+    rig.says(player, &ClientMessage::Ping { token: 0 });
+    rig.wait_ms(100);
+    use ServerMessage::{Pong, Turn, Welcome, Withdrawn};
+    let heard = rig.clients[player].messages();
+    let is_in_order = matches!(heard[..], [Pong { .. }, Welcome(_), Withdrawn { .. }, Turn(_), ..]);
+    assert!(is_in_order, "{heard:?}");
+}
+
+#[test]
 fn a_snapshot_that_is_withdrawn_while_it_is_sent_is_not_finished() {
     let mut rig = delayed(1000);
     rig.hosts[0].snapshot = Some((600, vec![1; 400_000]));

@@ -277,6 +277,7 @@ impl Session {
                 Position::Undecided { start, .. } => start,
                 Position::Flowing { next, .. } => Start::Turn(next),
             };
+            self.route.loaded = self.playback.snapshot_turn();
             self.tick_standby(now);
             self.route.tick(now, &self.ticket, start, &mut self.out);
         }

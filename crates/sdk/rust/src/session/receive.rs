@@ -99,7 +99,7 @@ impl Session {
                 self.read_welcome(now, conn, welcome)?
             }
             ServerMessage::Snapshot(header) if welcomed => self.read_header(now, header)?,
-            ServerMessage::Chunk(chunk) if welcomed => self.read_chunk(now, chunk)?,
+            ServerMessage::Chunk(chunk) if welcomed => self.read_chunk(now, conn, chunk)?,
             ServerMessage::Refused { seq, why } if welcomed => {
                 self.outbox.refused(now, seq, why, &mut self.out);
             }
@@ -176,7 +176,7 @@ impl Session {
         (self.spec, self.seat, self.head) = (Some(spec), seat, self.head.max(head));
         self.outbox.rewind(now);
         self.uploads = Uploads::default();
-        self.name_snapshot(now);
+        self.ask_for_departure(now, conn);
         if let Position::Undecided { start, download } = &mut self.position {
             let patience = self.route.download_patience * if download.is_some() { 2 } else { 1 };
             self.route.download_patience = patience.clamp(DOWNLOAD_PATIENCE, DOWNLOAD_PATIENCE_MAX);
@@ -189,14 +189,10 @@ impl Session {
         Ok(())
     }
 
-    /// Asks the edge to say if the snapshot that the world came from is withdrawn, or has skipped
-    /// the seat's `Left`.
-    fn name_snapshot(&mut self, now: Time) {
-        if let (Some(turn), Some(conn)) = (self.playback.snapshot_turn(), self.route.current()) {
-            self.out.send(now, conn.id, ClientMessage::Loaded { turn });
-            if self.seat.is_some() {
-                self.out.send(now, conn.id, ClientMessage::WantDeparture);
-            }
+    /// Asks the edge to say if the snapshot that the world came from has skipped the seat's `Left`.
+    fn ask_for_departure(&mut self, now: Time, conn: ConnId) {
+        if self.playback.snapshot_turn().is_some() && self.seat.is_some() {
+            self.out.send(now, conn, ClientMessage::WantDeparture);
         }
     }
 
@@ -223,7 +219,12 @@ impl Session {
         }
     }
 
-    fn read_chunk(&mut self, now: Time, chunk: &[u8]) -> Result<(), ProtocolViolation> {
+    fn read_chunk(
+        &mut self,
+        now: Time,
+        conn: ConnId,
+        chunk: &[u8],
+    ) -> Result<(), ProtocolViolation> {
         let Position::Undecided { download: slot @ Some(_), .. } = &mut self.position else {
             return Err(ProtocolViolation);
         };
@@ -237,7 +238,8 @@ impl Session {
             self.position = Position::Flowing { next: claim.turn + 1, link };
             self.playback.restore(claim, state);
             self.route.download_patience = Duration::ZERO;
-            self.name_snapshot(now);
+            self.out.send(now, conn, ClientMessage::Loaded { turn: claim.turn });
+            self.ask_for_departure(now, conn);
             self.complete_if_left();
         } else {
             self.reject_snapshot(now, claim.turn);

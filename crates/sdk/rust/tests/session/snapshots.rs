@@ -111,6 +111,16 @@ fn a_snapshot_is_named_on_each_connection_and_given_up_when_it_is_withdrawn() {
     assert_eq!(rig.conns[2].start(), Start::Snapshot { before: 100 });
 }
 
+/// The edge may send the rest of the match with its `Welcome`, and then no later word is in time.
+#[test]
+fn a_snapshot_is_named_before_the_welcome() {
+    let mut rig = spectator();
+    let world = rig.world_after(80);
+    serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
+    rig.hang_up(0);
+    assert_eq!(rig.conns[1].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
+}
+
 #[test]
 fn a_fork_is_not_blamed_on_a_snapshot_that_later_turns_have_followed() {
     let mut rig = spectator();
