@@ -12,6 +12,10 @@ use std::time::Duration;
 /// idle edge soon gives the memory back.
 const KEPT_FOR: Duration = Duration::from_secs(20);
 
+/// How long before a delayed spectator needs a page it is fetched. A host may read for a fifth of a
+/// second before it answers, and a turn must not wait for that.
+const FETCH_AHEAD: Duration = Duration::from_secs(2);
+
 /// The memory that a page is counted as using besides its turns, so that many tiny pages cannot
 /// exceed the cache's budget.
 const PAGE_OVERHEAD_BYTES: usize = 256;
@@ -19,8 +23,13 @@ const PAGE_OVERHEAD_BYTES: usize = 256;
 /// A match, its era, and the page's first turn.
 type Key = (MatchId, u64, TurnNumber);
 
+struct Page {
+    turns: Ring,
+    came: Time,
+}
+
 pub struct Pages {
-    pages: BTreeMap<Key, Ring>,
+    pages: BTreeMap<Key, Page>,
     /// The pages in order of arrival, which is the order of eviction. A page that is needed after
     /// its eviction is simply fetched again.
     arrivals: VecDeque<(Time, Key)>,
@@ -43,10 +52,31 @@ impl Pages {
 
     /// Returns a page that contains `turn`, if the cache has one.
     pub fn holding(&self, feed: &Feed, turn: TurnNumber) -> Option<&Ring> {
+        self.find(feed, turn).map(|page| &page.turns)
+    }
+
+    /// Returns the first turn that a client will soon lack, if it is at `next` and goes on at the
+    /// match's rate. A page that is about to expire does not count.
+    pub fn soon_missing(&self, now: Time, feed: &Feed, mut next: TurnNumber) -> Option<TurnNumber> {
+        if next >= feed.ring.first() {
+            return None;
+        }
+        let ahead = FETCH_AHEAD.div_duration_f32(feed.period()) as TurnNumber;
+        let until = next.saturating_add(ahead).min(feed.ring.first());
+        while next < until {
+            match self.find(feed, next).filter(|page| now - page.came < KEPT_FOR - FETCH_AHEAD) {
+                Some(page) => next = page.turns.next(),
+                None => return Some(next),
+            }
+        }
+        None
+    }
+
+    fn find(&self, feed: &Feed, turn: TurnNumber) -> Option<&Page> {
         // Pages start anywhere and may overlap, but one that starts at `turn` is always found.
         let key = |turn| (feed.match_id, feed.era, turn);
         let (_, page) = self.pages.range(key(0)..=key(turn)).next_back()?;
-        (turn < page.next()).then_some(page)
+        (turn < page.turns.next()).then_some(page)
     }
 
     pub fn insert(
@@ -65,8 +95,9 @@ impl Pages {
         while self.bytes + cost(&page) > self.bytes_max && self.forget_oldest() {}
         self.bytes += cost(&page);
         let key = (feed.match_id, feed.era, from);
-        match self.pages.insert(key, page) {
-            Some(replaced) => self.bytes -= cost(&replaced),
+        let came = self.pages.get(&key).map_or(now, |replaced| replaced.came);
+        match self.pages.insert(key, Page { turns: page, came }) {
+            Some(replaced) => self.bytes -= cost(&replaced.turns),
             None => self.arrivals.push_back((now, key)),
         }
         Ok(())
@@ -80,6 +111,6 @@ impl Pages {
 
     fn forget_oldest(&mut self) -> bool {
         let page = self.arrivals.pop_front().and_then(|(_, key)| self.pages.remove(&key));
-        page.map(|page| self.bytes -= cost(&page)).is_some()
+        page.map(|page| self.bytes -= cost(&page.turns)).is_some()
     }
 }

@@ -217,6 +217,10 @@ impl Writer<'_> {
             return Err(Stop::Over(CloseReason::Ended, ""));
         }
         if next >= visible || next >= feed.ring.next() {
+            // A delayed spectator may live on pages, and its turns must not wait for them.
+            if let Some(from) = self.pages.soon_missing(self.now, feed, next) {
+                self.fetch(|feed| Fetch::Page { feed, from });
+            }
             return Err(Stop::CaughtUp);
         }
         if self.out.len() >= out_max {

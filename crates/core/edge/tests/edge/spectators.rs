@@ -170,6 +170,24 @@ fn a_snapshot_named_with_the_hello_is_withdrawn_between_the_welcome_and_the_turn
     assert!(is_in_order, "{heard:?}");
 }
 
+/// The delay is longer than a page, and a page lasts for longer than the edge keeps it.
+#[test]
+fn a_delayed_spectators_next_turn_does_not_wait_for_its_page() {
+    for (turn_hz, turns) in [(10, 250), (1, 60)] {
+        let mut rig = delayed(1000);
+        (rig.spec.turn_hz, rig.spec.spectator_delay_turns) = (turn_hz, 300);
+        let viewer = rig.spectator(Start::Turn(690));
+        rig.wait_ms(100);
+        for next in 700..700 + turns {
+            rig.save_empty(1);
+            rig.wait_ms(5);
+            assert_eq!(rig.clients[viewer].turns().last(), Some(&next), "at {turn_hz} Hz");
+            rig.wait_ms(rig.spec.period().as_millis() as u64 - 5);
+        }
+        assert!(rig.hosts[0].count(|it| matches!(it, ToHost::Fetch { .. })) <= 5);
+    }
+}
+
 #[test]
 fn a_snapshot_that_is_withdrawn_while_it_is_sent_is_not_finished() {
     let mut rig = delayed(1000);
