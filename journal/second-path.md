@@ -57,10 +57,11 @@ and an independent review had none with stalls of 1,075 to 1,290 ms.
 - **That a ring of 32 KB was enough.** Three large turns, relayed together, pushed the first out before it was sent, and its page
   had to come from the leader (1 seed in 10,000). A relayed feed now keeps what a new one does.
 - **That a match with turns is running.** One made from a recorded log has them while it waits. It raised hundreds of false
-  alarms, and could be the one room that was asked for (4 seeds in 50,000). Only a live turn now counts.
+  alarms, and could be the one room that was asked for (4 seeds in 50,000). Only a live turn now counts, or
+  [the leader's word](bug-a-stall-before-a-feeds-first-live-turn.md).
 - **That a relayed turn may wait for a pair,** on a thread short of time. The two delays add up to more than P10 allows.
 
 ## Not covered
 
 Inputs, joining and old turns all wait for the leader, so a stall still shows in the command p99. Turns are late if a stall lasts
-over 1.3 s, meets another or a change of leader, or begins before a feed's first live turn. So they are if over 320 KB of them are missed.
+over 1.3 s, meets another or a change of leader, or begins before a feed has opened or its match has started or resumed. So they are if over 320 KB of them are missed.

@@ -169,6 +169,8 @@ pub enum ToEdge<'a> {
         from: TurnNumber,
         ended: bool,
         era: u64,
+        /// If turns are closing, in how many milliseconds turn `head` is due.
+        due_in_ms: Option<u16>,
     },
     /// The host has closed the feed, or refused to open it.
     Closed { feed: FeedId, why: FeedCloseReason },

@@ -93,6 +93,9 @@ pub struct Feed {
     pub ring: Ring,
     saved_inputs: [Option<InputSeq>; SEATS],
     last_turn_at: Option<Time>,
+    /// When the first new turn should come, by the word of the leader that opened the feed. It is
+    /// `None` once that turn has come.
+    pub first_turn_due: Option<Time>,
     /// When a follower last relayed a turn that the leader had not delivered.
     relayed_at: Option<Time>,
     /// How many times the match has been seen to pause or resume.
@@ -140,6 +143,7 @@ impl Feed {
             ring: Ring::default(),
             saved_inputs: [None; SEATS],
             last_turn_at: None,
+            first_turn_due: None,
             relayed_at: None,
             pause_changes: 0,
             running: false,
@@ -181,7 +185,8 @@ impl Feed {
 
     /// When the next turn should come, if the match is running.
     pub fn next_turn_due(&self) -> Option<Time> {
-        Some(self.last_turn_at.filter(|_| self.running && !self.ended)? + self.period())
+        let last_turn_at = self.last_turn_at.filter(|_| self.running && !self.ended);
+        self.first_turn_due.or(last_turn_at.map(|at| at + self.period()))
     }
 
     /// Whether its spectators are few enough to get each turn as it comes. Holding a turn for a
@@ -257,7 +262,9 @@ impl Feed {
 
     /// Adds a turn from the leader, which must be the next one that the ring expects.
     pub fn push(&mut self, now: Time, turn: Turn) {
-        self.running |= turn.number() >= self.head;
+        if turn.number() >= self.head {
+            (self.running, self.first_turn_due) = (true, None);
+        }
         for item in turn.items() {
             match item {
                 Item::Input(input) => {

@@ -99,9 +99,11 @@ impl Edge {
         message: ToEdge,
     ) -> Result<(), Malformed> {
         match message {
-            ToEdge::Opened { spec, head, from, ended, era, .. } => {
+            ToEdge::Opened { spec, head, from, ended, era, due_in_ms, .. } => {
                 spec.check().map_err(|_| Malformed::BadMessage)?;
                 self.feeds[key].enter_era(era);
+                self.feeds[key].first_turn_due =
+                    due_in_ms.map(|ms| now + Duration::from_millis(ms.into()));
                 self.on_opened(now, key, route, spec, from..head, ended);
             }
             ToEdge::Closed { why, .. } => self.on_closed(now, key, why),

@@ -26,6 +26,7 @@ use crate::wire::PeerMessage;
 use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Seat;
+use ironfield_protocol::api::Phase;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{MatchSpec, NodeId, Time};
@@ -159,6 +160,17 @@ impl Leader {
         cx.stats.turns_saved += 1;
         let events = Turn::parse(turn.bytes()).into_iter().flat_map(|turn| turn.events());
         cx.stats.divergences += events.filter(|e| matches!(e, Event::Diverged(_))).count() as u64;
+    }
+
+    /// How long it is until a room's first unsaved turn is due, if its turns are closing.
+    fn due_in(&self, now: Time, slot: Slot, hosted: &Hosted) -> Option<Duration> {
+        let sequencer = self.rooms.get(slot.0 as usize)?.as_ref()?.sequencer.as_ref()?;
+        if sequencer.turns_closed() > hosted.room.turns() {
+            return Some(Duration::ZERO);
+        }
+        let is_running = matches!(hosted.room.phase(), Phase::Playing | Phase::Ending);
+        let pace = self.paces.get(&hosted.room.spec().turn_hz).filter(|_| is_running)?;
+        Some(pace.due() - now)
     }
 
     /// Whether a turn has waited so long to be saved that no more are closed.

@@ -334,6 +334,11 @@ impl Sequencer {
         true
     }
 
+    /// How many turns have closed, whether or not they are saved yet.
+    pub fn turns_closed(&self) -> TurnNumber {
+        self.record.state.turns
+    }
+
     /// Takes the next receipt that is due after [`Sequencer::close`]: a seat, and how many reports and
     /// vouches it has sent since it was attached. Send it once every record so far is saved.
     pub fn next_receipt(&mut self) -> Option<(Seat, u64)> {

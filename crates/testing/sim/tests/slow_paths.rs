@@ -2,7 +2,7 @@
 
 mod script;
 
-use ironfield_sim::{Behaviour, Fault, MatchPlan, Tally, Target, run};
+use ironfield_sim::{Behaviour, Fault, FaultMode, MatchPlan, Tally, Target, run};
 use script::*;
 
 const GATEWAYS: [usize; 3] = [3, 4, 5];
@@ -56,5 +56,19 @@ fn no_client_is_moved_when_all_paths_stall_briefly_together() {
             fault(from, Fault::StallPathTo(gateway), LEADER, 300)
         };
         cell.faults = (0..8).flat_map(|at| GATEWAYS.map(|it| stall(at, it))).collect();
+    });
+}
+
+/// Three stalls move the players to a gateway that, in some steps, has had no turn of their match.
+#[test]
+fn a_stall_just_after_a_move_to_a_new_edge_makes_no_turn_late() {
+    cov_mark::check!(client_moved_off_a_slow_path);
+    sweep(3, 40, |cell, step| {
+        (cell.fault_mode, cell.edges) = (FaultMode::OneAtATime, GATEWAYS[..2].to_vec());
+        cell.matches = vec![duel(1)];
+        let stall =
+            |at, gateway, lasts| fault(at + 25 * step, Fault::StallPathTo(gateway), LEADER, lasts);
+        let first = [4000, 6000, 8000].map(|at| stall(at, GATEWAYS[0], 1000));
+        cell.faults = first.into_iter().chain([stall(9300, GATEWAYS[1], 1000)]).collect();
     });
 }

@@ -123,6 +123,8 @@ pub struct Rig {
     /// The clients whose sockets are full after each bulk write.
     pub fills_up: Vec<usize>,
     pub era: u64,
+    /// When the hosts say that the next turn is due, as they open a feed.
+    pub due_in_ms: Option<u16>,
     leader: usize,
     term: u64,
 }
@@ -152,6 +154,7 @@ impl Rig {
             has_every_match: false,
             fills_up: Vec::new(),
             era: 0,
+            due_in_ms: None,
             leader: 0,
             term: 0,
         };
@@ -319,6 +322,7 @@ impl Rig {
                     from: head,
                     ended,
                     era: self.era,
+                    due_in_ms: self.due_in_ms,
                 }
             }
             ToHost::Attach { feed, seat, conn, epoch, .. } => {

@@ -40,7 +40,10 @@ fn open_sibling(rig: &mut Rig, serial: u64) {
     let feed = FeedId(rig.edge.stats().feeds_opened + 1);
     rig.hello(MatchId::new(CellId(0), GROUP, serial), Grant::View { serial }, Start::Turn(0));
     let (spec, bytes) = (rig.spec.clone(), rig.log[0].clone());
-    rig.host_says(LEADER, &ToEdge::Opened { feed, spec, head: 0, from: 0, ended: false, era: 0 });
+    rig.host_says(
+        LEADER,
+        &ToEdge::Opened { feed, spec, head: 0, from: 0, ended: false, era: 0, due_in_ms: None },
+    );
     rig.host_says(LEADER, &ToEdge::Turn { feed, bytes: &bytes });
 }
 
@@ -62,6 +65,22 @@ fn a_follower_is_asked_early_at_every_rate() {
         rig.wait_ms(70);
         assert_eq!(relay_requests(&rig, FOLLOWER), [(FeedId(1), 5)], "at {turn_hz} Hz");
     }
+}
+
+#[test]
+fn a_follower_is_asked_for_the_first_live_turn_of_a_new_feed() {
+    let mut rig = Rig::new();
+    (rig.spec.turn_hz, rig.due_in_ms) = (1, Some(400));
+    rig.save_empty(5);
+    let player = rig.player(0, 5);
+    rig.wait_ms(20);
+    rig.hosts[LEADER].silent = true;
+    rig.wait_ms(420);
+    assert_eq!(relay_requests(&rig, FOLLOWER), []);
+    rig.wait_ms(80);
+    assert_eq!(relay_requests(&rig, FOLLOWER), [(FeedId(1), 5)]);
+    play_relayed(&mut rig, 1);
+    assert_eq!(rig.clients[player].turns(), [5]);
 }
 
 #[test]
@@ -132,7 +151,10 @@ fn old_turns_do_not_show_that_a_match_is_running() {
     rig.player(0, 0);
     let (feed, spec, bytes) = (FeedId(1), rig.spec.clone(), rig.log[0].clone());
     rig.hosts[LEADER].silent = true;
-    rig.host_says(LEADER, &ToEdge::Opened { feed, spec, head: 1, from: 0, ended: false, era: 0 });
+    rig.host_says(
+        LEADER,
+        &ToEdge::Opened { feed, spec, head: 1, from: 0, ended: false, era: 0, due_in_ms: None },
+    );
     rig.host_says(LEADER, &ToEdge::Turn { feed, bytes: &bytes });
     rig.wait_ms(500);
     assert_eq!(rig.edge.stats().relays_sought, 0);

@@ -40,6 +40,8 @@ impl Leading<'_> {
         let Ok((slot, hosted)) = self.state.find(room) else {
             return self.deny_once_confirmed(feed);
         };
+        let due_in_ms =
+            self.leader.due_in(self.cx.now, slot, hosted).map(|it| it.as_millis() as u16);
         self.leader.serial += 1;
         let name = self.leader.serial;
         if urgency == Urgency::Player
@@ -71,7 +73,9 @@ impl Leading<'_> {
         let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());
         let from = head - missed.len() as TurnNumber;
         let era = era(self.consensus.term());
-        self.cx.out.edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended, era });
+        self.cx
+            .out
+            .edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended, era, due_in_ms });
         for seat in SeatSet::all(hosted.room.spec().seats).iter() {
             feed.tell_of_revocation(&hosted.room, seat, self.cx);
         }

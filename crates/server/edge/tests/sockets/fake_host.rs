@@ -92,7 +92,15 @@ impl Leader {
                 let (spec, head) = (MatchSpec::default(), self.log.len() as u32);
                 self.say(
                     connection,
-                    &ToEdge::Opened { feed, spec, head, from: head, ended: false, era: 0 },
+                    &ToEdge::Opened {
+                        feed,
+                        spec,
+                        head,
+                        from: head,
+                        ended: false,
+                        era: 0,
+                        due_in_ms: None,
+                    },
                 );
             }
             ToHost::Attach { feed, seat, conn, .. } => {
