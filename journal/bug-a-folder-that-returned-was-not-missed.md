@@ -1,6 +1,6 @@
 # A folder that came back after its accepted loss was not missed if it went again at once
 
-**State:** fixed. **Found by:** an independent tester of the archive.
+**State:** fixed, but for a host that never stopped. **Found by:** an independent tester of the archive.
 
 ## How it showed
 
@@ -16,11 +16,15 @@ For the archive, the loss stands until the folder has been recorded again. No ho
 from it while a host that answers its probe says that it has not heard. Either case begins a round of asking at once.
 
 If the host is wiped in the moment before that, what only it had gets a 404, as the operator's order allowed. No host that knew of the order has served it since.
+A host that was only frozen or cut off does not know of it until its next probe, and serves until then.
+
+A second tester found that a download of a replay read the host's own folder directly. It now waits as every other read does.
 
 ## Test
 
-`a_last_copy_is_served_again_only_once_its_folder_would_be_missed`.
+`a_last_copy_is_served_again_only_once_its_folder_would_be_missed`. `a_running_host_serves_nothing_until_it_has_heard_of_its_accepted_loss` is expected to fail.
+The download and the wait after a start were checked by hand, on real processes.
 
 ## Cost
 
-The answer to a probe has one more byte. After a start, a host serves from its own folder only once its first probes have been answered or have failed, and fetches from the others until then.
+The answer to a probe has one more byte. After a start, a host serves from its own folder only once another host has answered its probe, or none has for 3 s, and fetches from the others until then.

@@ -20,6 +20,9 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// the size of its segments.
 const COMPACT_BYTES: usize = 4 << 20;
 
+/// Sound clocks may be this far apart, so logging the time more often would show no more.
+const LOG_LOSSES_EVERY_S: u64 = 5;
+
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
 
@@ -55,11 +58,16 @@ impl Leading<'_> {
 
     /// Logs the accepted losses, which may have begun no era. The lost hosts may have gone on after an order
     /// of their own, and this entry shows which hosts the turns that follow it were saved without.
+    ///
+    /// It is repeated while matches play, to show how long after the other side's order this one went on.
     pub(super) fn log_accepted_losses(&mut self) {
-        let losses = self.cx.cell.register.decisions.losses();
-        let is_new = |(host, unix_s)| self.leader.losses_logged.get(host) != Some(unix_s);
-        if losses.iter().any(is_new) && self.consensus.propose_losses(&losses) {
-            self.leader.losses_logged = losses;
+        let (losses, unix_s) = (self.cx.cell.register.decisions.losses(), self.cx.unix_s);
+        let (logged, logged_unix_s) = &self.leader.losses_logged;
+        let is_due =
+            self.leader.live_rooms > 0 && unix_s.abs_diff(*logged_unix_s) >= LOG_LOSSES_EVERY_S;
+        let is_wanted = |(host, lost_at)| is_due || logged.get(host) != Some(lost_at);
+        if losses.iter().any(is_wanted) && self.consensus.propose_losses(&losses, unix_s) {
+            self.leader.losses_logged = (losses, unix_s);
         }
     }
 
@@ -205,17 +213,13 @@ impl Leading<'_> {
         let lost = members.voters.iter().copied().find(given_up);
         let lost = lost.or_else(|| placement::crowding(&cx.cell, &members.voters));
         let maintenance = &mut self.leader.maintenance;
+        let in_other_zones = placement::in_other_zones(&cx.cell, cx.now, members);
         let lacks_a_voter = members.voters.len() < REPLICAS
             || lost.is_some()
-            || placement::lacks_a_zone(
-                &cx.cell,
-                cx.now,
-                &members.voters,
-                &maintenance.slow_learners,
-            );
+            || in_other_zones.iter().any(|host| !maintenance.slow_learners.contains(host));
         if lacks_a_voter {
             maintenance.last_lacked_a_voter = cx.now;
-        } else {
+        } else if in_other_zones.is_empty() {
             maintenance.slow_learners.clear();
         }
         // Copying a large group may rightly take long, so that time is not held against a learner.
