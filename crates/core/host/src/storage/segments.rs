@@ -229,6 +229,13 @@ impl Segments {
                 let new =
                     Missing { untried, may_have, timeout: FETCH_TIMEOUT_MIN, ..Missing::default() };
                 let missing = self.missing.entry(id).or_insert(new);
+                // A holder that has joined since the search began may have it too.
+                for &host in holders.iter().filter(|host| !missing.holders.contains(host)) {
+                    if !missing.may_have.contains(&host) {
+                        missing.may_have.push(host);
+                        missing.untried.push(host);
+                    }
+                }
                 // A former holder that may have the segment must still be asked, or hope would never end.
                 let former = missing.may_have.iter().filter(|host| !holders.contains(host));
                 missing.holders = former.chain(holders).copied().collect();
@@ -510,6 +517,26 @@ mod loss_tests {
         cx.cell.on_status(cx.now, NodeId(2), Default::default());
         cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
         assert!(cx.segments.loss(room).is_none());
+    }
+
+    #[test]
+    fn a_segment_is_not_gone_until_a_holder_that_joined_during_the_search_has_answered() {
+        let (mut cx, id) = (context(1), SegmentId { group: GROUP, number: 0 });
+        cx.segments.require(GROUP, &[0], &[1, 2, 3].map(NodeId));
+        cx.segments.on_lacking(id, NodeId(2), Lack::Missing);
+        // Host 4 has replaced host 2, and goes down before it is asked.
+        cx.segments.require(GROUP, &[0], &[1, 3, 4].map(NodeId));
+        for _ in 0..10 {
+            cx.now += Duration::from_secs(1);
+            cx.cell.on_status(cx.now, NodeId(3), Default::default());
+            cx.segments.on_lacking(id, NodeId(3), Lack::Missing);
+            cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
+        }
+        assert!(!cx.segments.is_gone(id, &cx.cell));
+
+        cx.segments.on_lacking(id, NodeId(4), Lack::Missing);
+        cx.segments.require(GROUP, &[0], &[1, 3, 4].map(NodeId));
+        assert!(cx.segments.is_gone(id, &cx.cell));
     }
 
     #[test]
