@@ -24,4 +24,6 @@ truthfully reports a later decision is not dishonest.
 
 ## Cost
 
-An honest match in which one outcome is that late is `unconfirmed`, and must be replayed. A referee needs the new SDK.
+An honest match in which one outcome is that late is `unconfirmed`, and must be replayed, though it was `agreed` before. An independent review showed three such cases:
+a game that is decided by your backend's `end`, a player who is out and gives its outcome after the others have ended the match, and an outcome that is over 10 s late.
+The room cannot tell those from the attack, since it does not know in which turn a game was decided. A referee needs the new SDK.

@@ -583,7 +583,7 @@ mod loss_tests {
             cx.now += Duration::from_secs(1);
             cx.cell.on_status(cx.now, NodeId(3), Default::default());
             cx.segments.on_lacking(id, NodeId(3), Lack::Missing);
-            cx.segments.tick(cx.now, &cx.cell, &mut cx.out);
+            cx.segments.tick(cx.now, &cx.cell, |_| None, &mut cx.out);
         }
         assert!(!cx.segments.is_gone(id, &cx.cell));
 
