@@ -159,6 +159,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | What went wrong | State | Id |
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
+| [A cell that is founded again in other directories makes the first cell's disks seem old](bug-another-founding-makes-a-disk-seem-old.md) | open | bug-a-backup-in-a-new-directory-had-no-marker.md |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
@@ -181,14 +182,17 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
 | [A cell that was founded again denied a match for a moment](bug-a-refounded-cell-denied-a-match-for-a-moment.md) | fixed | a tester |
 | [A cheat could win in the turns after `Ending`](bug-the-turns-after-ending-decided-a-game.md) | fixed | a tester |
+| [A client that came back heard of its snapshot's withdrawal only after the turns that it had missed](bug-a-returning-client-heard-late-of-a-withdrawal.md) | fixed |  |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
+| [A client was told that turns were lost, though a replica that nobody had asked had them](bug-turns-were-called-lost-though-a-new-replica-had-them.md) | fixed |  |
 | [A copied log could take a replica into a later era with no survey](bug-a-copied-log-led-into-a-later-era.md) | fixed |  |
 | [A copy of the bucket passed for the archive](bug-a-copied-bucket-passed-for-the-archive.md) | fixed |  |
 | [A create that a host's death interrupted got 503s for as long as that host was down](bug-an-interrupted-create-waited-for-the-archive.md) | fixed | a tester |
 | [A crowd with no standbys multiplied its own handshakes](bug-cold-crowd-multiplies-its-handshakes.md) | fixed | B2 |
 | [A damaged segment of an abandoned era was never deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md) | fixed | seed 77100224 |
 | [A dead host was never replaced if the first spare turned out to be slow](bug-slow-spare-was-never-exchanged.md) | fixed | K3, T4 |
+| [A delayed spectator's turn waited for its page](bug-a-delayed-spectators-turn-waited-for-its-page.md) | fixed |  |
 | [A deleted lock file let a second process into a data directory](bug-a-deleted-lock-file-let-two-processes-in.md) | fixed | a tester |
 | [A displaced connection could give up its seat at the next leader](bug-a-displaced-connection-came-back-at-the-next-leader.md) | fixed | a tester |
 | [A divergence was flagged late while its leader was out of descriptors](bug-a-scan-that-waits-makes-a-flag-late.md) | fixed |  |
@@ -324,6 +328,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Hosts that each took the other for superseded never heard each other again](bug-two-superseded-hosts-never-heard-each-other.md) | fixed |  |
 | [Hosts that were out of descriptors declared intact turns lost](bug-a-shortage-of-descriptors-passed-for-lost-turns.md) | fixed |  |
 | [Matches were archived under the mount point of a volume that had just gone](bug-matches-were-archived-under-a-mount-point.md) | fixed | a tester |
+| [No follower was asked when a path stalled before a feed's first live turn](bug-a-stall-before-a-feeds-first-live-turn.md) | fixed |  |
 | [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
 | [On a busy cell, spectators waited a minute for their matchmaker's search](bug-spectators-waited-a-minute-for-a-search.md) | fixed |  |
