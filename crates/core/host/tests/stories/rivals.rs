@@ -703,3 +703,28 @@ fn a_side_that_has_woken_since_the_last_order_is_not_replaced_for_lack_of_a_chec
     cell.run_ms(10_000);
     assert!(view(&mut cell, a, id).is_some_and(|view| view.rival.is_some()));
 }
+
+/// A known bug: see `journal/bug-a-sides-last-seconds-are-given-up.md`.
+#[test]
+#[should_panic(expected = "its last turns were replaced")]
+fn a_side_that_played_for_a_second_after_the_last_order_is_not_replaced() {
+    let mut cell = Cell::configured(4, |config| config.compact_every = Duration::from_secs(3600));
+    cell.unix_s = NOW_S;
+    let (id, [a, b, c]) = cell.play();
+    let spare = ALL.into_iter().find(|it| ![a, b, c].contains(it)).unwrap();
+    cell.stop_watching();
+    cell.cut_links.extend([[a, c], [a, spare], [b, c], [b, spare]]);
+    cell.run_ms(1000);
+    cell.call(a, Call::AcceptLoss(c)).unwrap();
+    cell.run_ms(7000);
+    [a, b].into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(1000);
+    assert!(cell.raft_leaders(id).contains(&a));
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.run_ms(6000);
+    cell.cut_links.clear();
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(10_000);
+    let is_kept = view(&mut cell, a, id).is_some_and(|view| view.rival.is_some());
+    assert!(is_kept, "its last turns were replaced");
+}
