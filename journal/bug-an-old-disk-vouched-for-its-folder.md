@@ -1,6 +1,6 @@
 # A host that knew its disk to be old vouched for its folder
 
-**State:** fixed. **Found by:** an independent tester of the runbook.
+**State:** fixed, but for two old disks, and for a backup that nobody knows to be one. **Found by:** an independent tester of the runbook.
 
 ## How it showed
 
@@ -15,11 +15,13 @@ A folder that is restored with its data directory has the right stamp, and what 
 The archive is told if the restart marker or a witness shows the disk to be old. Until a host has compared its own whole folder with that one, it takes it for a second empty folder, and so waits for its volume or an order.
 `accept-damage` covers a wiped host beside an old one, as it does two wiped hosts.
 
-A mere reboot does not count, since every power cut that broke one disk would then need an order. Nor do two old disks wait for each other, since neither folder is seen to lack anything.
+A mere reboot does not count, since every power cut that broke one disk would then need an order. No server can tell a backup from a reboot unless a witness shows it.
+Nor do two old disks wait for each other, since neither folder is seen to lack anything. That could be mended where both are known to be old, by having them wait for an order. We have not tried it.
 
 ## Test
 
 `an_empty_folder_waits_for_its_volume_beside_a_disk_that_is_known_to_be_old`, `accepting_the_damage_of_an_old_disk_and_a_wiped_one_covers_the_wiped_folder`.
+`two_disks_that_are_known_to_be_old_deny_no_replay` and `an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay` are expected to fail.
 
 ## Cost
 

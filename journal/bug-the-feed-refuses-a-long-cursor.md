@@ -24,7 +24,7 @@ Shorter numbers for streams could collide, and so skip results. A digest of the 
 
 `the_feed_takes_its_cursor_after_thousands_of_restarts`, `the_feed_takes_its_cursor_however_many_restarts_there_were`. The second used to send a cursor of its own making,
 which no URL can hold. It now reads a feed of 5,000 streams with the cursors that it is given.
-`a_cursor_that_is_made_up_is_not_saved`, `a_host_saves_only_so_many_bookmarks_at_once`.
+`a_cursor_that_is_made_up_is_not_saved`, `a_host_saves_only_so_many_bookmarks_at_once`, `a_bookmark_takes_nothing_of_a_disks_reserve`.
 
 ## Cost
 

@@ -144,7 +144,7 @@ impl Identity {
         // Without a record, nothing shows that the folder is not a backup.
         let comparers = saved.as_ref().map_or(Comparers::none(), |it| it.comparers.clone());
         let state = State {
-            comparers,
+            comparers: backups::recall(&home.data, comparers),
             had_record: saved.is_some(),
             own,
             saved,
@@ -567,5 +567,7 @@ fn save(data: &Path, record: &Saved) -> io::Result<()> {
     io::copy(&mut file.reader(), &mut draft)?;
     draft.as_file().sync_all()?;
     draft.persist(data.join(RECORD_FILE))?;
-    File::open(data)?.sync_all()
+    File::open(data)?.sync_all()?;
+    backups::clear_reminders(data);
+    Ok(())
 }

@@ -87,10 +87,10 @@ pub enum StartError {
 ///
 /// `archiver` is called on a background thread with each job for the archive, and may take its time.
 /// `on_unproven_disk` is called if the disk may be a backup, before anything is written that would hide that.
-/// It is told whether the disk is known to be one.
+/// It is told whether the disk is known to be one. If it fails, so does the start.
 pub fn start(
     config: Config,
-    on_unproven_disk: impl FnOnce(bool),
+    on_unproven_disk: impl FnOnce(bool) -> io::Result<()>,
     archiver: impl Fn(ArchiveJob) + Send + Sync + 'static,
 ) -> Result<Handle, StartError> {
     let Config { mut replica, data, listener, membership, keys, faults, tuning } = config;
@@ -108,7 +108,7 @@ pub fn start(
         return Err(OpenError::from(unreadable.clone()).into());
     }
     if !is_proven {
-        on_unproven_disk(is_old);
+        on_unproven_disk(is_old)?;
     }
     membership.versions().advance_to(core.format());
 

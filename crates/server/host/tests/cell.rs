@@ -41,7 +41,8 @@ fn start(root: &Path, id: u32, knows: &[&Running]) -> Running {
     };
     let (archiver, archive) = mpsc::channel();
     let handle =
-        ironfield_server_host::start(config, drop, move |job| drop(archiver.send(job))).unwrap();
+        ironfield_server_host::start(config, |_| Ok(()), move |job| drop(archiver.send(job)))
+            .unwrap();
     Running { handle, seed, membership, archive }
 }
 

@@ -3,11 +3,14 @@
 //! Such a folder has the right stamp, and lacks what was stored after the backup. Each of those objects is on
 //! some other host, which sends it when it next compares folders. Until then, that host may have the only copy.
 
-use super::{State, save};
+use super::{RECORD_FILE, State, save};
 use crate::{Archive, Cell, Keeper};
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
 
 /// The hosts that have compared their folders with this one since it may have been restored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,19 +40,53 @@ impl Comparers {
     }
 }
 
+/// A name in the data directory that stands for a doubt which there was no room to save in the record.
+fn reminder(data: &Path, is_old: bool) -> PathBuf {
+    data.join(if is_old { "archive-old" } else { "archive-unproven" })
+}
+
+fn leave_reminder(data: &Path, is_old: bool) -> io::Result<()> {
+    let path = reminder(data, is_old);
+    // A link takes neither a block nor an inode, but not every file system has links.
+    if !path.exists() && fs::hard_link(data.join(RECORD_FILE), &path).is_err() {
+        File::create(path)?;
+    }
+    // If a power cut undoes it, the next start is in doubt anyway.
+    File::open(data).and_then(|it| it.sync_all()).ok();
+    Ok(())
+}
+
+/// The `saved` comparers, unless an earlier run had a doubt that it could not save.
+pub(super) fn recall(data: &Path, saved: Comparers) -> Comparers {
+    match [true, false].into_iter().find(|&is_old| reminder(data, is_old).exists()) {
+        Some(is_old) => {
+            Comparers::Only { hosts: BTreeSet::new(), is_old: is_old || saved.is_old() }
+        }
+        None => saved,
+    }
+}
+
+/// Call it once the record has been saved. A reminder that stays only causes another comparison.
+pub(super) fn clear_reminders(data: &Path) {
+    [true, false].into_iter().for_each(|is_old| drop(fs::remove_file(reminder(data, is_old))));
+}
+
 impl Archive {
     /// Notes that this host's disk may be a backup, or `is_old` for sure. Call it before [`run`](Self::run). It writes to the data
     /// directory, and so may block.
-    pub fn doubt_folder(&self, is_old: bool) {
+    pub fn doubt_folder(&self, is_old: bool) -> io::Result<()> {
         let state = &mut *self.identity.state();
-        let Some(mut saved) = state.saved.clone() else { return };
+        let Some(mut saved) = state.saved.clone() else { return Ok(()) };
         let is_old = is_old || state.comparers.is_old();
         state.comparers = Comparers::Only { hosts: BTreeSet::new(), is_old };
         saved.comparers = state.comparers.clone();
         // A host must start on a full disk too. Each round of asking tries again.
-        if save(&self.identity.home.data, &saved).is_ok() {
-            state.saved = Some(saved);
+        let data = &self.identity.home.data;
+        if save(data, &saved).is_err() {
+            return leave_reminder(data, is_old);
         }
+        state.saved = Some(saved);
+        Ok(())
     }
 
     pub fn comparers(&self) -> Comparers {

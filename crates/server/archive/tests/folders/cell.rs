@@ -19,7 +19,7 @@ pub const ID: MatchId = MatchId([0; 16]);
 
 pub struct Cell {
     root: PathBuf,
-    archives: Vec<Archive>,
+    archives: [Archive; 3],
     pub silent: Mutex<BTreeSet<usize>>,
 }
 
@@ -89,19 +89,19 @@ pub async fn in_a_cell(story: impl AsyncFnOnce(&Cell)) {
     Cell::run(tempfile::tempdir().unwrap().path(), story).await;
 }
 
+pub fn open_archive(root: &Path, index: usize, reserve_bytes: u64) -> Archive {
+    let data = root.join(format!("data-{index}"));
+    std::fs::create_dir_all(&data).unwrap();
+    Archive::new(open_store(root, index), Home { cluster: "c1".into(), data, reserve_bytes }, None)
+}
+
 impl Cell {
-    /// Runs `story` once the hosts have compared clocks, which they must do before they store.
     pub async fn run(root: &Path, story: impl AsyncFnOnce(&Cell)) {
-        let archive = |index| {
-            let data = root.join(format!("data-{index}"));
-            std::fs::create_dir_all(&data).unwrap();
-            Archive::new(
-                open_store(root, index),
-                Home { cluster: "c1".into(), data, reserve_bytes: 0 },
-                None,
-            )
-        };
-        let archives = (0..3).map(archive).collect();
+        Cell::run_with(root, [0, 1, 2].map(|index| open_archive(root, index, 0)), story).await;
+    }
+
+    /// Runs `story` once the hosts have compared clocks, which they must do before they store.
+    pub async fn run_with(root: &Path, archives: [Archive; 3], story: impl AsyncFnOnce(&Cell)) {
         let cell = &Cell { root: root.into(), archives, silent: Mutex::default() };
         let hosts = [0, 1, 2].map(|index| cell.host(index));
         let story = async {

@@ -1,5 +1,7 @@
 //! The archives of a cell's hosts, each in a folder of its own.
 
+mod backups;
+mod bookmarks;
 mod cell;
 mod damage;
 #[path = "../../../storage/tests/platter/mod.rs"]

@@ -1,0 +1,19 @@
+//! What a reader of the feed can make the folders store.
+
+use crate::cell::{Cell, open_archive};
+use ironfield_server_archive::Positions;
+
+#[tokio::test]
+async fn a_bookmark_takes_nothing_of_a_disks_reserve() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    let archives = [(0, 0), (1, 0), (2, u64::MAX / 4)]
+        .map(|(index, reserve)| open_archive(root, index, reserve));
+    Cell::run_with(root, archives, async |cell| {
+        let host = cell.host(0);
+        host.archive().save_bookmark(&host, Positions::from([(1, 1)])).await.unwrap();
+        let has_it = [0, 1, 2].map(|index| root.join(format!("{index}/feed/0/0")).exists());
+        assert_eq!(has_it, [true, true, false]);
+    })
+    .await;
+}
