@@ -23,7 +23,7 @@ A second tester found that a download of a replay read the host's own folder dir
 ## Test
 
 `a_last_copy_is_served_again_only_once_its_folder_would_be_missed`. `a_running_host_serves_nothing_until_it_has_heard_of_its_accepted_loss` is expected to fail.
-The download and the wait after a start were checked by hand, on real processes.
+`a_host_that_has_just_started_waits_to_be_heard_before_it_serves_a_replay` holds both the download and the wait after a start.
 
 ## Cost
 

@@ -24,11 +24,11 @@ A second tester got the empty page back by draining both hosts, which hid that t
 ## Test
 
 `the_feed_does_not_say_caught_up_while_one_holder_is_down_and_the_other_is_on_an_old_disk`, `a_drain_does_not_hide_from_the_feed_that_a_host_is_on_an_old_disk`,
-`the_feed_waits_for_a_silent_holder_until_an_old_disks_folder_has_been_filled`.
+`the_feed_waits_for_a_silent_holder_until_an_old_disks_folder_has_been_filled`, `the_feed_waits_for_a_silent_host_while_another_is_not_ready_even_if_that_drains`.
 
 ## Cost
 
 While one host is silent, an empty page takes one more round of calls, and is a 503 for as long as another host is not ready.
 No server can tell a reboot from a backup. So if a host reboots beside a dead one, readers get every result that can be found, and then a 503 in place of the empty page,
-until the dead host returns or is accepted as lost. The 503 says so, and `health` does not if that host has been given up.
-If the data disk is too full to save the doubt, and the host restarts before it has room, the doubt is forgotten. That is so with a shared folder too. The record and the listing of the feed each have a new member.
+until the dead host returns or is accepted as lost. The 503 says so, and so does `health`.
+That is so with a shared folder too. The record and the listing of the feed each have a new member.

@@ -317,6 +317,23 @@ impl Archive {
         Some(format!("has damaged files in its archive, not yet replaced: {count}, such as {path}"))
     }
 
+    /// Likewise, if the feed waits for a silent host that has been given up, and is not among the `lost`.
+    pub fn problem_with_given_up(&self, lost: &[NodeId]) -> Option<String> {
+        let (comparers, state) = (self.comparers(), self.monitor.state());
+        let (id, _) = state.peers.iter().find(|&(id, peer)| {
+            peer.is_silent
+                && peer.keeper.is_leaving
+                && !comparers.include(*id)
+                && !lost.contains(id)
+        })?;
+        self.store.is_folder().then(|| {
+            format!(
+                "has rebooted or been restored since host {id} last compared folders with it, so the \
+                 feed waits for that host. Start it, or run `ironfield admin accept-loss {id}`"
+            )
+        })
+    }
+
     pub fn answer_probe(&self, probe: Probe) -> ProbeAnswer {
         let is_confirmed = matches!(*self.store.standing(), Standing::Confirmed(_));
         let lacks_folder = self.store.is_folder() && self.identity.lacks_folder_of(probe.from);

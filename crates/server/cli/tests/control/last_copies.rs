@@ -11,6 +11,7 @@ use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::{Cluster, FeedPage, NodeState};
 use std::fs::{remove_dir_all, rename};
+use std::time::{Duration, Instant};
 
 /// Hosts 2 and 3 archive a match. Host 2 then runs without its volume, and host 3 is accepted as lost.
 fn lose_one_holder_and_unmount_the_other() -> (Lab, MatchId) {
@@ -221,6 +222,20 @@ fn a_host_that_returns_from_its_loss_beside_a_rebooted_one_is_missed_if_it_is_wi
     });
 }
 
+/// Its loss may have been accepted meanwhile. A busy machine can only make the wait longer.
+#[test]
+fn a_host_that_has_just_started_waits_to_be_heard_before_it_serves_a_replay() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_without_host_1(&mut lab);
+    [2, 3].into_iter().for_each(|host| lab.kill(host));
+    let (began, route) = (Instant::now(), format!("GET /v1/matches/{id}/replay"));
+    lab.start(2);
+    until("it is served", || {
+        lab.api(2).try_send(&route, None, vec![]).filter(|it| it.status == 200)
+    });
+    assert!(began.elapsed() >= Duration::from_secs(3), "it did not wait for the others");
+}
+
 #[test]
 fn an_accept_loss_that_is_cut_short_and_repeated_covers_the_hosts_folder() {
     let mut lab = Lab::new(false).with_cell(HASTY);
@@ -262,6 +277,27 @@ fn health_says_what_to_do_if_the_feed_waits_for_a_host_that_was_given_up() {
     lab.await_problem(1, "ironfield admin accept-loss 5");
     assert_eq!(catch_up(&lab, String::new()), None);
     lab.run_ok(1, "admin accept-loss 5");
+    until("the feed answers, and health has no more to say of the archive", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        catch_up(&lab, String::new()).filter(|_| cell.nodes.iter().all(|it| !it.repairing_archive))
+    });
+}
+
+#[test]
+fn health_says_what_to_do_after_a_reboot_beside_a_dead_host_that_was_given_up() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    crate::removal::grow(&mut lab, &[4]);
+    crate::removal::give_up(&lab, &[3]);
+    lab.kill(3);
+    lab.switch(2, "power_loss");
+    lab.kill(2);
+    lab.start(2);
+    lab.await_problem(
+        1,
+        "the feed waits for that host. Start it, or run `ironfield admin accept-loss 3`",
+    );
+    assert_eq!(catch_up(&lab, String::new()), None);
+    accept_loss(&lab, 3);
     until("the feed answers, and health has no more to say of the archive", || {
         let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
         catch_up(&lab, String::new()).filter(|_| cell.nodes.iter().all(|it| !it.repairing_archive))
@@ -361,6 +397,42 @@ fn a_drain_does_not_hide_from_the_feed_that_a_host_is_on_an_old_disk() {
     [1, 3].into_iter().for_each(|host| lab.kill(host));
     (1..=3).for_each(|host| lab.start(host));
     assert_the_feed_recovers(lab, id);
+}
+
+#[test]
+fn the_feed_waits_for_a_silent_host_while_another_is_not_ready_even_if_that_drains() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    for host in [1, 3] {
+        until("it has no doubt of its folder", || {
+            let record =
+                std::fs::read_to_string(lab.path(&format!("data-{host}/archive-id"))).ok()?;
+            record.contains(r#""comparers":"All""#).then_some(())
+        });
+    }
+    // None reboots. But a host that hears no other cannot be told that its disk is old.
+    (1..=3).for_each(|host| lab.kill(host));
+    for host in [1, 3] {
+        let (known, hidden) =
+            (lab.server(host).peer_address.to_string(), lab.ports.claim().unwrap());
+        let arguments = &mut lab.server(host).arguments;
+        *arguments.iter_mut().find(|it| **it == known).unwrap() = hidden.to_string();
+        arguments.push(format!("--advertise-peer-address={known}"));
+        lab.start(host);
+    }
+    let await_refusal = || {
+        until("the feed waits for a host to catch up", || {
+            let answer = lab.api(1).try_send("GET /v1/feed", None, vec![])?;
+            assert_eq!(answer.status, 503, "the page is empty");
+            String::from_utf8_lossy(&answer.body).contains("catches up").then_some(())
+        });
+    };
+    await_refusal();
+    for host in [1, 3] {
+        until("it drains", || {
+            lab.run(host, &format!("admin drain {host}")).status.success().then_some(())
+        });
+    }
+    await_refusal();
 }
 
 #[test]
