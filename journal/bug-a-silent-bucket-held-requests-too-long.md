@@ -16,7 +16,7 @@ It allows 20 s, and a download does not ask again a bucket that was so slow to f
 
 ## Test
 
-`a_long_download_succeeds_and_many_streams_are_listed_in_time` holds the 20 s. That a download waits only once was checked by hand, on real processes.
+`a_long_download_succeeds_and_many_streams_are_listed_in_time` holds the 20 s. `a_download_waits_for_a_silent_bucket_only_once` counts the requests.
 
 ## Cost
 

@@ -16,7 +16,8 @@ A check counts only for the stage at which it began, so each move or accepted lo
 
 ## Test
 
-`what_is_copied_in_by_hand_before_a_loss_is_accepted_is_copied_on_before_health_passes`. The batch that turns up has no test of its own.
+`what_is_copied_in_by_hand_before_a_loss_is_accepted_is_copied_on_before_health_passes`,
+`a_batch_that_is_copied_back_into_one_folder_is_copied_on_before_health_passes`.
 
 ## Cost
 

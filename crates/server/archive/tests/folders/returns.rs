@@ -41,6 +41,22 @@ async fn what_is_copied_in_by_hand_before_a_loss_is_accepted_is_copied_on_before
     .await;
 }
 
+#[tokio::test]
+async fn a_batch_that_is_copied_back_into_one_folder_is_copied_on_before_health_passes() {
+    in_a_cell(async |cell| {
+        let hosts = [0, 1, 2].map(|index| cell.host(index));
+        let (reader, name) = (&hosts[0], Name::Batch { stream: 1, number: 0 });
+        assert!(reader.archive().find_batch(reader, name, Some(u64::MAX / 2)).await.is_err());
+        std::fs::create_dir_all(reader.path(name).parent().unwrap()).unwrap();
+        std::fs::write(reader.path(name), r#"{"previous":null,"events":[]}"#).unwrap();
+        reader.archive().find_batch(reader, name, None).await.unwrap();
+        until("all is well", async || hosts.iter().all(|it| it.archive().problem(it).is_none()))
+            .await;
+        assert!(hosts.iter().all(|host| host.path(name).exists()), "it has one copy");
+    })
+    .await;
+}
+
 /// A known bug: see `journal/bug-a-folder-that-returned-was-not-missed.md`.
 #[tokio::test]
 #[should_panic(expected = "it serves what would not be missed")]

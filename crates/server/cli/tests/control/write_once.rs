@@ -54,6 +54,48 @@ fn an_accepted_loss_revives_no_archived_match_even_while_the_archive_cannot_be_r
     }
 }
 
+/// A known bug: see `journal/bug-a-returned-folder-keeps-another-version.md`.
+#[test]
+#[should_panic(expected = "two hosts serve different replays")]
+fn a_host_that_returns_from_its_accepted_loss_serves_the_same_replay_as_the_others() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = lab.api(1).create_running("twice");
+    // Host 3 is left with a log in which the match is live.
+    lab.await_members(3, 3);
+    lab.kill(3);
+    end(&lab.api(1), id);
+    let turns = lab.api(1).status_once(id, |status| status.replicas.is_empty()).room.turns;
+    [1, 2].into_iter().for_each(|host| lab.kill(host));
+
+    lab.start(3);
+    for host in [4, 5] {
+        lab.plan(host, "host", &format!("{HASTY} {}", lab.as_peer(3)));
+        lab.start(host);
+    }
+    for line in ["admin accept-loss 1", "admin accept-loss 2"] {
+        until("the loss is accepted", || lab.run(3, line).status.success().then_some(()));
+    }
+    let first = fs::read(folder(&lab, 1).join(format!("replays/0/{}/{id}.replay", id.group())));
+    let api = lab.api(3);
+    api.status_once(id, |status| status.room.turns > turns);
+    until("it ends", || {
+        api.try_send(&format!("POST /v1/matches/{id}/end"), None, vec![])
+            .filter(|it| it.status == 200)
+    });
+    api.status_once(id, |status| status.replicas.is_empty());
+
+    lab.start(1);
+    let route = format!("GET /v1/matches/{id}/replay");
+    let served = |host| lab.api(host).try_send(&route, None, vec![]).filter(|it| it.status == 200);
+    until("host 1 serves from its folder", || {
+        served(1).filter(|it| it.body == *first.as_ref().unwrap())
+    });
+    assert!(
+        until("a replay", || served(3)).body == first.unwrap(),
+        "two hosts serve different replays"
+    );
+}
+
 /// Reads the feed while `hide` is in force, and then checks that the cursor has skipped nothing.
 fn the_cursor_skips_nothing(lab: &Lab, ids: &[MatchId], hide: impl Fn(bool)) {
     hide(true);
