@@ -127,8 +127,9 @@ impl Edge {
         }
         let feed = &mut self.feeds[client.feed];
         let seat = client.role.player().map(|player| player.seat);
-        if let Some(turn) =
-            client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn, seat))
+        if !matches!(client.cursor, Cursor::Welcome(_))
+            && let Some(turn) =
+                client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn, seat))
         {
             frame::put(out, &ServerMessage::Withdrawn { turn });
         }
@@ -216,6 +217,10 @@ impl Writer<'_> {
             return Err(Stop::Over(CloseReason::Ended, ""));
         }
         if next >= visible || next >= feed.ring.next() {
+            // A delayed spectator may live on pages, and its turns must not wait for them.
+            if let Some(from) = self.pages.soon_missing(self.now, feed, next) {
+                self.fetch(|feed| Fetch::Page { feed, from });
+            }
             return Err(Stop::CaughtUp);
         }
         if self.out.len() >= out_max {
