@@ -42,9 +42,19 @@ fn a_doubt_that_cannot_be_saved_in_the_record_outlasts_a_restart() {
     }
 }
 
-/// Hosts 1 and 2 archive a match. Host 1 then starts on a backup, which it may know to be old, and so does host 2
-/// unless its folder `is_emptied`.
-fn lose_both_copies(is_old: bool, is_emptied: bool) {
+/// What becomes of the two hosts, 1 and 2, that have a match.
+#[derive(Default)]
+struct Harm {
+    /// The directories that come back as they were before it, and those that come back empty.
+    restored: &'static [&'static str],
+    emptied: &'static [&'static str],
+    /// Whether the hosts know their disks to be old.
+    is_old: bool,
+    /// Whether the loss of host 2 is accepted first.
+    is_after_loss: bool,
+}
+
+fn assert_no_replay_is_denied(Harm { restored, emptied, is_old, is_after_loss }: Harm) {
     let [root, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (root, backup) = (root.path(), backup.path());
     let copy = |from: &Path, to: &Path, part: &str| {
@@ -54,17 +64,16 @@ fn lose_both_copies(is_old: bool, is_emptied: bool) {
         );
     };
     settle(root);
-    let parts = ["1", "data-1", "2", "data-2"];
-    parts.iter().for_each(|part| copy(root, backup, part));
+    restored.iter().for_each(|part| copy(root, backup, part));
     finish(Cell::run(root, async |cell| {
         cell.silent.lock().unwrap().insert(0);
         cell.host(1).add(3).await.unwrap();
+        if is_after_loss {
+            cell.host(0).archive().write_off(&[NodeId(2)], &[], 1).await.unwrap();
+        }
     }));
-    parts[..2].iter().for_each(|part| copy(backup, root, part));
-    match is_emptied {
-        true => fs::remove_dir_all(root.join("2")).unwrap(),
-        false => parts[2..].iter().for_each(|part| copy(backup, root, part)),
-    }
+    restored.iter().for_each(|part| copy(backup, root, part));
+    emptied.iter().for_each(|part| fs::remove_dir_all(root.join(part)).unwrap());
     let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
     archives[1..].iter().for_each(|it| it.doubt_folder(is_old).unwrap());
     let story = Cell::run_with(root, archives, async |cell| {
@@ -75,16 +84,45 @@ fn lose_both_copies(is_old: bool, is_emptied: bool) {
     finish(async { tokio::time::timeout(std::time::Duration::from_secs(60), story).await.ok() });
 }
 
-/// A known bug: see `journal/bug-an-old-disk-vouched-for-its-folder.md`.
+// These are known bugs: see `journal/bug-an-old-disk-vouched-for-its-folder.md`.
+
 #[test]
 #[should_panic(expected = "a replay is denied with no order")]
 fn two_disks_that_are_known_to_be_old_deny_no_replay() {
-    lose_both_copies(true, false);
+    assert_no_replay_is_denied(Harm {
+        restored: &["1", "data-1", "2", "data-2"],
+        is_old: true,
+        ..Harm::default()
+    });
 }
 
-/// The same.
 #[test]
 #[should_panic(expected = "a replay is denied with no order")]
 fn an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay() {
-    lose_both_copies(false, true);
+    assert_no_replay_is_denied(Harm {
+        restored: &["1", "data-1"],
+        emptied: &["2"],
+        ..Harm::default()
+    });
+}
+
+#[test]
+#[should_panic(expected = "a replay is denied with no order")]
+fn an_empty_folder_beside_an_earlier_copy_on_a_blank_host_denies_no_replay() {
+    assert_no_replay_is_denied(Harm {
+        restored: &["1"],
+        emptied: &["data-1", "2"],
+        ..Harm::default()
+    });
+}
+
+#[test]
+#[should_panic(expected = "a replay is denied with no order")]
+fn an_old_disk_that_had_the_last_copy_denies_no_replay() {
+    assert_no_replay_is_denied(Harm {
+        restored: &["1", "data-1"],
+        emptied: &["2", "data-2"],
+        is_old: true,
+        is_after_loss: true,
+    });
 }
