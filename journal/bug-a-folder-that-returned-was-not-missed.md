@@ -28,3 +28,4 @@ A second tester found that a download of a replay read the host's own folder dir
 ## Cost
 
 The answer to a probe has one more byte. After a start, a host serves from its own folder only once another host has answered its probe, or none has for 3 s, and fetches from the others until then.
+A replay that is asked for just after a restart, beside a frozen host, can take 8 s.
