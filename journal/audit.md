@@ -1356,3 +1356,117 @@ The review also tried these on real processes, with scripts of its own that are 
 
 Beside the silent bucket, the feed, the routes of an archived match and the 409 for a live match's replay took just over 30 s. An archived replay got its 503 after 60 s, since the bucket is asked twice.
 A match with an `abandon_after_s` of 2 was abandoned only after 32 s, since none is for 30 s after a change of leader. The table of endings did not say so.
+
+## The check of the promises, at 716e545c
+
+An independent review ran the earlier review's frozen copy of the check, and then [the project's](../audit/promises/README.md), both unchanged, with new seeds and seven to nine scenarios at a time.
+No turn forked, none was lost that the script had not destroyed, and no check found a wrong answer. Other work ran beside it, and *Load* is as above.
+
+**The review starved the runs that are marked †.** It started them in one scheduling group, which got one share of a busy machine. In seven of the nine records that were kept,
+the recorder was stalled for about half of the time. Later runs each had a group of their own. Stalls set aside about 13,500 late turns and inputs in all, so the marked runs say little about time.
+
+Of the frozen copy's 17 scenarios, **seven broke**.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` † | 1101 | 113 to 145 | Held |  |
+| `cells` † | 1101 | 47 to 191 | Held |  |
+| `crowd` † | 1101 | 106 to 167 | Held |  |
+| `edge` † | 1101 | 96 to 147 | Held |  |
+| `lasting` † | 1101 | 47 to 191 | **Broke** Q12 | (b) |
+| `one` † | 1101 | 47 to 191 | **Broke** P10, P13 | (a) |
+| `orders` † | 1101 | 93 to 166 | Held |  |
+| `reboot` † | 1101 | 96 to 152 | **Broke** P8 | A6 |
+| `reports` † | 1101 | 93 to 167 | Held |  |
+| `return` † | 1101 | 47 to 191 | **Broke** P7, P10, P13 | (a) |
+| `seven` † | 1101 | 47 to 191 | **Broke** P10 | (a) |
+| `sick` † | 1101 | 47 to 191 | **Broke** P13, Q12 | (a), (b) |
+| `snapshots` † | 1101 | 96 to 167 | **Broke** P10 | (a) |
+| `stale` † | 1101 | 102 to 156 | Held |  |
+| `three` † | 1101 | 47 to 191 | Held |  |
+| `two-old` † | 1101 | 96 to 102 | Held |  |
+| `two-wiped` † | 1101 | 96 to 102 | Held |  |
+
+The five that (a) explains were repeated once, each in a group of its own.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `one` | 1101 | 101 to 224 | Held |  |
+| `return` | 1101 | 101 to 224 | Held |  |
+| `seven` | 1101 | 63 to 142 | Held |  |
+| `sick` | 1101 | 63 to 126 | Held |  |
+| `snapshots` | 1101 | 93 to 112 | Held |  |
+
+Of the project's 45, **three broke**.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 1102 | 33 to 41 | Held |  |
+| `cells` † | 1102 | 93 to 224 | Held |  |
+| `crowd` | 1102 | 34 to 41 | Held |  |
+| `cut-edges` | 1102 | 29 to 34 | Held |  |
+| `descriptors` | 1102 | 77 to 112 | Held |  |
+| `edge` | 1102 | 33 to 41 | Held |  |
+| `far` | 1102 | 63 to 118 | Held |  |
+| `flaky-bucket` | 1102 | 63 to 110 | Held |  |
+| `full-disks` | 1102 | 35 to 66 | Held |  |
+| `given-up` | 1102 | 34 to 55 | Held |  |
+| `hung-disk` | 1102 | 89 to 112 | Held |  |
+| `lasting` | 1102 | 63 to 118 | Held |  |
+| `lone-copy` | 1102 | 30 to 34 | Held |  |
+| `lossy-host` | 1102 | 58 to 112 | Held |  |
+| `lossy` | 1102 | 63 to 106 | Held |  |
+| `mixed` † | 1102 | 97 to 224 | Held |  |
+| `move-archive` | 1102 | 75 to 112 | Held |  |
+| `move-host` | 1102 | 30 to 34 | Held |  |
+| `names` | 1102 | 34 to 51 | Held |  |
+| `one` | 1102 | 68 to 224 | Held |  |
+| `orders` | 1102 | 23 to 36 | Held |  |
+| `private` | 1102 | 20 to 30 | Held |  |
+| `rack` | 1102 | 34 to 39 | Held |  |
+| `read-errors` | 1102 | 70 to 112 | Held |  |
+| `reboot` | 1102 | 30 to 41 | **Broke** P8 | A6 |
+| `removals` | 1102 | 45 to 88 | Held |  |
+| `reports` | 1102 | 51 to 112 | Held |  |
+| `retire` | 1102 | 37 to 70 | Held |  |
+| `return` | 1102 | 53 to 112 | Held |  |
+| `rotation` | 1102 | 34 to 50 | Held |  |
+| `settings` † | 1102 | 93 to 224 | Held |  |
+| `seven` † | 1102 | 93 to 224 | **Broke** P8 | A6, (c) |
+| `sick` | 1102 | 63 to 142 | Held |  |
+| `slow-links` | 1102 | 34 to 41 | Held |  |
+| `snapshots` | 1102 | 41 to 96 | Held |  |
+| `stale` | 1102 | 36 to 41 | Held |  |
+| `stormy-moves` | 1102 | 63 to 118 | Held |  |
+| `three` † | 1102 | 93 to 224 | **Broke** Q1 | (d) |
+| `transfers` † | 1102 | 63 to 224 | Held |  |
+| `twins` | 1102 | 34 to 44 | Held |  |
+| `two-old` | 1102 | 29 to 30 | Held |  |
+| `two-wiped` | 1102 | 30 to 32 | Held |  |
+| `unreadable-log` | 1102 | 32 to 33 | Held |  |
+| `upgrade` | 1102 | 63 to 106 | Held |  |
+| `wrong-disks` | 1102 | 36 to 41 | Held |  |
+
+`three` was repeated once in a group of its own, and held. So did `doctor`'s record, and the checker missed none of its alterations.
+
+The causes were found from the records and by reading the code.
+
+- (a) **Starvation, most likely.** The recorder was stalled for 58 to 62% of four of these runs, for up to 5.8 s at once, and for 21% of `snapshots`. The checks of a match's whole pace and of
+  catching up allow for no stall. The two inputs of P7 came when it was stalled for over 4 s of 5. The breaches were not traced one by one.
+- (b) An order overlapped the opposite one, and got the 409 that the API documents, as at 34e02f0f. The frozen copy allows no such answer.
+- (c) **A new host prolongs A6.** A match stood still for 67 s. Its group waited for a dead host until `accept-loss`, and then for 21 s more because the archive could not say whether it had the match.
+  A host had just been added, and a folder that is being filled cannot say so. A small cell showed a wait of 6 to 7 s with a new host, also before this round's fixes, and none without.
+  Why it took three times as long here is not known. A run of `seven` with seed 901 at 29cbddfe, which broke P8 and Q24 with a gap of 75 s, was the same: 48 s of A6, and 24 s for the archive.
+- (d) **A starved host did not catch up.** After its disk had been full, it was still fetching the segments of three groups 60 s later. No match stood still. The threads that do this have a low priority.
+  A script with the same faults held, and healed in 2 s. On one core beside two busy loops it broke Q1, P10 and P13, both at 716e545c and before this round's fixes.
+
+### Honest players, and `agreed`
+
+Q15 held in every run of both checks. But the frozen Q15 means the table as it stood before [outcomes had to precede `Ending`](bug-the-turns-after-ending-decided-a-game.md), and its players rarely give one later.
+A script that is not kept tried three cases in which every seat gives the same outcome. **Each broke the frozen Q15** in three runs of three: the result was `unconfirmed`. Each was `agreed` before that fix, and in its control.
+
+| Case | Control |
+|---|---|
+| The backend ends the match, and that `Ending` decides the game, as [the season's page](../docs/season.md#results) allows | The players finish first |
+| A player who is out sends a plain `Finish`, watches on, and gives the outcome 0.3 s after the others | It gives it before them |
+| One seat's outcome comes 10.5 s after the other's | After 5 s |
