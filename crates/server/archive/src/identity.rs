@@ -105,8 +105,6 @@ struct State {
     absence: Absence,
     /// The id of a folder that held no object at that stage.
     empty_at: Option<(u64, Stage)>,
-    /// Whether the data directory had a record when this process started.
-    had_record: bool,
     comparers: Comparers,
 }
 
@@ -141,11 +139,10 @@ impl Identity {
             roster: roster.clone(),
         };
         let problem = Some("is checking that its archive is the cell's".into());
-        // Without a record, nothing shows that the folder is not a backup.
-        let comparers = saved.as_ref().map_or(Comparers::none(), |it| it.comparers.clone());
+        // Without a record, nothing shows that the folder is not an earlier copy. So it counts as old, unless it proves new here.
+        let comparers = saved.as_ref().map_or(Comparers::unrecorded(), |it| it.comparers.clone());
         let state = State {
             comparers: backups::recall(&home.data, comparers),
-            had_record: saved.is_some(),
             own,
             saved,
             roster,

@@ -11,6 +11,10 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// How often a host whose folder is in doubt asks whether a witness has shown its disk to be old.
+const OLD_DISK_GAP: Duration = Duration::from_millis(20);
 
 /// The hosts that have compared their folders with this one since it may have been restored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,14 +22,14 @@ pub enum Comparers {
     All,
     Only {
         hosts: BTreeSet<NodeId>,
-        /// Whether it is known to have been restored. After a mere reboot, that is only possible.
+        /// Whether it is known to have been restored, or has lost the record that it was judged by. After a mere reboot, that is only possible.
         is_old: bool,
     },
 }
 
 impl Comparers {
-    pub(super) fn none() -> Comparers {
-        Comparers::Only { hosts: BTreeSet::new(), is_old: false }
+    pub(super) fn unrecorded() -> Comparers {
+        Comparers::Only { hosts: BTreeSet::new(), is_old: true }
     }
 
     pub fn include(&self, host: NodeId) -> bool {
@@ -93,13 +97,28 @@ impl Archive {
         self.identity.state().comparers.clone()
     }
 
+    /// Saves a witness's word that the disk is old as soon as it comes, since no later run would hear it again.
+    pub(crate) async fn watch_for_old_disk(&self, cell: &impl Cell) {
+        loop {
+            match &mut self.identity.state().comparers {
+                Comparers::All => return,
+                Comparers::Only { is_old, .. } if cell.has_old_disk() => {
+                    *is_old = true;
+                    break;
+                }
+                Comparers::Only { .. } => {}
+            }
+            tokio::time::sleep(OLD_DISK_GAP).await;
+        }
+        // If this fails, each round of asking tries again.
+        self.save_record().await.ok();
+    }
+
     /// Notes that these hosts have found enough copies of their objects since this one started.
     pub(crate) fn note_comparers(&self, cell: &impl Cell, new: Vec<NodeId>) {
         let keepers = cell.keepers();
-        let State { comparers, had_record, .. } = &mut *self.identity.state();
-        let Comparers::Only { hosts, is_old } = comparers else { return };
-        // A blank disk has forgotten too, but its folder is judged by what is in it.
-        *is_old |= *had_record && cell.has_old_disk();
+        let State { comparers, .. } = &mut *self.identity.state();
+        let Comparers::Only { hosts, .. } = comparers else { return };
         let known = hosts.len();
         hosts.extend(new);
         if hosts.len() > known {

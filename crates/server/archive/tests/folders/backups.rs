@@ -2,10 +2,11 @@
 
 use crate::cell::{Cell, ID, open_archive, until};
 use ironfield_protocol::NodeId;
-use ironfield_server_archive::{Comparers, Lookup, Name};
+use ironfield_server_archive::{Archive, Comparers, Lookup, Name};
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Returns only once the hosts' last writes have ended too.
 fn finish<T>(run: impl Future<Output = T>) -> T {
@@ -54,9 +55,10 @@ struct Harm {
     is_after_loss: bool,
 }
 
-fn assert_no_replay_is_denied(Harm { restored, emptied, is_old, is_after_loss }: Harm) {
-    let [root, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let (root, backup) = (root.path(), backup.path());
+/// Archives a match, and opens the archives again after the harm.
+fn suffer(root: &Path, Harm { restored, emptied, is_old, is_after_loss }: Harm) -> [Archive; 3] {
+    let backup = tempfile::tempdir().unwrap();
+    let backup = backup.path();
     let copy = |from: &Path, to: &Path, part: &str| {
         fs::remove_dir_all(to.join(part)).ok();
         assert!(
@@ -76,12 +78,63 @@ fn assert_no_replay_is_denied(Harm { restored, emptied, is_old, is_after_loss }:
     emptied.iter().for_each(|part| fs::remove_dir_all(root.join(part)).unwrap());
     let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
     archives[1..].iter().for_each(|it| it.doubt_folder(is_old).unwrap());
+    archives
+}
+
+fn assert_no_replay_is_denied(harm: Harm) {
+    let root = tempfile::tempdir().unwrap();
+    let (root, archives) = (root.path(), suffer(root.path(), harm));
     let story = Cell::run_with(root, archives, async |cell| {
         let found = cell.host(0).archive().find(&cell.host(0), Name::Replay(ID)).await;
         assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
     });
     // Hosts that wait for an order never begin the story.
     finish(async { tokio::time::timeout(std::time::Duration::from_secs(60), story).await.ok() });
+}
+
+#[test]
+fn an_empty_folder_beside_an_earlier_copy_on_a_blank_host_waits_for_an_order() {
+    let root = tempfile::tempdir().unwrap();
+    let harm = Harm { restored: &["1"], emptied: &["data-1", "2"], ..Harm::default() };
+    finish(Cell::run_at_once(root.path(), suffer(root.path(), harm), async |cell| {
+        let (host, emptied) = (cell.host(0), cell.host(2));
+        let waits =
+            || emptied.archive().problem(&emptied).is_some_and(|it| it.contains("so does another"));
+        until("it is judged", async || waits() || cell.is_well()).await;
+        let found = host.archive().find(&host, Name::Replay(ID)).await;
+        assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
+
+        let hosts = [0, 1, 2].map(NodeId);
+        // The order is refused if another host ends a doubt meanwhile.
+        while let Some(as_of) = host.archive().pending_move(&host, &hosts).await.unwrap()
+            && host.archive().accept_move(&host, &hosts, as_of).await.is_err()
+        {}
+        until("the order has ended the wait", async || cell.is_well()).await;
+    }));
+}
+
+#[test]
+fn a_blank_host_beside_whole_folders_needs_no_order() {
+    for emptied in [&["data-1"][..], &["data-1", "1"], &["data-1", "data-2"]] {
+        let root = tempfile::tempdir().unwrap();
+        let archives = suffer(root.path(), Harm { emptied, ..Harm::default() });
+        finish(Cell::run_at_once(root.path(), archives, async |cell| {
+            until("all is well", async || cell.is_well()).await;
+        }));
+    }
+}
+
+#[test]
+fn a_witnesss_word_that_the_disk_is_old_is_saved_without_waiting_for_other_hosts() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    finish(Cell::run_at_once(root, suffer(root, Harm::default()), async |cell| {
+        // The hosts have yet to begin, so no round of probes ever ends.
+        cell.drops_probes.store(true, Relaxed);
+        cell.old.lock().unwrap().insert(1);
+        let record = || fs::read_to_string(root.join("data-1/archive-id")).unwrap();
+        until("it is saved", async || record().contains(r#""is_old":true"#)).await;
+    }));
 }
 
 // These are known bugs: see `journal/bug-an-old-disk-vouched-for-its-folder.md`.
@@ -102,16 +155,6 @@ fn an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay(
     assert_no_replay_is_denied(Harm {
         restored: &["1", "data-1"],
         emptied: &["2"],
-        ..Harm::default()
-    });
-}
-
-#[test]
-#[should_panic(expected = "a replay is denied with no order")]
-fn an_empty_folder_beside_an_earlier_copy_on_a_blank_host_denies_no_replay() {
-    assert_no_replay_is_denied(Harm {
-        restored: &["1"],
-        emptied: &["data-1", "2"],
         ..Harm::default()
     });
 }

@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 pub const ID: MatchId = MatchId([0; 16]);
@@ -21,6 +22,10 @@ pub struct Cell {
     root: PathBuf,
     archives: [Archive; 3],
     pub silent: Mutex<BTreeSet<usize>>,
+    /// The hosts whose disks a witness has shown to be old.
+    pub old: Mutex<BTreeSet<usize>>,
+    /// Whether probes hang, with neither an answer nor an error.
+    pub drops_probes: AtomicBool,
 }
 
 /// The cell as one host sees it.
@@ -102,18 +107,33 @@ impl Cell {
 
     /// Runs `story` once the hosts have compared clocks, which they must do before they store.
     pub async fn run_with(root: &Path, archives: [Archive; 3], story: impl AsyncFnOnce(&Cell)) {
-        let cell = &Cell { root: root.into(), archives, silent: Mutex::default() };
-        let hosts = [0, 1, 2].map(|index| cell.host(index));
-        let story = async {
-            while hosts.iter().any(|host| host.archive().problem(host).is_some()) {
+        let story = async |cell: &Cell| {
+            while !cell.is_well() {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
             story(cell).await;
         };
+        Cell::run_at_once(root, archives, story).await;
+    }
+
+    pub async fn run_at_once(root: &Path, archives: [Archive; 3], story: impl AsyncFnOnce(&Cell)) {
+        let cell = &Cell {
+            root: root.into(),
+            archives,
+            silent: Mutex::default(),
+            old: Mutex::default(),
+            drops_probes: false.into(),
+        };
+        let hosts = [0, 1, 2].map(|index| cell.host(index));
         tokio::select! {
+            biased;
+            () = story(cell) => {}
             _ = join_all(hosts.iter().map(|host| host.archive().run(host))) => unreachable!(),
-            () = story => {}
         }
+    }
+
+    pub fn is_well(&self) -> bool {
+        (0..3).map(|index| self.host(index)).all(|host| host.archive().problem(&host).is_none())
     }
 
     pub fn host(&self, index: usize) -> Host<'_> {
@@ -160,6 +180,10 @@ impl ironfield_server_archive::Cell for Host<'_> {
         true
     }
 
+    fn has_old_disk(&self) -> bool {
+        self.cell.old.lock().unwrap().contains(&self.index)
+    }
+
     fn keepers(&self) -> Vec<Keeper> {
         let keeper = |id| Keeper {
             id: NodeId(id),
@@ -171,6 +195,9 @@ impl ironfield_server_archive::Cell for Host<'_> {
     }
 
     async fn probe(&self, host: NodeId, probe: Probe) -> Result<ProbeAnswer> {
+        if self.cell.drops_probes.load(Relaxed) {
+            std::future::pending::<()>().await;
+        }
         Ok(self.cell.reach(host)?.answer_probe(probe))
     }
 
