@@ -125,7 +125,7 @@ fn a_blank_host_beside_whole_folders_needs_no_order() {
 }
 
 #[test]
-fn a_witnesss_word_that_the_disk_is_old_is_saved_without_waiting_for_other_hosts() {
+fn a_disk_that_a_witness_shows_to_be_old_saves_that_without_waiting_for_other_hosts() {
     let root = tempfile::tempdir().unwrap();
     let root = root.path();
     finish(Cell::run_at_once(root, suffer(root, Harm::default()), async |cell| {
