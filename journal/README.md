@@ -162,6 +162,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A cell that is founded again in other directories makes the first cell's disks seem old](bug-another-founding-makes-a-disk-seem-old.md) | open | bug-a-backup-in-a-new-directory-had-no-marker.md |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
+| [A host that knew its disk to be old vouched for its folder](bug-an-old-disk-vouched-for-its-folder.md) | fixed in part | a tester |
+| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | open | a tester |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |
@@ -170,6 +172,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
+| [One key can use up the bookmarks that another needs to read the feed](bug-one-key-uses-up-the-bookmarks.md) | open | a tester |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | open | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
@@ -210,8 +213,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A group went back to a host that an edge could not hear](bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md) | fixed | N5 |
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
+| [A host on a full disk could forget that its folder may be a backup](bug-a-full-disk-forgot-that-it-may-be-a-backup.md) | fixed | a tester |
 | [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
-| [A host that knew its disk to be old vouched for its folder](bug-an-old-disk-vouched-for-its-folder.md) | fixed | a tester |
 | [A host that remembered an abandoned era unseated every later leader](bug-an-abandoned-era-unseated-every-leader.md) | fixed | bug-a-returning-host-reuses-an-era.md |
 | [A host that returned after its loss was accepted could commit a second log in one era](bug-a-returning-host-reuses-an-era.md) | fixed | two seeds |
 | [A host that returned kept a segment of the lost history, under a number in use](bug-a-segment-of-the-lost-history-was-kept.md) | fixed | a tester |
@@ -402,6 +405,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`close-cell` succeeded beside a live match, just after a restart](bug-a-cell-closed-beside-a-match-not-yet-applied.md) | fixed | a tester |
 | [`drain` counted on hosts that could save no turn](bug-drain-counted-on-hosts-that-could-save-nothing.md) | fixed | a tester |
 | [`drain` was allowed when it stopped or ended matches](bug-a-drain-stopped-matches.md) | fixed | L8 |
+| [`health` did not say that the feed waited for a host that had been given up](bug-health-hid-that-the-feed-waited-for-a-given-up-host.md) | fixed | a tester |
 | [`health` passed for a host that could not read its new keys](bug-health-passed-with-unread-keys.md) | fixed | K12 |
 | [`health` passed though only one host could reach the bucket](bug-health-passed-when-one-host-reached-the-bucket.md) | fixed | a tester |
 | [`health` passed when one more host, or one machine, could not go](bug-health-passed-when-no-host-could-go.md) | fixed | L9 |

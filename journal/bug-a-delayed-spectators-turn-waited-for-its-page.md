@@ -14,10 +14,11 @@ That happens at the end of each page, and when a page expires after 20 s, as her
 ## Fix
 
 When a client has every turn that it may see, the edge fetches the first one of the next 2 s that it lacks. A page that expires within that time counts as lacking.
+An independent tester showed that a page which was fetched again kept its old date, and so was fetched at every write for 2 s. It is now dated anew.
 
 ## Test
 
-`a_delayed_spectators_next_turn_does_not_wait_for_its_page`.
+`a_delayed_spectators_next_turn_does_not_wait_for_its_page` and `a_page_that_is_about_to_expire_is_fetched_again_only_once`.
 
 ## Cost
 

@@ -262,6 +262,7 @@ test("a snapshot is named on each connection, and given up when it is withdrawn"
   const second = newest().open();
   assert.deepEqual(second.heard(), framed(from(40), { kind: "loaded", turn: 10 }));
   second.welcome({ seat: null, head: 40 });
+  assert.deepEqual(second.heard(), framed());
   second.say(new Writer().u32(10).u32(10));
   assert.deepEqual(play("snapshot_rejected"), [{ kind: "snapshot_rejected", turn: 10 }]);
   wait(20);

@@ -95,11 +95,11 @@ impl Pages {
         while self.bytes + cost(&page) > self.bytes_max && self.forget_oldest() {}
         self.bytes += cost(&page);
         let key = (feed.match_id, feed.era, from);
-        let came = self.pages.get(&key).map_or(now, |replaced| replaced.came);
-        match self.pages.insert(key, Page { turns: page, came }) {
-            Some(replaced) => self.bytes -= cost(&replaced.turns),
-            None => self.arrivals.push_back((now, key)),
+        if let Some(replaced) = self.pages.insert(key, Page { turns: page, came: now }) {
+            self.bytes -= cost(&replaced.turns);
+            self.arrivals.retain(|&(_, other)| other != key);
         }
+        self.arrivals.push_back((now, key));
         Ok(())
     }
 

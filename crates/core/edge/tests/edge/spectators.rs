@@ -189,6 +189,18 @@ fn a_delayed_spectators_next_turn_does_not_wait_for_its_page() {
 }
 
 #[test]
+fn a_page_that_is_about_to_expire_is_fetched_again_only_once() {
+    let mut rig = delayed(1000);
+    rig.spec.spectator_delay_turns = 300;
+    let viewer = rig.spectator(Start::Turn(700));
+    for _ in 0..250 {
+        rig.says(viewer, &ClientMessage::Ping { token: 1 });
+        rig.wait_ms(100);
+    }
+    assert_eq!(rig.hosts[0].count(|it| matches!(it, ToHost::Fetch { .. })), 2);
+}
+
+#[test]
 fn a_snapshot_that_is_withdrawn_while_it_is_sent_is_not_finished() {
     let mut rig = delayed(1000);
     rig.hosts[0].snapshot = Some((600, vec![1; 400_000]));
