@@ -203,3 +203,31 @@ fn a_trimmed_copy_and_a_whole_one_mend_each_other() {
         }
     }
 }
+
+#[test]
+fn a_suspect_file_gives_only_the_pieces_that_the_other_copy_names() {
+    let (root, dir) = with_segment(Disk::default());
+    let (segments, path) =
+        (dir.segments(), root.path().join(format!("segments/{}-3.seg", ID.group)));
+    let right = segments.read_raw(ID).unwrap();
+    let mut damaged = right.clone();
+    *damaged.last_mut().unwrap() ^= 1;
+    let Block { room, first, count, .. } = block(9);
+    segments
+        .write(ID, [Block { room, first, count, turns: &b"lost"[..], reports: &[][..] }])
+        .unwrap();
+    let stale = segments.read_raw(ID).unwrap();
+
+    for (suspect, outcome) in [(&stale, &damaged), (&right, &right)] {
+        fs::write(&path, suspect).unwrap();
+        assert_eq!(segments.install_over_suspect(ID, &damaged).is_ok(), *outcome == right);
+        assert_eq!(fs::read(&path).unwrap(), *outcome);
+        fs::write(&path, &damaged).unwrap();
+        assert_eq!(segments.install_suspect(ID, suspect).is_ok(), *outcome == right);
+        assert_eq!(fs::read(&path).unwrap(), *outcome);
+    }
+    // A copy without an index neither clears the suspect file nor replaces it.
+    damaged[20] ^= 1;
+    assert!(segments.install_over_suspect(ID, &damaged).is_err());
+    assert_eq!(fs::read(&path).unwrap(), right);
+}

@@ -33,7 +33,7 @@ pub fn drop_segments_of_a_lost_history(
     let differs = |number| matches!(ends(number), Some((end, Some(own_end))) if end != own_end);
     cx.segments.delete(group, &mut cx.out, differs);
     // A file that this host's log does not name may be the last copy, so it stays until a peer's replaces it.
-    cx.segments.distrust(group, |number| matches!(ends(number), Some((_, None))));
+    cx.segments.suspect(group, |number| matches!(ends(number), Some((_, None))));
 }
 
 /// The segments whose loss an operator has accepted, as of the end of this log.

@@ -6,7 +6,7 @@
 use crate::cell::Cell;
 use crate::group::history::History;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Block, Job, SegmentFile};
+use crate::interface::{Block, Job, SegmentFile, Suspect};
 use crate::outbox::Outbox;
 use crate::raft::position::Position;
 use crate::wire::{Lack, PeerMessage};
@@ -48,6 +48,8 @@ struct Missing {
     may_have: Vec<NodeId>,
     /// The holders that have a file which may be from another history. It is taken only as a last resort.
     unsure: BTreeSet<NodeId>,
+    /// Those of them that have been asked for that file.
+    last_resorts: BTreeSet<NodeId>,
     retry_at: Option<Time>,
     timeout: Duration,
     /// The number of rounds in a row after which no running host had a whole copy, or could rebuild
@@ -128,8 +130,10 @@ pub struct Segments {
     /// The files that are on disk but damaged. They are remembered so that they are deleted like
     /// any other.
     damaged: BTreeSet<SegmentId>,
-    /// Those of them that are only distrusted, and may be whole files of another history.
+    /// Those of them that are only distrusted, and may be whole.
     distrusted: BTreeSet<SegmentId>,
+    /// Those of them that may be from a lost history.
+    suspect: BTreeSet<SegmentId>,
     missing: BTreeMap<SegmentId, Missing>,
     /// The segments whose loss an operator has accepted. Each group's leader saves these in its log.
     given_up: BTreeSet<SegmentId>,
@@ -146,12 +150,13 @@ fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
 
 impl Segments {
     pub fn new(present: BTreeSet<SegmentId>) -> Segments {
-        let (damaged, distrusted, missing, given_up, to_verify, fetches, stores) =
+        let (damaged, distrusted, suspect, missing, given_up, to_verify, fetches, stores) =
             Default::default();
         Segments {
             present,
             damaged,
             distrusted,
+            suspect,
             missing,
             given_up,
             to_verify,
@@ -227,6 +232,7 @@ impl Segments {
         self.present.insert(id);
         self.damaged.remove(&id);
         self.distrusted.remove(&id);
+        self.suspect.remove(&id);
         self.missing.remove(&id);
         self.given_up.remove(&id);
         self.fetches.remove(&id);
@@ -244,6 +250,12 @@ impl Segments {
             self.damaged.insert(id);
             self.distrusted.insert(id);
         }
+    }
+
+    /// Distrusts these files of a group, damaged or not, since they may be from a lost history.
+    pub fn suspect(&mut self, group: GroupId, is_suspect: impl Fn(SegmentNumber) -> bool) {
+        self.distrust(group, &is_suspect);
+        self.suspect.extend(self.damaged.range(all_of(group)).filter(|id| is_suspect(id.number)));
     }
 
     /// Makes sure that these segments of a group are here, by fetching any that are not from
@@ -270,9 +282,11 @@ impl Segments {
     }
 
     /// Whether the group still lacks a segment that some peer may have, and whose loss is not accepted.
+    /// A suspect file counts until a peer's copy has taken its place, since a restart forgets the suspicion.
     pub fn is_fetching(&self, group: GroupId, cell: &Cell) -> bool {
         let mut missing = self.missing.range(all_of(group));
         missing.any(|(id, missing)| missing.is_awaited(cell) && !self.given_up.contains(id))
+            || self.suspect.range(all_of(group)).any(|&id| self.is_storing(id))
     }
 
     /// Whether the group lacks a segment that its holders may yet mend from their damaged copies.
@@ -367,7 +381,8 @@ impl Segments {
     ) {
         self.given_up.extract_if(all_of(group), |id| unneeded(id.number)).for_each(drop);
         let mut doomed = BTreeSet::new();
-        for files in [&mut self.present, &mut self.damaged, &mut self.distrusted] {
+        for files in [&mut self.present, &mut self.damaged, &mut self.distrusted, &mut self.suspect]
+        {
             doomed.extend(files.extract_if(all_of(group), |id| unneeded(id.number)));
         }
         for (id, _) in self.missing.extract_if(all_of(group), |id, _| unneeded(id.number)) {
@@ -426,6 +441,7 @@ impl Segments {
             if let Some(from) = missing.untried.pop() {
                 let is_last_resort =
                     missing.unsure.contains(&from) && !missing.may_get_a_sure_copy(cell);
+                missing.last_resorts.extend(is_last_resort.then_some(from));
                 let end = end_of(id).filter(|_| !is_last_resort);
                 out.peer(from, &PeerMessage::WantSegment(id, end));
                 self.fetches.insert(id, Fetch::Asked { from, until: now + missing.timeout });
@@ -449,7 +465,7 @@ impl Segments {
         match own_end {
             _ if !self.present.contains(&id) && !self.damaged.contains(&id) => None,
             Some(own_end) if own_end != end => Some(Lack::Missing),
-            Some(_) if !self.distrusted.contains(&id) => None,
+            Some(_) if !self.distrusted.contains(&id) && !self.suspect.contains(&id) => None,
             _ => Some(Lack::Unsure),
         }
     }
@@ -523,20 +539,26 @@ impl Segments {
             missing.has_pieces = true;
             self.damaged.insert(id);
         }
-        self.on_received(id, file, out);
+        self.on_received(id, from, file, out);
         self.on_lacking(id, from, Lack::Missing);
     }
 
     /// Has a peer's copy of a missing segment installed.
-    pub fn on_received(&mut self, id: SegmentId, file: &[u8], out: &mut Outbox) {
-        if !self.missing.contains_key(&id)
-            || matches!(self.fetches.get(&id), Some(Fetch::Installing))
-        {
+    pub fn on_received(&mut self, id: SegmentId, from: NodeId, file: &[u8], out: &mut Outbox) {
+        let Some(missing) = self.missing.get(&id) else { return };
+        if matches!(self.fetches.get(&id), Some(Fetch::Installing)) {
             return;
         }
+        let is_own_suspect = self.suspect.contains(&id);
+        let suspect = if missing.last_resorts.contains(&from) {
+            // Pieces that came earlier have taken the place of a suspect file.
+            (!is_own_suspect || missing.has_pieces).then_some(Suspect::Peers)
+        } else {
+            is_own_suspect.then_some(Suspect::Own)
+        };
         self.fetches.insert(id, Fetch::Installing);
         self.begin_store(id);
-        out.job(Job::InstallSegment { id, file: file.to_vec() });
+        out.job(Job::InstallSegment { id, file: file.to_vec(), suspect });
     }
 
     pub fn on_installed(&mut self, id: SegmentId, ok: bool) {

@@ -40,6 +40,17 @@ struct Exported {
     unreadable: u8,
 }
 
+impl Exported {
+    fn contradicts(&self, other: &[Block]) -> bool {
+        self.blocks.iter().any(|own| other.iter().any(|it| it.room == own.room && it != own))
+    }
+}
+
+/// Where in the list of exported files this one is.
+fn export_number(file: &[u8]) -> usize {
+    usize::from_le_bytes(file.try_into().unwrap()) - 1
+}
+
 /// A host's process and its disk, while another process has its id.
 pub struct Twin(Host, Disk);
 
@@ -474,8 +485,22 @@ impl Cell {
                 });
                 Done::SegmentExported { id, to, file }
             }
-            Job::InstallSegment { id, file } => {
-                let theirs = &self.exported[usize::from_le_bytes(file.try_into().unwrap()) - 1];
+            Job::InstallSegment { id, file, suspect }
+                if segments
+                    .get(&id)
+                    .is_some_and(|own| self.exported[export_number(&file)].contradicts(own)) =>
+            {
+                // Neither copy has a piece that fits the other.
+                let theirs = &self.exported[export_number(&file)];
+                if suspect.map_or(theirs.unreadable == 0, |it| it == Suspect::Own) {
+                    segments.insert(id, theirs.blocks.clone());
+                    unreadable.insert(id, theirs.unreadable);
+                }
+                unreadable.retain(|_, parts| *parts != 0);
+                Done::SegmentInstalled { id, ok: !unreadable.contains_key(&id) }
+            }
+            Job::InstallSegment { id, file, .. } => {
+                let theirs = &self.exported[export_number(&file)];
                 if !segments.contains_key(&id) && theirs.unreadable != 0 && !self.repairs_fail {
                     segments.insert(id, theirs.blocks.clone());
                     unreadable.insert(id, theirs.unreadable);

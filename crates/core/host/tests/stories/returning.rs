@@ -2,7 +2,7 @@
 
 use crate::cell::{Cell, Disk};
 use ironfield_core_host::inspect::TERMS_PER_ERA;
-use ironfield_core_host::{Call, Role};
+use ironfield_core_host::{Call, Input, Role};
 use ironfield_protocol::{MatchId, NodeId};
 
 /// The host's term, once its replica has recovered.
@@ -152,4 +152,45 @@ fn a_segment_that_no_log_names_is_used_if_it_is_the_last_copy() {
     cell.run_ms(15_000);
     assert_eq!(cell.raft_leaders(id).len(), 1);
     assert!(before.iter().all(|(id, blocks)| cell.disks[&a].segments.get(id) == Some(blocks)));
+}
+
+/// The second host returns without its log, and the others' copies of the segment are damaged in one place.
+#[test]
+fn a_segment_of_the_lost_history_does_not_prevail_over_damaged_copies_of_the_right_one() {
+    for (is_leaders_damaged, is_asked_first) in [(false, false), (true, false), (true, true)] {
+        let (mut cell, id, hosts @ [a, b, c]) = use_a_segments_number_again(true);
+        let right = cell.disks[&a].segments.clone();
+        let is_stale = |id: &_| cell.disks[&b].segments.get(id).is_some_and(|it| *it != right[id]);
+        let twice = *right.keys().find(|id| is_stale(id)).unwrap();
+        for host in [c].into_iter().chain(is_leaders_damaged.then_some(a)) {
+            cell.disks.get_mut(&host).unwrap().unreadable.insert(twice, 1);
+        }
+        if is_asked_first {
+            // The third host looks for the segment while the second cannot get the log.
+            cell.cut_links.push([a, b]);
+            cell.start(b);
+            cell.give(c, Input::SegmentDamaged(twice));
+            cell.run_ms(5000);
+            cell.cut_links.clear();
+        } else {
+            cell.start(b);
+        }
+        cell.run_ms(30_000);
+        assert!(term(&mut cell, b, id).is_some(), "it has not recovered");
+        for host in hosts {
+            assert!(cell.disks[&host].segments[&twice] == right[&twice], "the turns have changed");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the turns have changed")]
+fn a_segment_of_the_lost_history_is_not_used_though_it_is_the_last_of_its_number() {
+    let (mut cell, _, hosts @ [a, _, c]) = use_a_segments_number_again(true);
+    let right = cell.disks[&a].segments.clone();
+    [a, c].into_iter().for_each(|host| cell.disks.get_mut(&host).unwrap().segments.clear());
+    hosts.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(15_000);
+    let is_right = |(id, blocks)| cell.disks[&a].segments.get(id).is_none_or(|it| it == blocks);
+    assert!(right.iter().all(is_right), "the turns have changed");
 }

@@ -126,7 +126,9 @@ impl Jobs {
     pub fn submit(&self, job: Job) {
         match job {
             Job::WriteSegment { id, blocks } => self.change(Change::Write(id, blocks)),
-            Job::InstallSegment { id, file } => self.change(Change::Install(id, file)),
+            Job::InstallSegment { id, file, suspect } => {
+                self.change(Change::Install(id, file, suspect))
+            }
             Job::DeleteSegment(id) => self.change(Change::Delete(id)),
             Job::TrimSegment { id, rooms } => self.change(Change::Trim(id, rooms)),
             Job::Read { token, room, segments, urgency } => {

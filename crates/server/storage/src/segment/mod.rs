@@ -153,11 +153,39 @@ impl Segments {
             }
             own => own?,
         };
-        let mended = mend::mend(id, &own, file);
-        if mended != own {
-            self.save(id, &mended)?;
+        self.save_mended(id, &own, &mend::mend(id, &own, file))
+    }
+
+    /// Installs a peer's copy in place of a local file that may be from a lost history. That file only gives
+    /// the pieces that the copy's index names. If that index is damaged, nothing changes.
+    pub fn install_over_suspect(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
+        if verify(id, file).is_ok() {
+            return Ok(self.save(id, file)?);
         }
-        verify(id, &mended)
+        let own = match self.read_remains(id) {
+            Err(SegmentError::Missing) => return self.install(id, file),
+            own => own?,
+        };
+        Index::of_file(id, file)?;
+        self.save_mended(id, &own, &mend::mend(id, file, &own))
+    }
+
+    /// Installs a peer's copy that may be from a lost history. If the local file has a sound index, the copy
+    /// only gives the pieces that it names.
+    pub fn install_suspect(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
+        match self.read_remains(id) {
+            Ok(own) if Index::of_file(id, &own).is_ok() => {
+                self.save_mended(id, &own, &mend::mend(id, &own, file))
+            }
+            _ => self.install(id, file),
+        }
+    }
+
+    fn save_mended(&self, id: SegmentId, own: &[u8], mended: &[u8]) -> Result<(), SegmentError> {
+        if mended != own {
+            self.save(id, mended)?;
+        }
+        verify(id, mended)
     }
 
     /// Rewrites a segment with only the blocks of `rooms`, if it has others. It fails, and changes
