@@ -173,6 +173,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [One key can use up the bookmarks that another needs to read the feed](bug-one-key-uses-up-the-bookmarks.md) | open | a tester |
+| [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | open | a tester |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | open | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
@@ -273,6 +274,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A scrub that hung passed `health` for ever](bug-a-hung-scrub-passed-health.md) | fixed | S9 |
 | [A seat could send no input in a match that went on from a thief's](bug-a-thiefs-numbers-outlived-its-match.md) | fixed | a tester |
 | [A seat that an official had removed forfeited the match that went on from the replay](bug-a-removed-seat-forfeited-a-resumed-match.md) | fixed | a tester |
+| [A segment of the lost history passed for mended](bug-a-segment-of-the-lost-history-passed-for-mended.md) | fixed | a tester |
 | [A segment that vanished under a running host was never noticed](bug-a-vanished-segment-was-never-noticed.md) | fixed | S7, R9 |
 | [A side that had played since the last order was replaced, if it had taken no checkpoint](bug-a-side-that-played-between-checkpoints-was-replaced.md) | fixed | a tester |
 | [A silent bucket held up a replay that its replicas had](bug-a-silent-bucket-held-up-a-replay.md) | fixed | a tester |
