@@ -5,6 +5,7 @@
 ## How it showed
 
 With three hosts on one busy core, a player of an hour-long match at 60 turns a second made each scan of old reports take over 35 turns. A flag that such a scan finds is late, as is one behind a read that hangs.
+Seed 1020046473 of `--hangs` breaks P17 beside hung disks, as it did at 34e02f0f. That fits this bug, but it has not been traced.
 
 ## Cause
 
