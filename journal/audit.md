@@ -1470,3 +1470,26 @@ A script that is not kept tried three cases in which every seat gives the same o
 | The backend ends the match, and that `Ending` decides the game, as [the season's page](../docs/season.md#results) allows | The players finish first |
 | A player who is out sends a plain `Finish`, watches on, and gives the outcome 0.3 s after the others | It gives it before them |
 | One seat's outcome comes 10.5 s after the other's | After 5 s |
+
+## The four scripts, at b4663326
+
+All runs had seed 1201. The scripts were older than the fixes that make the server stop and ask, and **two failed** for that reason.
+
+| Script | Version | Verdict | Why |
+|---|---|---|---|
+| `faults` | As it was | Passed | |
+| `large-cell` | As it was | Passed | |
+| `sick-hosts` | As it was | **Failed** | (a). The script then crashed, so its record was not checked |
+| `churn` | As it was | **Failed** | (b). P1 to P18 held |
+| `churn` | As it was, but pausing to print `health` | **Failed** | (b), which this run showed. P1 to P18 held |
+| `sick-hosts` | Replaced | Passed | |
+| `churn` | Replaced | Passed | |
+| `churn`, against 34e02f0f | Replaced | **Failed**, as a control should | That server asks for no order |
+
+An independent review traced both, found the server right, and replaced one step of each.
+
+- (a) **Two hosts on backups stop their groups,** since the third [cannot know that they saved no more](../docs/guarantees.md#a-group-that-may-have-lost-a-turn-stops). The script expected them to go on.
+  Now every live match must answer 503 with a group that `health` names, and get no turn until `accept-damage`. Then all must go on, with no turn changed.
+  One of the two is now killed a few turns early, so that the third surely has every turn that was seen.
+- (b) **A wiped host [waits beside one that is known to be old](bug-an-old-disk-vouched-for-its-folder.md),** since the two may have had the only copies of a replay. Matches play on.
+  The script expected `health` to pass by itself. Now every host must name the lost folder, and `health` must pass after `accept-archive`. With kept disks it must still pass by itself.

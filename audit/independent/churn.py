@@ -6,10 +6,12 @@ import probes
 from cast import Abstainer, Colluder
 from cluster import HOSTS
 from faults import live
-from record import expect
+from record import expect, now
 from room import Room, rooms
 
 BOOT_GAP_S = 1.5
+LOST_FOLDER = ("has lost its archive folder, beside another host's loss or soon after a move. The only copies of some "
+               "matches may be gone. Bring a disk back, or run `ironfield admin accept-archive`")
 
 
 async def run(faults):
@@ -81,4 +83,19 @@ async def former_holders_boot_first(faults, target, disks):
         await boot_one_by_one(faults, rest)
         for host in former:
             await cluster.insist("DELETE", f"/v1/nodes/{host}/give-up")
-    expect("health passes again by itself", await cluster.healthy(), "former holders boot first")
+    if {"wiped", "old"} <= set(disks):
+        await accept_lost_folder(cluster, former[disks.index("wiped")])
+    else:
+        expect("health passes again by itself", await cluster.healthy(), "former holders boot first")
+
+
+async def accept_lost_folder(cluster, wiped):
+    """A wiped host and an old one may have had the only copies of a replay, so an operator must be asked."""
+    words, deadline = f"Host {wiped} {LOST_FOLDER}", now() + 30_000
+    while words not in (await cluster.health(wiped))[1] and now() < deadline:
+        await sleep(0.2)
+    await sleep(6)  # It must outlast the hosts' next round of asking each other.
+    for passes, said in await gather(*map(cluster.health, HOSTS)):
+        expect("a folder that may have had last copies is missed", not passes and words in said, said)
+    await cluster.order(wiped, "accept-archive")
+    expect("health passes after the runbook's order", await cluster.healthy(), "former holders boot first")

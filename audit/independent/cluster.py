@@ -13,7 +13,7 @@ import tempfile
 from itertools import count
 from pathlib import Path
 
-from record import now
+from record import expect, now
 
 HOSTS = []  # The hosts of the cell. The script fills it in, and takes out those that it retires.
 GATEWAY = 9
@@ -126,11 +126,18 @@ class Cluster:
                         file.seek(place)
                         file.write(bytes([byte ^ 0x10]))
 
+    async def admin(self, host, *words):
+        command = [self.binary, "admin", *words, f"--url=http://{self.address(host, 'api')}", f"--key={self.key}"]
+        return await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+
     async def health(self, host):
         """Whether `ironfield admin health` exits with 0 at this host, and what it prints."""
-        command = [self.binary, "admin", "health", f"--url=http://{self.address(host, 'api')}", f"--key={self.key}"]
-        run = await asyncio.to_thread(subprocess.run, command, capture_output=True, text=True)
+        run = await self.admin(host, "health")
         return run.returncode == 0, run.stdout
+
+    async def order(self, host, *words):
+        run = await self.admin(host, *words)
+        expect("an order that health asks for is taken", run.returncode == 0, f"{words}: {run.stderr}")
 
     async def healthy(self):
         """Returns the moment that `admin health` passes, as an operator's script would. It waits 90 s at most."""

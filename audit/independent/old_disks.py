@@ -5,12 +5,17 @@ with a disk that lacks those turns, and B can reach C. Until A returns, no turn 
 """
 
 import asyncio
+import re
 import shutil
 from asyncio import gather, sleep
 
 import probes
 from cluster import HOSTS
-from faults import live
+from faults import live, stuck_matches
+from record import expect, now
+
+STANDS_STILL = re.compile(r"Group (\w+) stands still: part of its log may be damaged or gone on every disk that saved "
+                          r"it\. Bring back a disk that has it, or run `ironfield admin accept-damage \1`")
 
 
 async def while_running(faults, b, a):
@@ -114,7 +119,11 @@ async def founded_by_two(faults, forgetful):
 
 
 async def two_old_disks(faults):
-    """Two hosts go back in time together. They agree with each other, and must still wait for the third."""
+    """Two hosts go back in time together. They agree with each other, and must still wait for the third.
+
+    A cannot know that they saved no more than it did, so the groups must then wait for an operator too.
+    A does have every turn that was seen, since it was in each of the last majorities. So no turn may change.
+    """
     cluster = faults.cluster
     await faults.survey()
     a, *old = faults.random.sample(HOSTS, 3)
@@ -125,7 +134,10 @@ async def two_old_disks(faults):
             cluster.start(host)
         await cluster.whole()
         await sleep(2)
-        await cluster.kill(*HOSTS)
+        await cluster.kill(old[1])
+        stuck = await stuck_matches()
+        expect("matches go on beside a host that stays out", not stuck, f"two old disks at once: {stuck}")
+        await cluster.kill(a, old[0])
         async with faults.outage(live()):
             for host in old:
                 await cluster.replace_disk(host, backup=True)
@@ -133,4 +145,25 @@ async def two_old_disks(faults):
             await sleep(1.5)
             await cluster.kill(old[0])
             await try_every_start(cluster, *old)
-        cluster.start(a)
+            cluster.start(a)
+            await expect_a_stop(cluster, a)
+        for group in STANDS_STILL.findall((await cluster.health(a))[1]):
+            await cluster.order(a, "accept-damage", group)
+    expect("health passes after the runbook's order", await cluster.healthy(), "two old disks at once")
+
+
+async def expect_a_stop(cluster, host):
+    """Within 30 s every live match's 503 must name a group that `health` names, and so again after a new search."""
+    async def unexplained():
+        passes, said = await cluster.health(host)
+        words = tuple(f"group {group} and its matches have stopped" for group in STANDS_STILL.findall(said))
+        answers = await gather(*(cluster.ask(host, "GET", f"/v1/matches/{room.id}") for room in live()))
+        return [(status, answer, said) for status, answer in answers
+                if passes or status != 503 or not answer["message"].startswith(words)]
+
+    deadline = now() + 30_000
+    while await unexplained() and now() < deadline:
+        await sleep(0.2)
+    await sleep(6)
+    wrong = await unexplained()
+    expect("a group that may have lost a turn stops, and says so", not wrong, wrong[:1])
