@@ -1470,3 +1470,97 @@ A script that is not kept tried three cases in which every seat gives the same o
 | The backend ends the match, and that `Ending` decides the game, as [the season's page](../docs/season.md#results) allows | The players finish first |
 | A player who is out sends a plain `Finish`, watches on, and gives the outcome 0.3 s after the others | It gives it before them |
 | One seat's outcome comes 10.5 s after the other's | After 5 s |
+
+## The check of the promises, at c5848559
+
+An independent review ran [the project's check](../audit/promises/README.md), and then the earlier review's frozen copy, both unchanged, with new seeds and nine scenarios at a time, each in a scheduling group of its own.
+No turn forked, none was lost that the script had not destroyed, and no check found a wrong answer. No run was repeated. Other work ran beside it, and *Load* is as above.
+Stalls set aside 45 late turns and inputs in the first check and 116 in the second, so the runs are weak evidence that the time limits hold.
+
+Of the project's 45, **one broke**. `doctor`'s record held, and the checker missed none of its alterations.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 1301 | 63 to 70 | Held |  |
+| `cells` | 1301 | 14 to 92 | Held |  |
+| `crowd` | 1301 | 49 to 70 | Held |  |
+| `cut-edges` | 1301 | 55 to 62 | Held |  |
+| `descriptors` | 1301 | 57 to 80 | Held |  |
+| `edge` | 1301 | 51 to 70 | Held |  |
+| `far` | 1301 | 57 to 93 | Held |  |
+| `flaky-bucket` | 1301 | 72 to 93 | Held |  |
+| `full-disks` | 1301 | 49 to 63 | Held |  |
+| `given-up` | 1301 | 49 to 70 | Held |  |
+| `hung-disk` | 1301 | 62 to 91 | Held |  |
+| `lasting` | 1301 | 76 to 93 | Held |  |
+| `lone-copy` | 1301 | 58 to 63 | Held |  |
+| `lossy-host` | 1301 | 70 to 93 | Held |  |
+| `lossy` | 1301 | 72 to 93 | Held |  |
+| `mixed` | 1301 | 14 to 92 | Held |  |
+| `move-archive` | 1301 | 57 to 79 | Held |  |
+| `move-host` | 1301 | 56 to 60 | Held |  |
+| `names` | 1301 | 49 to 62 | Held |  |
+| `one` | 1301 | 14 to 92 | Held |  |
+| `orders` | 1301 | 55 to 70 | Held |  |
+| `private` | 1301 | 55 to 60 | Held |  |
+| `rack` | 1301 | 50 to 60 | Held |  |
+| `read-errors` | 1301 | 57 to 79 | Held |  |
+| `reboot` | 1301 | 49 to 70 | **Broke** P8 | A6 |
+| `removals` | 1301 | 57 to 70 | Held |  |
+| `reports` | 1301 | 50 to 72 | Held |  |
+| `retire` | 1301 | 50 to 62 | Held |  |
+| `return` | 1301 | 57 to 93 | Held |  |
+| `rotation` | 1301 | 49 to 70 | Held |  |
+| `settings` | 1301 | 14 to 93 | Held |  |
+| `seven` | 1301 | 14 to 92 | Held |  |
+| `sick` | 1301 | 77 to 93 | Held |  |
+| `slow-links` | 1301 | 51 to 70 | Held |  |
+| `snapshots` | 1301 | 50 to 72 | Held |  |
+| `stale` | 1301 | 49 to 70 | Held |  |
+| `stormy-moves` | 1301 | 14 to 84 | Held |  |
+| `three` | 1301 | 14 to 92 | Held |  |
+| `transfers` | 1301 | 14 to 93 | Held |  |
+| `twins` | 1301 | 49 to 61 | Held |  |
+| `two-old` | 1301 | 58 to 65 | Held |  |
+| `two-wiped` | 1301 | 60 to 67 | Held |  |
+| `unreadable-log` | 1301 | 58 to 63 | Held |  |
+| `upgrade` | 1301 | 14 to 90 | Held |  |
+| `wrong-disks` | 1301 | 49 to 70 | Held |  |
+
+Of the frozen copy's 17, **two broke**.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 1302 | 91 to 97 | Held |  |
+| `cells` | 1302 | 55 to 109 | Held |  |
+| `crowd` | 1302 | 74 to 104 | Held |  |
+| `edge` | 1302 | 83 to 100 | Held |  |
+| `lasting` | 1302 | 56 to 109 | **Broke** Q12 | (a) |
+| `one` | 1302 | 55 to 109 | Held |  |
+| `orders` | 1302 | 74 to 100 | Held |  |
+| `reboot` | 1302 | 74 to 103 | **Broke** P8 | A6 |
+| `reports` | 1302 | 57 to 109 | Held |  |
+| `return` | 1302 | 57 to 109 | Held |  |
+| `seven` | 1302 | 55 to 109 | Held |  |
+| `sick` | 1302 | 55 to 109 | Held |  |
+| `snapshots` | 1302 | 78 to 109 | Held |  |
+| `stale` | 1302 | 90 to 104 | Held |  |
+| `three` | 1302 | 55 to 109 | Held |  |
+| `two-old` | 1302 | 91 to 94 | Held |  |
+| `two-wiped` | 1302 | 91 to 97 | Held |  |
+
+- (a) A pause waited for 5.7 s behind cut paths. It was meanwhile repeated at another node, and a resume was given. The first call then got the 409 that the API documents, as at 716e545c. The frozen copy allows no such answer.
+
+### The last three changes
+
+The review also read b4663326, 20c71f65 and ff5dd51b. **Nothing here was tried on real processes,** and their tests were read but not run.
+
+- **b4663326, the dates of pages.** No fault was found. Its tests only add checks.
+- **20c71f65, folders without a record.** The test that replaced an expected failure has the same harm and the same assertion, and also requires that an order ends the wait.
+  But it asks as soon as the host says that it waits, where the old one gave the cell 60 s to become well. So it would miss a host that waits briefly and then marks its folder unasked.
+  One way seems to be left: a blank host that starts before its volume is mounted takes its folder for new, and does not count as old when an earlier copy is then mounted.
+- **ff5dd51b, segments of a lost history.** Both fake disks are as strict as before, or stricter. The simulator's now mends a block only from an equal one, and the stories' no longer turns a contradicting file into the right one.
+  The stories' fake has no damaged index, and heeds which copy is suspect only if the two differ in a room that both have. Two ways seem to be left, which the known issue does not name:
+  - `install_suspect` takes any error in reading the local file for the lack of an index. So a passing I/O error lets a last resort replace the right copy.
+  - `has_pieces` is taken to mean that pieces have replaced a suspect file, but is set even if they were refused. The suspect file's index then prevails over a last resort,
+    even a whole and right one from a host that only distrusts its files.
