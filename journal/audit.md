@@ -1557,7 +1557,7 @@ The review also read b4663326, 20c71f65 and ff5dd51b. **Nothing here was tried o
 
 - **b4663326, the dates of pages.** No fault was found. Its tests only add checks.
 - **20c71f65, folders without a record.** The test that replaced an expected failure has the same harm and the same assertion, and also requires that an order ends the wait.
-  But it asks as soon as the host says that it waits, where the old one gave the cell 60 s to become well. So it would miss a host that waits briefly and then marks its folder unasked.
+  But it asks as soon as the host says that it waits, where the old one gave the cell 60 s to become well. So it would miss a host that waits briefly and then marks its folder unasked. It has since been made to wait for another round.
   One way seems to be left: a blank host that starts before its volume is mounted takes its folder for new, and does not count as old when an earlier copy is then mounted.
 - **ff5dd51b, segments of a lost history.** Both fake disks are as strict as before, or stricter. The simulator's now mends a block only from an equal one, and the stories' no longer turns a contradicting file into the right one.
   The stories' fake has no damaged index, and heeds which copy is suspect only if the two differ in a room that both have. Two ways seem to be left, which the known issue does not name:

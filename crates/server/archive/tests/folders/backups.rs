@@ -101,6 +101,8 @@ fn an_empty_folder_beside_an_earlier_copy_on_a_blank_host_waits_for_an_order() {
         let waits =
             || emptied.archive().problem(&emptied).is_some_and(|it| it.contains("so does another"));
         until("it is judged", async || waits() || cell.is_well()).await;
+        // The wait must outlast the hosts' next round of asking each other.
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
         let found = host.archive().find(&host, Name::Replay(ID)).await;
         assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
 
