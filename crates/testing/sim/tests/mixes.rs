@@ -113,3 +113,19 @@ fn voters_do_not_wait_for_a_segment_from_a_host_that_they_have_replaced() {
 fn a_cell_becomes_whole_after_a_match_has_lost_both_its_end_and_a_segment() {
     play("plain,losses,forget", [1_040_019_983]);
 }
+
+/// See journal/bug-two-seeds-stop-after-disks-forget.md.
+#[test]
+#[should_panic(expected = "and its matches have stopped")]
+fn a_group_goes_on_after_two_of_its_disks_have_forgotten_in_turn() {
+    play("upgrade", [1_030_032_570]);
+}
+
+/// See journal/bug-two-seeds-stop-after-disks-forget.md.
+#[test]
+#[should_panic(expected = "match 1 has not resumed: Create")]
+fn a_create_succeeds_once_its_cell_has_gone_on_after_a_loss() {
+    if let Err(violation) = run(&Scenario::with_quitters(1_040_036_067)) {
+        panic!("{violation}");
+    }
+}
