@@ -117,7 +117,7 @@ fn a_cell_becomes_whole_after_a_match_has_lost_both_its_end_and_a_segment() {
 /// See journal/bug-two-seeds-stop-after-disks-forget.md.
 #[test]
 #[should_panic(expected = "and its matches have stopped")]
-fn a_group_goes_on_after_two_of_its_disks_have_forgotten_in_turn() {
+fn a_group_goes_on_after_one_rollback_beside_a_host_that_was_deaf() {
     play("upgrade", [1_030_032_570]);
 }
 
