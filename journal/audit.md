@@ -1587,3 +1587,18 @@ The review also read b4663326, 20c71f65 and ff5dd51b. **Nothing here was tried o
   - `install_suspect` takes any error in reading the local file for the lack of an index. So a passing I/O error lets a last resort replace the right copy.
   - `has_pieces` is taken to mean that pieces have replaced a suspect file, but is set even if they were refused. The suspect file's index then prevails over a last resort,
     even a whole and right one from a host that only distrusts its files.
+
+## The other checks, at c5848559
+
+The server's code has not changed since this commit.
+
+| Check | Result |
+|---|---|
+| 112,000 new seeds, in twelve modes and mixes | **Three failed**, and are [known issues](../README.md#known-issues): 1030032570, 1040019983 and 1040036067. None changed a turn |
+| The reviews' 128 reproductions that need no quiet machine | 125 passed. **A6 shows.** L5's `retired_feed` and S16's `many_streams` set no scene, since they predate `close-cell` and the batches' new names |
+| Their 11 others, beside other work | Nine passed. X7's `listing` set no scene, since the cell refuses to hold its matches. **B2's `squeezed` failed:** its last outage ended 8.4 s after the cores were free |
+| `squeezed` once more, on a quiet machine as it requires | Passed, at 5.0 s |
+| The reviews' fuzzing of processes (three cases) and soak of the storage, seed 1201, at b4663326 | Passed |
+| The README's first command | Played its matches |
+
+Earlier sweeps had 56,000 seeds each. None failed at 34e02f0f. Seven failed at 5d6d64d9, and were fixed. One failed at b61df3ed, and [is open](bug-a-slow-scan-makes-a-flag-late.md).
