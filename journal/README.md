@@ -174,7 +174,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [One key can use up the bookmarks that another needs to read the feed](bug-one-key-uses-up-the-bookmarks.md) | open | a tester |
-| [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | open | a tester |
+| [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | fixed | a tester |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | open | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two seeds stop after disks have forgotten](bug-two-seeds-stop-after-disks-forget.md) | open |  |

@@ -16,11 +16,12 @@ replaced a damaged one, though that one's index showed it to be another segment.
 
 The job that installs a copy says which of the two is suspect. The other's index decides what the segment is, and the suspect one only gives pieces that match its checksums. So a suspect file that is
 the right one still mends its peers. A copy whose index is damaged neither clears a suspect file nor replaces it. A recovering replica waits until that job is done.
-[A last copy that nothing contradicts](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) is still used.
+
+That left [a last copy that nothing contradicts](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md), whose fix has replaced this one.
 
 ## Test
 
-`a_segment_of_the_lost_history_does_not_prevail_over_damaged_copies_of_the_right_one`, `a_suspect_file_gives_only_the_pieces_that_the_other_copy_names`.
+`a_segment_of_the_lost_history_does_not_prevail_over_damaged_copies_of_the_right_one`.
 
 ## Cost
 

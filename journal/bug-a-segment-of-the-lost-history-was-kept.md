@@ -20,6 +20,7 @@ does not name, as when its log is gone, is fetched again, and used only if no pe
 A second tester had the host give its file to a peer before it had taken up the new log, and then fetch it back. So after a loss a request for a segment names that last entry too.
 A holder sends its file only if its own checkpoint agrees. A file that no checkpoint vouches for is asked for only once every other holder has said that it has none, or is accepted as lost.
 [Damaged copies needed a further fix](bug-a-segment-of-the-lost-history-passed-for-mended.md).
+Both have been replaced, at none of the cost below: [a segment's name now says which history it is from](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md).
 
 ## Test
 

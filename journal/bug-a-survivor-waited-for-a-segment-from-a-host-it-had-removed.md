@@ -15,6 +15,9 @@ A host with a log answers that it may yet make a segment, so the survivor waited
 
 A replica that only waits to be dismissed says that it lacks the segment.
 
+It says so even if its entries could make the segment. Having it do that was weighed and left: the first member to finish recovery dismisses it, and it then drops its entries and files anyway.
+No promise rests on them, since a voter is replaced only once its successor has every segment, or an operator has accepted the loss of the host or the segment.
+
 ## Test
 
 The seeds, in `a_survivor_does_not_wait_for_a_segment_from_a_host_that_it_has_removed` and `voters_do_not_wait_for_a_segment_from_a_host_that_they_have_replaced`.

@@ -13,11 +13,11 @@ A segment number had eight bits for its era, and fell back to zero.
 
 ## Fix
 
-Segment numbers have 64 bits, which hold any era.
+Segment numbers have 64 bits, which hold any era. [They now have the whole term](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md).
 
 ## Test
 
-`each_era_has_segment_numbers_of_its_own`.
+`each_era_is_later_than_the_last`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # The last file of a segment's number may be of the lost history
 
-**State:** open. **Found by:** an independent tester of the core.
+**State:** fixed. **Found by:** an independent tester of the core.
 
 ## How it showed
 
@@ -10,17 +10,27 @@ By reading, the host also goes on with its file if the segment's damage has been
 
 ## Cause
 
-A segment's file does not say which history it is from. Only a checkpoint or [another copy's index](bug-a-segment-of-the-lost-history-passed-for-mended.md) can tell, and neither is left.
+A segment's file did not say which history it is from. Only a checkpoint or [another copy's index](bug-a-segment-of-the-lost-history-passed-for-mended.md) could tell, and neither was left.
 
 ## Fix
 
-None yet. Refusing such a file would lose the last copy of a right segment, which is far likelier. The fix is to put the segment's last entry in its index, which changes the format of every segment.
-Until then, wipe a host that has lost its log before it returns from an accepted loss.
+A segment is named after the term of the `Compact` entry that closed it, as well as its count. A term has one leader and one log, so two histories never share a name, and a file of the lost one is
+never asked for, read or sent. It is deleted at the next compaction, like any file that no checkpoint names.
+
+Putting the segment's last entry into its index was considered. It would fail where the index is damaged, and every read would have to check it.
+
+The two earlier fixes compared copies and checkpoints, and their code is gone: suspect files, copies taken as a last resort, and two of the three ways to install one. So are three flaws that were seen
+in it by reading. An I/O error passed for a missing index, refused pieces counted as received, and recovery's wait for a suspect file had no test.
+
+A host that still runs in the lost history has no use for the new one's segments, and would have called them obsolete, which ends the wait for other holders. A request now carries the asker's term, and a host of
+an earlier era says only that it lacks the file.
 
 ## Test
 
-`a_segment_of_the_lost_history_is_not_used_though_it_is_the_last_of_its_number`, which is expected to fail.
+`a_segment_of_the_lost_history_is_not_used_though_it_is_the_last_of_its_number`, and `a_host_of_a_lost_history_calls_no_segment_obsolete`.
+The stories' fake disk fails any test in which two segments have one name.
 
 ## Cost
 
-None.
+The names and indexes of segment files, checkpoints, one command and the messages about segments changed. A checkpoint takes one more byte for each block of a room, and some more after an accepted loss.
+A host that loses its log after an accepted loss no longer fetches its segments again.

@@ -68,7 +68,7 @@ Each was shown by a story in `crates/core/host/tests/stories` that failed first.
   group had meanwhile cut other turns under the same numbers, so this host would have served those.
   Segment files could have carried a digest, but then every recovery would read them all. Instead a
   group that goes on without a host that it needed enters a new *era*: its term jumps to the next
-  multiple of 2^20, and its segments' numbers to the next multiple of 2^24.
+  multiple of 2^20, and a segment is named after its term.
 - **A group founded within 450 ms of a member's death** could elect nobody, and kept its second
   member "recovering", and so not ready, until the dead host returned. Its founder now drops it after 10 s.
 - **A disk below its reserve stopped trimming its log**, because idle groups' checkpoints were not

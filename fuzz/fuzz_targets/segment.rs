@@ -8,7 +8,7 @@ use ironfield_server_storage::segment::{Block, SegmentId};
 use ironfield_server_storage::{DataDir, Disk};
 use std::sync::LazyLock;
 
-const ID: SegmentId = SegmentId { group: GroupId([1; 6]), number: 7 };
+const ID: SegmentId = SegmentId { group: GroupId([1; 6]), term: 2, count: 7 };
 const HEADER: usize = 16;
 
 fn block(room: u8) -> Block {

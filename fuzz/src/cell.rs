@@ -336,7 +336,7 @@ impl Cell {
                 });
                 Done::SegmentExported { id, to, file }
             }
-            Job::InstallSegment { id, file, .. } => {
+            Job::InstallSegment { id, file } => {
                 let source = file.first().and_then(|&from| self.machines.get(&NodeId(from.into())));
                 let blocks = source.and_then(|source| source.segments.get(&id)).cloned();
                 let ok =

@@ -271,7 +271,7 @@ impl Group {
     }
 
     fn run(&mut self, command: Command, cx: &mut Context) -> Result<Outcome, Malformed> {
-        self.state.skip_to_segment(self.applied.first_segment_of_era());
+        self.state.enter_term(self.applied.term);
         self.relays.tell_of_revocations(&self.state, cx);
         self.state.apply(command, |slot, turn: SavedTurn| {
             if let Some(leader) = &self.leader {

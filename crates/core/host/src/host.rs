@@ -164,10 +164,8 @@ impl Host {
         self.announce_proposal();
         self.answer_saved_orders();
         self.tick_lookups();
-        let end_of = |id| {
-            self.replicas.end_of_segment(id).filter(|_| self.replicas.has_had_a_loss(id.group))
-        };
-        self.cx.segments.tick(now, &self.cx.cell, end_of, &mut self.cx.out);
+        let term_of = |group| self.replicas.get(group).map_or(0, Replica::term);
+        self.cx.segments.tick(now, &self.cx.cell, term_of, &mut self.cx.out);
         self.cx.wal.flush(now, &mut self.cx.out);
         self.cx.failure_detector.send_heartbeats(now, &mut self.cx.out);
     }

@@ -203,13 +203,6 @@ pub struct Block {
     pub reports: Bytes,
 }
 
-/// Which of two copies of a segment may be from a lost history. A checkpoint vouches for the other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Suspect {
-    Own,
-    Peers,
-}
-
 /// The bytes of a segment's file on one disk, and whether they failed their checksums.
 #[derive(Debug)]
 pub struct SegmentFile {
@@ -234,9 +227,8 @@ pub enum Job {
     /// this host, it only wants to know whether the file is whole.
     ExportSegment { id: SegmentId, to: NodeId },
     /// Verify a file that a peer exported and store it durably, replacing any file of that name. If
-    /// the peer's copy is damaged, use only its sound pieces, to mend the local file. If one of the two is
-    /// `suspect`, it only gives the other those pieces that match the other's checksums.
-    InstallSegment { id: SegmentId, file: Vec<u8>, suspect: Option<Suspect> },
+    /// the peer's copy is damaged, use only its sound pieces, to mend the local file.
+    InstallSegment { id: SegmentId, file: Vec<u8> },
     /// Delete this segment's file. No [`Done`] follows.
     DeleteSegment(SegmentId),
     /// Take the blocks of all other rooms out of this segment's file, atomically, if that is sound. No

@@ -304,10 +304,8 @@ impl Recovery {
         self.ask_again(cx.now, cx);
     }
 
-    /// Sorts out this host's segments, and writes those that its log can make, before `successor` takes
-    /// that log's place.
+    /// Writes the segments that this replica's log can make, before `successor` takes its place.
     fn salvage(&mut self, successor: &Log, cx: &mut Context) {
-        salvage::drop_segments_of_a_lost_history(self.group, self.log.as_ref(), successor, cx);
         if let Some(own) = &self.log {
             self.salvaged.extend(salvage::write_segments(
                 self.group,
@@ -599,7 +597,7 @@ impl Recovery {
         tracing::debug!(group = %self.group, last = ?log.last(), log.hard_state.commit, ?holders, "taking up a log");
         if !self.only_fell_behind && is_learner(&log, cx) {
             // Files left from an earlier stay may have rotted unseen, and are about to be relied on.
-            cx.segments.distrust(self.group, |_| true);
+            cx.segments.distrust(self.group);
         }
         let numbers: Vec<_> = log.checkpoint.segments.keys().copied().collect();
         cx.segments.require(self.group, &numbers, &holders);

@@ -42,9 +42,11 @@ pub enum PeerMessage<'a> {
     Status(Status, Probe),
     /// The sender leads these groups, in these terms.
     Leads(Vec<(GroupId, u64)>),
-    /// After a loss, two histories may have a segment of one number. The position is then that of the last
-    /// entry of the one that is meant.
-    WantSegment(SegmentId, Option<Position>),
+    /// Asks for a segment's file. `term` is that of the asker's replica.
+    WantSegment {
+        id: SegmentId,
+        term: u64,
+    },
     Segment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
     /// The sender's copy of a segment, which is damaged too, though perhaps not in the same place.
     DamagedSegment(SegmentId, #[serde(with = "serde_bytes")] &'a [u8]),
@@ -251,6 +253,4 @@ pub enum Lack {
     /// The host may yet get the segment, or write it from its log.
     NotYet,
     Missing,
-    /// The host has a file of that number, and cannot tell which history it is from.
-    Unsure,
 }

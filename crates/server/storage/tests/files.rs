@@ -88,9 +88,10 @@ fn a_frame_that_was_written_for_another_file_is_not_believed() {
 #[test]
 fn a_file_that_cannot_be_read_or_deleted_is_not_taken_for_missing() {
     let root = tempfile::tempdir().unwrap();
-    let (dir, id) = (open_dir(root.path()), SegmentId { group: GroupId([7; 6]), number: 3 });
+    let (dir, id) =
+        (open_dir(root.path()), SegmentId { group: GroupId([7; 6]), term: 2, count: 3 });
     fs::create_dir(root.path().join("note")).unwrap();
     assert!(dir.load("note").is_err());
-    fs::create_dir(root.path().join(format!("segments/{}-3.seg", id.group))).unwrap();
+    fs::create_dir(root.path().join(format!("segments/{id}.seg"))).unwrap();
     assert!(dir.segments().delete(id).is_err());
 }

@@ -5,7 +5,7 @@ use ironfield_server_storage::segment::{Block, SegmentError, SegmentId, Segments
 use ironfield_server_storage::{DataDir, Disk, Switches};
 use std::fs;
 
-const ID: SegmentId = SegmentId { group: GroupId([7; 6]), number: 3 };
+const ID: SegmentId = SegmentId { group: GroupId([7; 6]), term: 2, count: 3 };
 
 fn block(room: u8) -> Block {
     let mut random = fastrand::Rng::with_seed(room.into());
@@ -56,7 +56,7 @@ fn every_flip_and_every_cut_is_noticed() {
     let (root, dir) = with_segment(Disk::default());
     let segments = dir.segments();
     let good = segments.read_raw(ID).unwrap();
-    let path = root.path().join(format!("segments/{}-3.seg", ID.group));
+    let path = root.path().join(format!("segments/{ID}.seg"));
     for at in 0..good.len() {
         let mut flipped = good.clone();
         flipped[at] ^= 0x80;
@@ -84,7 +84,7 @@ fn a_peers_copy_replaces_a_lost_segment_and_no_other() {
     let copy = segments.read_raw(ID).unwrap();
     segments.delete(ID).unwrap();
     assert!(matches!(segments.verify(ID), Err(SegmentError::Missing)));
-    assert!(segments.install(SegmentId { number: 4, ..ID }, &copy).is_err());
+    assert!(segments.install(SegmentId { count: 4, ..ID }, &copy).is_err());
     segments.install(ID, &copy).unwrap();
     assert_eq!(segments.list().unwrap(), [ID]);
     assert_eq!(read_whole(segments, block(9).room).unwrap(), Some(block(9)));
@@ -95,7 +95,7 @@ fn copies_that_are_damaged_in_different_places_make_a_sound_one() {
     let (root, dir) = with_segment(Disk::default());
     let (segments, mut random) = (dir.segments(), fastrand::Rng::with_seed(1));
     let good = segments.read_raw(ID).unwrap();
-    let path = root.path().join(format!("segments/{}-3.seg", ID.group));
+    let path = root.path().join(format!("segments/{ID}.seg"));
     let flipped = |places: &[usize]| {
         let mut copy = good.clone();
         places.iter().for_each(|&at| copy[at] ^= 4);
@@ -127,7 +127,7 @@ fn a_piece_that_is_damaged_in_both_copies_costs_only_its_own_room() {
     *other.last_mut().unwrap() ^= 1;
     let mut own = other.clone();
     own[20] ^= 1;
-    fs::write(root.path().join(format!("segments/{}-3.seg", ID.group)), own).unwrap();
+    fs::write(root.path().join(format!("segments/{ID}.seg")), own).unwrap();
     assert!(read_whole(segments, block(0).room).is_err());
     assert!(matches!(segments.install(ID, &other), Err(SegmentError::Damaged)));
     assert_eq!(read_whole(segments, block(0).room).unwrap(), Some(block(0)));
@@ -140,7 +140,7 @@ fn damage_to_hash_reports_costs_no_turn() {
     let (segments, room) = (dir.segments(), block(9).room);
     let mut file = segments.read_raw(ID).unwrap();
     *file.last_mut().unwrap() ^= 1;
-    fs::write(root.path().join(format!("segments/{}-3.seg", ID.group)), file).unwrap();
+    fs::write(root.path().join(format!("segments/{ID}.seg")), file).unwrap();
     assert!(segments.read_reports(ID, room).is_err());
     assert_eq!(segments.read(ID, room).unwrap().unwrap().turns, block(9).turns);
 }
@@ -167,7 +167,7 @@ fn a_host_without_a_segment_makes_one_from_the_damaged_copies_that_it_is_sent() 
 fn a_trimmed_segment_keeps_the_rooms_that_are_named_unless_one_is_damaged() {
     let (root, dir) = with_segment(Disk::default());
     let (segments, kept) = (dir.segments(), block(9));
-    let path = root.path().join(format!("segments/{}-3.seg", ID.group));
+    let path = root.path().join(format!("segments/{ID}.seg"));
     let whole = segments.read_raw(ID).unwrap();
     let damaged = &whole[..whole.len() - 1];
     fs::write(&path, damaged).unwrap();
@@ -184,7 +184,7 @@ fn a_trimmed_segment_keeps_the_rooms_that_are_named_unless_one_is_damaged() {
 fn a_trimmed_copy_and_a_whole_one_mend_each_other() {
     let (root, dir) = with_segment(Disk::default());
     let (segments, kept) = (dir.segments(), block(9));
-    let path = root.path().join(format!("segments/{}-3.seg", ID.group));
+    let path = root.path().join(format!("segments/{ID}.seg"));
     let whole = segments.read_raw(ID).unwrap();
     segments.trim(ID, &[kept.room]).unwrap();
     let trimmed = segments.read_raw(ID).unwrap();
@@ -202,32 +202,4 @@ fn a_trimmed_copy_and_a_whole_one_mend_each_other() {
             assert_eq!(read_whole(segments, kept.room).unwrap().as_ref(), Some(&kept));
         }
     }
-}
-
-#[test]
-fn a_suspect_file_gives_only_the_pieces_that_the_other_copy_names() {
-    let (root, dir) = with_segment(Disk::default());
-    let (segments, path) =
-        (dir.segments(), root.path().join(format!("segments/{}-3.seg", ID.group)));
-    let right = segments.read_raw(ID).unwrap();
-    let mut damaged = right.clone();
-    *damaged.last_mut().unwrap() ^= 1;
-    let Block { room, first, count, .. } = block(9);
-    segments
-        .write(ID, [Block { room, first, count, turns: &b"lost"[..], reports: &[][..] }])
-        .unwrap();
-    let stale = segments.read_raw(ID).unwrap();
-
-    for (suspect, outcome) in [(&stale, &damaged), (&right, &right)] {
-        fs::write(&path, suspect).unwrap();
-        assert_eq!(segments.install_over_suspect(ID, &damaged).is_ok(), *outcome == right);
-        assert_eq!(fs::read(&path).unwrap(), *outcome);
-        fs::write(&path, &damaged).unwrap();
-        assert_eq!(segments.install_suspect(ID, suspect).is_ok(), *outcome == right);
-        assert_eq!(fs::read(&path).unwrap(), *outcome);
-    }
-    // A copy without an index neither clears the suspect file nor replaces it.
-    damaged[20] ^= 1;
-    assert!(segments.install_over_suspect(ID, &damaged).is_err());
-    assert_eq!(fs::read(&path).unwrap(), right);
 }

@@ -80,7 +80,7 @@ fn a_batch_that_a_killed_process_left_unsynced_is_synced_before_it_is_read_back(
 #[test]
 fn segments_and_small_files_are_synced_before_they_are_reported_saved() {
     let parent = tempfile::tempdir().unwrap();
-    let (dir, id) = (open(&parent), SegmentId { group: GroupId([7; 6]), number: 3 });
+    let (dir, id) = (open(&parent), SegmentId { group: GroupId([7; 6]), term: 2, count: 3 });
     let read_segment = |dir: &DataDir| dir.segments().read_raw(id).ok();
     let (room, turns) = (MatchId([1; 16]), &b"turns"[..]);
     dir.segments().write(id, [Block { room, first: 0, count: 1, turns, reports: &[] }]).unwrap();

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_core_host::inspect::{Ages, Past};
 use ironfield_core_host::{
-    BatchNumber, Block, Marker, Restored, SegmentFile, SegmentId, SegmentNumber, Suspect,
+    BatchNumber, Block, Marker, Restored, SegmentFile, SegmentId, SegmentNumber,
 };
 use ironfield_protocol::{FoundingId, GroupId, MatchId, frame};
 use std::collections::{BTreeMap, VecDeque};
@@ -299,22 +299,18 @@ impl Disk {
         Some(SegmentFile { bytes, is_damaged: is_damaged(segment) })
     }
 
-    pub fn install(&mut self, id: SegmentId, file: &[u8], suspect: Option<Suspect>) -> bool {
+    pub fn install(&mut self, id: SegmentId, file: &[u8]) -> bool {
         let exported = frame::decode::<Exported>(file).ok().filter(|(named, _)| *named == id);
         let Some((_, blocks)) = exported else { return false };
         let block = |(room, first, count, turns, reports, flaws)| {
             (Block { room, first, count, turns, reports }, flaws)
         };
-        let mut theirs: Segment = blocks.into_iter().map(block).collect();
-        let has_own = self.files.segments.contains_key(&id);
-        if !(is_damaged(&theirs) || has_own && suspect == Some(Suspect::Peers)) {
+        let theirs: Segment = blocks.into_iter().map(block).collect();
+        if !is_damaged(&theirs) {
             self.files.segments.insert(id, theirs);
             return true;
         }
         let own = self.files.segments.entry(id).or_insert_with(|| theirs.clone());
-        if suspect == Some(Suspect::Own) {
-            std::mem::swap(own, &mut theirs);
-        }
         // As in the real storage, a block is repaired only if the two copies together make the
         // whole of it.
         for (block, own) in own.iter_mut() {

@@ -71,10 +71,9 @@ impl History {
         Some(block)
     }
 
-    /// Drops from memory the blocks of segments below `number`, which are on disk by now.
+    /// Drops from memory the blocks of the segments up to `number`, which are on disk by now.
     pub fn cool(&mut self, number: SegmentNumber) {
-        let stay =
-            self.compacted.iter().rev().take_while(|compacted| compacted.0 >= number).count();
+        let stay = self.compacted.iter().rev().take_while(|compacted| compacted.0 > number).count();
         self.recent.drain(..self.recent.len().saturating_sub(stay));
     }
 
@@ -164,10 +163,14 @@ pub fn turns_in_memory(
 mod tests {
     use super::*;
 
-    fn first_byte(history: &History, turn: TurnNumber) -> Result<u8, SegmentNumber> {
+    fn number(count: u64) -> SegmentNumber {
+        SegmentNumber { term: 2, count }
+    }
+
+    fn first_byte(history: &History, turn: TurnNumber) -> Result<u8, u64> {
         match history.find(turn) {
             Found::Memory(turns) => Ok(frame::each(turns).next().unwrap().unwrap()[0]),
-            Found::Segment(number) => Err(number),
+            Found::Segment(number) => Err(number.count),
         }
     }
 
@@ -175,18 +178,18 @@ mod tests {
     fn a_turn_is_found_before_and_after_it_leaves_memory() {
         let (mut history, room) = (History::default(), MatchId::default());
         (0..3).for_each(|turn| history.push(&[turn]));
-        history.compact(4, room, Bytes::new());
-        history.compact(5, room, "only reports".into());
+        history.compact(number(4), room, Bytes::new());
+        history.compact(number(5), room, "only reports".into());
         (3..5).for_each(|turn| history.push(&[turn]));
-        history.compact(7, room, Bytes::new());
+        history.compact(number(7), room, Bytes::new());
         history.push(&[5]);
         let all = |history: &History| (0..6).map(|n| first_byte(history, n)).collect::<Vec<_>>();
 
         assert_eq!(all(&history), [Ok(0), Ok(1), Ok(2), Ok(3), Ok(4), Ok(5)]);
-        history.cool(6);
+        history.cool(number(5));
         assert_eq!(all(&history), [Err(4), Err(4), Err(4), Ok(3), Ok(4), Ok(5)]);
-        assert_eq!(history.blocks_from(1).0, [4, 5]);
-        history.cool(8);
+        assert_eq!(history.blocks_from(1).0, [4, 5].map(number));
+        history.cool(number(7));
         assert_eq!(all(&history), [Err(4), Err(4), Err(4), Err(7), Err(7), Ok(5)]);
     }
 }

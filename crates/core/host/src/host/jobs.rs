@@ -8,7 +8,7 @@ use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Done};
 use crate::leader::pages::block_read;
 use crate::pending::Purpose;
-use crate::raft::position::{Position, TERMS_PER_ERA, era};
+use crate::raft::position::era;
 use ironfield_core_room::{CheckedSnapshot, Sequencer};
 use ironfield_protocol::{MatchId, Time};
 
@@ -137,7 +137,7 @@ impl Host {
 /// would have no leader, or one that this host has heard of.
 fn is_of_an_abandoned_era(id: SegmentId, group: &Group, cx: &Context) -> bool {
     let own = era(group.consensus.term());
-    id.number >= Position { term: (own + 1) * TERMS_PER_ERA, index: 0 }.first_segment_of_era()
+    era(id.number.term) > own
         && group.consensus.leader().is_some()
         && era(cx.cell.last_term(id.group)) <= own
         && cx.cell.has_led_replicas_everywhere(cx.now)

@@ -2,10 +2,8 @@
 
 use crate::context::Context;
 use crate::group::Group;
-use crate::ids::SegmentId;
 use crate::leader::state::{Leader, Leading};
 use crate::raft::log::Log;
-use crate::raft::position::{Position, era};
 use crate::recovery::damage::{Damage, Extent};
 use crate::recovery::{Progress, Recovery};
 use ironfield_protocol::{GroupId, Time};
@@ -119,16 +117,6 @@ impl Replicas {
 
     pub fn get(&self, id: GroupId) -> Option<&Replica> {
         self.all.get(&id).map(|scheduled| &scheduled.replica)
-    }
-
-    /// The last entry of this segment, if the checkpoint of this host's log names it.
-    pub fn end_of_segment(&self, id: SegmentId) -> Option<Position> {
-        self.get(id.group)?.log()?.checkpoint.segments.get(&id.number).copied()
-    }
-
-    /// Whether this host's log of the group has gone on in a later era than the first.
-    pub fn has_had_a_loss(&self, id: GroupId) -> bool {
-        self.get(id).and_then(Replica::log).is_some_and(|log| era(log.last().term) > 0)
     }
 
     /// Returns the replica, and has it ticked next time so that it acts on whatever the caller does

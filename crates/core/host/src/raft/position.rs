@@ -1,6 +1,5 @@
 //! Places in a log, and the eras into which terms are divided.
 
-use crate::ids::SegmentNumber;
 use serde::{Deserialize, Serialize};
 
 /// The highest term or index that is accepted. No real one comes near it, and the `raft` crate adds
@@ -9,7 +8,7 @@ pub const NUMBER_MAX: u64 = u64::MAX / 2;
 
 /// The number of terms in an *era*. A group jumps to a new era when an operator accepts a loss,
 /// after which it may write other turns than those on the lost disk. Should that disk come back,
-/// its log must count as older than any since, and none of its segments may pass for a new one.
+/// its log must count as older than any since.
 pub const TERMS_PER_ERA: u64 = 1 << 20;
 
 pub const ERAS_PER_SECOND: u64 = 1 << 10;
@@ -46,10 +45,4 @@ pub struct Position {
 impl Position {
     /// Where every group's log begins.
     pub const FOUNDING: Position = Position { term: 1, index: 1 };
-
-    /// The lowest segment number in this position's era. Before those of the very next era, it has
-    /// numbers for two years of segments.
-    pub fn first_segment_of_era(self) -> SegmentNumber {
-        era(self.term) << 21
-    }
 }

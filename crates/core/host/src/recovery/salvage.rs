@@ -9,32 +9,8 @@ use crate::group::command::Command;
 use crate::group::state::{Compacted, Outcome, read_checkpoint};
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::raft::log::{Body, Checkpoint, Log};
-use crate::raft::position::era;
 use ironfield_protocol::GroupId;
 use std::collections::BTreeSet;
-
-/// Keeps a file from passing for the segment of `later` that has its number.
-///
-/// After a loss, a group may go on from a deposed leader's log. Its last entries then close segments under
-/// numbers that the lost history had used too. The entry with which a segment ends tells the two apart.
-pub fn drop_segments_of_a_lost_history(
-    group: GroupId,
-    own: Option<&Log>,
-    later: &Log,
-    cx: &mut Context,
-) {
-    if era(later.last().term) == 0 {
-        return;
-    }
-    let ends = |number| {
-        let own_end = own.and_then(|own| own.checkpoint.segments.get(&number));
-        later.checkpoint.segments.get(&number).map(|end| (end, own_end))
-    };
-    let differs = |number| matches!(ends(number), Some((end, Some(own_end))) if end != own_end);
-    cx.segments.delete(group, &mut cx.out, differs);
-    // A file that this host's log does not name may be the last copy, so it stays until a peer's replaces it.
-    cx.segments.suspect(group, |number| matches!(ends(number), Some((_, None))));
-}
 
 /// The segments whose loss an operator has accepted, as of the end of this log.
 pub fn segments_given_up(
@@ -92,11 +68,11 @@ fn replay(
             && !command.is_empty()
         {
             let (format, command) = cx.formats.newest.read_tagged(command).ok()?;
-            state.skip_to_segment(entry.at.first_segment_of_era());
+            state.enter_term(entry.at.term);
             outcomes.push(format.scope(|| state.apply(command, |_, _| {})).ok()?);
         }
     }
-    state.skip_to_segment(number);
+    state.enter_term(number.term);
     outcomes.push(state.apply(Command::Compact { elapsed_s: 0, unix_s: 0 }, |_, _| {}).ok()?);
     let segment = |outcome| if let Outcome::Compacted(it) = outcome { Some(it) } else { None };
     Some(outcomes.into_iter().filter_map(segment).collect())

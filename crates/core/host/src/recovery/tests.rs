@@ -160,8 +160,8 @@ fn a_learner_fetches_again_the_segments_that_are_left_from_an_earlier_stay() {
     for (me, is_learner) in [(1, false), (4, true)] {
         let (cx, mut held) = (&mut context(me), log(Position::FOUNDING, &[2]));
         held.checkpoint.members.learners.push(NodeId(4));
-        held.checkpoint.segments.insert(0, Position::FOUNDING);
-        cx.segments.on_stored(crate::SegmentId { group: GROUP, number: 0 });
+        held.checkpoint.segments.insert(Default::default(), Position::FOUNDING);
+        cx.segments.on_stored(crate::SegmentId { group: GROUP, number: Default::default() });
         Recovery::new(GROUP, None, None, cx).adopt(held, cx);
         assert_eq!(cx.segments.is_fetching(GROUP, &cx.cell), is_learner);
     }

@@ -130,7 +130,7 @@ impl Compaction {
                 cov_mark::hit!(compact_cooled_while_a_newer_one_was_unsaved);
             }
             consensus.compact(cool.index);
-            state.cool(cool.number + 1);
+            state.cool(cool.number);
             let unneeded =
                 |number| number <= cool.number && cool.needed.binary_search(&number).is_err();
             cx.segments.delete(consensus.group, &mut cx.out, unneeded);
@@ -161,6 +161,10 @@ mod tests {
     use crate::raft::consensus::rig::{GROUP, Rig, at, message};
     use crate::wire::Kind;
 
+    fn id(count: u64) -> SegmentId {
+        SegmentId { group: GROUP, number: SegmentNumber { term: 2, count } }
+    }
+
     /// A leader whose state has no rooms, so that its checkpoints need no segments.
     struct Compactor {
         rig: Rig,
@@ -177,8 +181,8 @@ mod tests {
             }
         }
 
-        /// Commits an entry, begins segment `number` there, and returns the entry's index.
-        fn compact(&mut self, number: SegmentNumber) -> u64 {
+        /// Commits an entry, begins a segment there, and returns the entry's index.
+        fn compact(&mut self, count: u64) -> u64 {
             let Compactor { rig, compaction, state } = self;
             let index = rig.consensus.propose(&Command::Barrier, &rig.cx).unwrap();
             rig.settle();
@@ -189,7 +193,7 @@ mod tests {
             let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
             compaction.begin(
                 at(2, index),
-                Compacted { number, blocks, unix_s: 0 },
+                Compacted { number: id(count).number, blocks, unix_s: 0 },
                 &rig.consensus,
                 state,
                 Format::FIRST,
@@ -198,9 +202,9 @@ mod tests {
             index
         }
 
-        fn written(&mut self, number: SegmentNumber) {
-            self.rig.cx.segments.on_stored(SegmentId { group: GROUP, number });
-            self.compaction.on_written(number);
+        fn written(&mut self, count: u64) {
+            self.rig.cx.segments.on_stored(id(count));
+            self.compaction.on_written(id(count).number);
         }
 
         /// Returns the indexes of the checkpoint and of the last entry dropped.
@@ -212,9 +216,9 @@ mod tests {
             (rig.consensus.log().checkpoint.at.index, rig.consensus.log().base().index)
         }
 
-        fn deleted(&self) -> Vec<SegmentNumber> {
+        fn deleted(&self) -> Vec<u64> {
             let number = |job: &Job| match job {
-                Job::DeleteSegment(id) => Some(id.number),
+                Job::DeleteSegment(id) => Some(id.number.count),
                 _ => None,
             };
             self.rig.jobs.iter().filter_map(number).collect()
@@ -240,7 +244,7 @@ mod tests {
         for disk_is_stalled in [false, true] {
             let mut compactor = Compactor::new();
             let (index, _) = (compactor.compact(0), compactor.compact(1));
-            compactor.rig.cx.segments.on_stored(SegmentId { group: GROUP, number: 1 });
+            compactor.rig.cx.segments.on_stored(id(1));
             compactor.written(0);
             compactor.rig.disk_is_stalled = disk_is_stalled;
             compactor.tick_after(Duration::ZERO);
@@ -269,7 +273,7 @@ mod tests {
         let mut compactor = Compactor::new();
         for number in 0..WRITING_MAX {
             assert!(!compactor.compaction.is_backed_up());
-            compactor.compact(number as SegmentNumber);
+            compactor.compact(number as u64);
         }
         assert!(compactor.compaction.is_backed_up());
     }

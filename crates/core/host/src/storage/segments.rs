@@ -6,9 +6,8 @@
 use crate::cell::Cell;
 use crate::group::history::History;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Block, Job, SegmentFile, Suspect};
+use crate::interface::{Block, Job, SegmentFile};
 use crate::outbox::Outbox;
-use crate::raft::position::Position;
 use crate::wire::{Lack, PeerMessage};
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,10 +45,6 @@ struct Missing {
     /// The holders that have not said that they lack it. One of them may have the only copy, or the
     /// only entries to rebuild it from, and would throw those away if the group went on without it.
     may_have: Vec<NodeId>,
-    /// The holders that have a file which may be from another history. It is taken only as a last resort.
-    unsure: BTreeSet<NodeId>,
-    /// Those of them that have been asked for that file.
-    last_resorts: BTreeSet<NodeId>,
     retry_at: Option<Time>,
     timeout: Duration,
     /// The number of rounds in a row after which no running host had a whole copy, or could rebuild
@@ -76,12 +71,6 @@ impl Missing {
     /// Whether a host that may have the segment has yet to say, though it may be down.
     fn is_awaited(&self, cell: &Cell) -> bool {
         self.may_have.iter().any(|&host| host != cell.me && !cell.is_lost(host))
-    }
-
-    /// Whether some holder may yet send a file that it knows to be the right one.
-    fn may_get_a_sure_copy(&self, cell: &Cell) -> bool {
-        let mut awaited = self.may_have.iter().filter(|&&it| it != cell.me && !cell.is_lost(it));
-        awaited.any(|host| !self.unsure.contains(host))
     }
 
     /// Whether a host that may have the segment can still be asked. If this host hears nobody, it
@@ -130,10 +119,6 @@ pub struct Segments {
     /// The files that are on disk but damaged. They are remembered so that they are deleted like
     /// any other.
     damaged: BTreeSet<SegmentId>,
-    /// Those of them that are only distrusted, and may be whole.
-    distrusted: BTreeSet<SegmentId>,
-    /// Those of them that may be from a lost history.
-    suspect: BTreeSet<SegmentId>,
     missing: BTreeMap<SegmentId, Missing>,
     /// The segments whose loss an operator has accepted. Each group's leader saves these in its log.
     given_up: BTreeSet<SegmentId>,
@@ -145,25 +130,16 @@ pub struct Segments {
 }
 
 fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
-    SegmentId { group, number: 0 }..=SegmentId { group, number: SegmentNumber::MAX }
+    SegmentId { group, number: SegmentNumber::MIN }..=SegmentId {
+        group,
+        number: SegmentNumber::MAX,
+    }
 }
 
 impl Segments {
     pub fn new(present: BTreeSet<SegmentId>) -> Segments {
-        let (damaged, distrusted, suspect, missing, given_up, to_verify, fetches, stores) =
-            Default::default();
-        Segments {
-            present,
-            damaged,
-            distrusted,
-            suspect,
-            missing,
-            given_up,
-            to_verify,
-            fetches,
-            stores,
-            exports: 0,
-        }
+        let (damaged, missing, given_up, to_verify, fetches, stores) = Default::default();
+        Segments { present, damaged, missing, given_up, to_verify, fetches, stores, exports: 0 }
     }
 
     pub fn missing(&self) -> usize {
@@ -231,8 +207,6 @@ impl Segments {
     pub fn on_stored(&mut self, id: SegmentId) {
         self.present.insert(id);
         self.damaged.remove(&id);
-        self.distrusted.remove(&id);
-        self.suspect.remove(&id);
         self.missing.remove(&id);
         self.given_up.remove(&id);
         self.fetches.remove(&id);
@@ -244,18 +218,9 @@ impl Segments {
         }
     }
 
-    /// Takes these files of a group for damaged, so that they are fetched again or mended.
-    pub fn distrust(&mut self, group: GroupId, is_suspect: impl Fn(SegmentNumber) -> bool) {
-        for id in self.present.extract_if(all_of(group), |id| is_suspect(id.number)) {
-            self.damaged.insert(id);
-            self.distrusted.insert(id);
-        }
-    }
-
-    /// Distrusts these files of a group, damaged or not, since they may be from a lost history.
-    pub fn suspect(&mut self, group: GroupId, is_suspect: impl Fn(SegmentNumber) -> bool) {
-        self.distrust(group, &is_suspect);
-        self.suspect.extend(self.damaged.range(all_of(group)).filter(|id| is_suspect(id.number)));
+    /// Takes a group's files for damaged, so that they are fetched again or mended.
+    pub fn distrust(&mut self, group: GroupId) {
+        self.damaged.extend(self.present.extract_if(all_of(group), |_| true));
     }
 
     /// Makes sure that these segments of a group are here, by fetching any that are not from
@@ -282,11 +247,9 @@ impl Segments {
     }
 
     /// Whether the group still lacks a segment that some peer may have, and whose loss is not accepted.
-    /// A suspect file counts until a peer's copy has taken its place, since a restart forgets the suspicion.
     pub fn is_fetching(&self, group: GroupId, cell: &Cell) -> bool {
         let mut missing = self.missing.range(all_of(group));
         missing.any(|(id, missing)| missing.is_awaited(cell) && !self.given_up.contains(id))
-            || self.suspect.range(all_of(group)).any(|&id| self.is_storing(id))
     }
 
     /// Whether the group lacks a segment that its holders may yet mend from their damaged copies.
@@ -381,8 +344,7 @@ impl Segments {
     ) {
         self.given_up.extract_if(all_of(group), |id| unneeded(id.number)).for_each(drop);
         let mut doomed = BTreeSet::new();
-        for files in [&mut self.present, &mut self.damaged, &mut self.distrusted, &mut self.suspect]
-        {
+        for files in [&mut self.present, &mut self.damaged] {
             doomed.extend(files.extract_if(all_of(group), |id| unneeded(id.number)));
         }
         for (id, _) in self.missing.extract_if(all_of(group), |id, _| unneeded(id.number)) {
@@ -399,12 +361,12 @@ impl Segments {
     }
 
     /// Times out old fetches, and asks the next holder for each segment that is still missing.
-    /// `end_of` gives the last entry of a segment whose number another history may have used.
+    /// `term_of` gives the term of this host's replica of a group.
     pub fn tick(
         &mut self,
         now: Time,
         cell: &Cell,
-        end_of: impl Fn(SegmentId) -> Option<Position>,
+        term_of: impl Fn(GroupId) -> u64,
         out: &mut Outbox,
     ) {
         self.fetches.retain(|_, fetch| match *fetch {
@@ -439,11 +401,7 @@ impl Segments {
             missing.untried.retain(|&host| host != cell.me && cell.may_be_alive(now, host));
             // Followers come last in `holders`, and have more time to spare than the leader.
             if let Some(from) = missing.untried.pop() {
-                let is_last_resort =
-                    missing.unsure.contains(&from) && !missing.may_get_a_sure_copy(cell);
-                missing.last_resorts.extend(is_last_resort.then_some(from));
-                let end = end_of(id).filter(|_| !is_last_resort);
-                out.peer(from, &PeerMessage::WantSegment(id, end));
+                out.peer(from, &PeerMessage::WantSegment { id, term: term_of(id.group) });
                 self.fetches.insert(id, Fetch::Asked { from, until: now + missing.timeout });
             } else {
                 if missing.may_have.iter().any(|&host| !cell.may_be_alive(now, host)) {
@@ -451,22 +409,6 @@ impl Segments {
                 }
                 missing.begin_next_round(now, cell);
             }
-        }
-    }
-
-    /// Why this host's file is not to be sent for the segment that ends at `end`. `own_end` is where this
-    /// host's log says that its own ends.
-    pub fn doubt_about(
-        &self,
-        id: SegmentId,
-        end: Position,
-        own_end: Option<Position>,
-    ) -> Option<Lack> {
-        match own_end {
-            _ if !self.present.contains(&id) && !self.damaged.contains(&id) => None,
-            Some(own_end) if own_end != end => Some(Lack::Missing),
-            Some(_) if !self.distrusted.contains(&id) && !self.suspect.contains(&id) => None,
-            _ => Some(Lack::Unsure),
         }
     }
 
@@ -524,7 +466,6 @@ impl Segments {
         match lack {
             Lack::Obsolete => missing.may_have.clear(),
             Lack::Missing => missing.may_have.retain(|&host| host != from),
-            Lack::Unsure => _ = missing.unsure.insert(from),
             Lack::NotYet => {}
         }
         if matches!(self.fetches.get(&id), Some(Fetch::Asked { .. })) {
@@ -539,26 +480,19 @@ impl Segments {
             missing.has_pieces = true;
             self.damaged.insert(id);
         }
-        self.on_received(id, from, file, out);
+        self.on_received(id, file, out);
         self.on_lacking(id, from, Lack::Missing);
     }
 
     /// Has a peer's copy of a missing segment installed.
-    pub fn on_received(&mut self, id: SegmentId, from: NodeId, file: &[u8], out: &mut Outbox) {
-        let Some(missing) = self.missing.get(&id) else { return };
-        if matches!(self.fetches.get(&id), Some(Fetch::Installing)) {
+    pub fn on_received(&mut self, id: SegmentId, file: &[u8], out: &mut Outbox) {
+        let is_installing = matches!(self.fetches.get(&id), Some(Fetch::Installing));
+        if is_installing || !self.missing.contains_key(&id) {
             return;
         }
-        let is_own_suspect = self.suspect.contains(&id);
-        let suspect = if missing.last_resorts.contains(&from) {
-            // Pieces that came earlier have taken the place of a suspect file.
-            (!is_own_suspect || missing.has_pieces).then_some(Suspect::Peers)
-        } else {
-            is_own_suspect.then_some(Suspect::Own)
-        };
         self.fetches.insert(id, Fetch::Installing);
         self.begin_store(id);
-        out.job(Job::InstallSegment { id, file: file.to_vec(), suspect });
+        out.job(Job::InstallSegment { id, file: file.to_vec() });
     }
 
     pub fn on_installed(&mut self, id: SegmentId, ok: bool) {
@@ -574,43 +508,49 @@ mod loss_tests {
     use crate::raft::consensus::rig::{GROUP, context};
     use ironfield_protocol::CellId;
 
+    const FIRST: SegmentNumber = SegmentNumber { term: 2, count: 0 };
+
     #[test]
     fn a_segment_stops_counting_as_lost_when_a_host_that_may_have_it_is_heard_again() {
         cov_mark::check!(holder_of_a_lost_segment_returned);
         let (mut cx, room) = (context(1), MatchId::new(CellId(0), GROUP, 1));
-        cx.segments.require(GROUP, &[0], &[1, 2, 3].map(NodeId));
+        cx.segments.require(GROUP, &[FIRST], &[1, 2, 3].map(NodeId));
         for _ in 0..10 {
             cx.now += Duration::from_secs(1);
             // Host 3 is running and lacks it too, so this host knows that it is not cut off.
             cx.cell.on_status(cx.now, NodeId(3), Default::default());
-            cx.segments.on_lacking(SegmentId { group: GROUP, number: 0 }, NodeId(3), Lack::Missing);
-            cx.segments.tick(cx.now, &cx.cell, |_| None, &mut cx.out);
+            cx.segments.on_lacking(
+                SegmentId { group: GROUP, number: FIRST },
+                NodeId(3),
+                Lack::Missing,
+            );
+            cx.segments.tick(cx.now, &cx.cell, |_| 2, &mut cx.out);
         }
         cx.segments.missing.values_mut().for_each(|missing| missing.unreadable.extend([room]));
         assert!(cx.segments.loss(room).is_some());
 
         cx.cell.on_status(cx.now, NodeId(2), Default::default());
-        cx.segments.tick(cx.now, &cx.cell, |_| None, &mut cx.out);
+        cx.segments.tick(cx.now, &cx.cell, |_| 2, &mut cx.out);
         assert!(cx.segments.loss(room).is_none());
     }
 
     #[test]
     fn a_segment_is_not_gone_until_a_holder_that_joined_during_the_search_has_answered() {
-        let (mut cx, id) = (context(1), SegmentId { group: GROUP, number: 0 });
-        cx.segments.require(GROUP, &[0], &[1, 2, 3].map(NodeId));
+        let (mut cx, id) = (context(1), SegmentId { group: GROUP, number: FIRST });
+        cx.segments.require(GROUP, &[FIRST], &[1, 2, 3].map(NodeId));
         cx.segments.on_lacking(id, NodeId(2), Lack::Missing);
         // Host 4 has replaced host 2, and goes down before it is asked.
-        cx.segments.require(GROUP, &[0], &[1, 3, 4].map(NodeId));
+        cx.segments.require(GROUP, &[FIRST], &[1, 3, 4].map(NodeId));
         for _ in 0..10 {
             cx.now += Duration::from_secs(1);
             cx.cell.on_status(cx.now, NodeId(3), Default::default());
             cx.segments.on_lacking(id, NodeId(3), Lack::Missing);
-            cx.segments.tick(cx.now, &cx.cell, |_| None, &mut cx.out);
+            cx.segments.tick(cx.now, &cx.cell, |_| 2, &mut cx.out);
         }
         assert!(!cx.segments.is_gone(id, &cx.cell));
 
         cx.segments.on_lacking(id, NodeId(4), Lack::Missing);
-        cx.segments.require(GROUP, &[0], &[1, 3, 4].map(NodeId));
+        cx.segments.require(GROUP, &[FIRST], &[1, 3, 4].map(NodeId));
         assert!(cx.segments.is_gone(id, &cx.cell));
     }
 

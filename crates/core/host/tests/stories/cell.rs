@@ -485,22 +485,10 @@ impl Cell {
                 });
                 Done::SegmentExported { id, to, file }
             }
-            Job::InstallSegment { id, file, suspect }
-                if segments
-                    .get(&id)
-                    .is_some_and(|own| self.exported[export_number(&file)].contradicts(own)) =>
-            {
-                // Neither copy has a piece that fits the other.
+            Job::InstallSegment { id, file } => {
                 let theirs = &self.exported[export_number(&file)];
-                if suspect.map_or(theirs.unreadable == 0, |it| it == Suspect::Own) {
-                    segments.insert(id, theirs.blocks.clone());
-                    unreadable.insert(id, theirs.unreadable);
-                }
-                unreadable.retain(|_, parts| *parts != 0);
-                Done::SegmentInstalled { id, ok: !unreadable.contains_key(&id) }
-            }
-            Job::InstallSegment { id, file, .. } => {
-                let theirs = &self.exported[export_number(&file)];
+                let is_rival = segments.get(&id).is_some_and(|own| theirs.contradicts(own));
+                assert!(!is_rival, "two segments have one name");
                 if !segments.contains_key(&id) && theirs.unreadable != 0 && !self.repairs_fail {
                     segments.insert(id, theirs.blocks.clone());
                     unreadable.insert(id, theirs.unreadable);

@@ -1,8 +1,8 @@
 //! Every host stops, and comes back without some of its log.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::inspect::{Position, TERMS_PER_ERA};
-use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId};
+use ironfield_core_host::inspect::TERMS_PER_ERA;
+use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId, SegmentNumber};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::upstream::{FeedId, ToHost};
 use ironfield_protocol::{MatchId, NodeId, Seat};
@@ -182,7 +182,7 @@ fn reports_that_are_on_no_disk_cost_neither_the_replay_nor_the_flags_of_other_tu
 fn a_damaged_segment_of_an_abandoned_era_is_deleted() {
     let mut cell = Cell::new(3);
     let (id, [_, b, c]) = cell.play();
-    let number = Position { term: TERMS_PER_ERA, index: 1 }.first_segment_of_era();
+    let number = SegmentNumber { term: TERMS_PER_ERA, count: 0 };
     let segment = SegmentId { group: id.group(), number };
     cell.disks.get_mut(&b).unwrap().segments.insert(segment, Vec::new());
     cell.start(b);

@@ -1,12 +1,12 @@
 //! A segment is on no disk.
 
 use crate::cell::{Cell, Disk, create_call};
-use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId};
+use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId, SegmentNumber};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
 fn first_segment(id: MatchId) -> SegmentId {
-    SegmentId { group: id.group(), number: 0 }
+    SegmentId { group: id.group(), number: SegmentNumber { term: 2, count: 0 } }
 }
 
 /// Takes a segment from every host, and gives them the time to look for it.

@@ -2,7 +2,7 @@
 
 use crate::cell::{Cell, Disk};
 use ironfield_core_host::inspect::TERMS_PER_ERA;
-use ironfield_core_host::{Call, Input, Role};
+use ironfield_core_host::{Call, Input, Role, SegmentId};
 use ironfield_protocol::{MatchId, NodeId};
 
 /// The host's term, once its replica has recovered.
@@ -81,8 +81,8 @@ fn a_longer_log_with_other_voters_does_not_overtake_an_era_that_is_about_to_play
 }
 
 /// A deposed leader's last entries are all that is left, and one of them closes a segment. The second host is
-/// down, and has a segment of that number from the turns that were given up.
-fn use_a_segments_number_again(has_lost_its_log: bool) -> (Cell, MatchId, [NodeId; 3]) {
+/// down, and has a segment of that count from the turns that were given up.
+fn close_a_segment_again(has_lost_its_log: bool) -> (Cell, MatchId, [NodeId; 3]) {
     let mut cell = Cell::new(3);
     let (id, [a, b, c]) = cell.play();
     cell.stop_watching();
@@ -99,22 +99,31 @@ fn use_a_segments_number_again(has_lost_its_log: bool) -> (Cell, MatchId, [NodeI
     begin_an_era(&mut cell, id, [a, c], &[b]);
     cell.cut_links.clear();
     cell.run_ms(5000);
-    assert!(differ(&cell, a, b), "no number is used twice");
+    disputed_segment(&cell, a, b);
     if has_lost_its_log {
         cell.disks.get_mut(&b).unwrap().batches.clear();
     }
     (cell, id, [a, b, c])
 }
 
+/// The segment on one host that has other turns than the other host's segment of the same count.
+fn disputed_segment(cell: &Cell, one: NodeId, other: NodeId) -> SegmentId {
+    let is_disputed = |(id, blocks): &(&SegmentId, _)| {
+        let mut theirs = cell.disks[&other].segments.iter();
+        theirs.any(|it| it.0.number.count == id.number.count && it.1 != *blocks)
+    };
+    *cell.disks[&one].segments.iter().find(is_disputed).expect("no count is used twice").0
+}
+
 fn differ(cell: &Cell, one: NodeId, other: NodeId) -> bool {
-    let mut own = cell.disks[&one].segments.iter();
-    own.any(|(id, blocks)| cell.disks[&other].segments.get(id).is_some_and(|it| it != blocks))
+    let mut theirs = cell.disks[&other].segments.iter();
+    theirs.any(|(id, blocks)| cell.disks[&one].segments.get(id) != Some(blocks))
 }
 
 #[test]
 fn a_host_that_returns_keeps_no_segment_of_the_lost_history_under_a_number_in_use() {
     for has_lost_its_log in [false, true] {
-        let (mut cell, id, [a, b, _]) = use_a_segments_number_again(has_lost_its_log);
+        let (mut cell, id, [a, b, _]) = close_a_segment_again(has_lost_its_log);
         cell.start(b);
         cell.run_ms(10_000);
         assert!(term(&mut cell, b, id).is_some() && !differ(&cell, a, b), "the replicas differ");
@@ -125,7 +134,7 @@ fn a_host_that_returns_keeps_no_segment_of_the_lost_history_under_a_number_in_us
 #[test]
 fn a_host_that_returns_gives_no_peer_a_segment_of_the_lost_history() {
     for has_lost_its_log in [false, true] {
-        let (mut cell, id, [a, b, c]) = use_a_segments_number_again(has_lost_its_log);
+        let (mut cell, id, [a, b, c]) = close_a_segment_again(has_lost_its_log);
         cell.cut_links.push([a, b]);
         cell.start(b);
         cell.disks.get_mut(&c).unwrap().segments.clear();
@@ -142,7 +151,7 @@ fn a_host_that_returns_gives_no_peer_a_segment_of_the_lost_history() {
 
 #[test]
 fn a_segment_that_no_log_names_is_used_if_it_is_the_last_copy() {
-    let (mut cell, id, hosts @ [a, b, c]) = use_a_segments_number_again(false);
+    let (mut cell, id, hosts @ [a, b, c]) = close_a_segment_again(false);
     cell.start(b);
     cell.run_ms(10_000);
     let before = cell.disks[&a].segments.clone();
@@ -158,10 +167,9 @@ fn a_segment_that_no_log_names_is_used_if_it_is_the_last_copy() {
 #[test]
 fn a_segment_of_the_lost_history_does_not_prevail_over_damaged_copies_of_the_right_one() {
     for (is_leaders_damaged, is_asked_first) in [(false, false), (true, false), (true, true)] {
-        let (mut cell, id, hosts @ [a, b, c]) = use_a_segments_number_again(true);
+        let (mut cell, id, hosts @ [a, b, c]) = close_a_segment_again(true);
         let right = cell.disks[&a].segments.clone();
-        let is_stale = |id: &_| cell.disks[&b].segments.get(id).is_some_and(|it| *it != right[id]);
-        let twice = *right.keys().find(|id| is_stale(id)).unwrap();
+        let twice = disputed_segment(&cell, a, b);
         for host in [c].into_iter().chain(is_leaders_damaged.then_some(a)) {
             cell.disks.get_mut(&host).unwrap().unreadable.insert(twice, 1);
         }
@@ -184,13 +192,16 @@ fn a_segment_of_the_lost_history_does_not_prevail_over_damaged_copies_of_the_rig
 }
 
 #[test]
-#[should_panic(expected = "the turns have changed")]
 fn a_segment_of_the_lost_history_is_not_used_though_it_is_the_last_of_its_number() {
-    let (mut cell, _, hosts @ [a, _, c]) = use_a_segments_number_again(true);
-    let right = cell.disks[&a].segments.clone();
-    [a, c].into_iter().for_each(|host| cell.disks.get_mut(&host).unwrap().segments.clear());
+    let (mut cell, id, hosts @ [a, b, c]) = close_a_segment_again(true);
+    let (right, twice) = (cell.disks[&a].segments.clone(), disputed_segment(&cell, a, b));
+    [a, c]
+        .into_iter()
+        .for_each(|host| _ = cell.disks.get_mut(&host).unwrap().segments.remove(&twice));
     hosts.into_iter().for_each(|host| cell.start(host));
     cell.run_ms(15_000);
     let is_right = |(id, blocks)| cell.disks[&a].segments.get(id).is_none_or(|it| it == blocks);
     assert!(right.iter().all(is_right), "the turns have changed");
+    let [leader] = cell.raft_leaders(id)[..] else { panic!("the group has no single leader") };
+    assert!(cell.overview(leader).groups.iter().any(|view| view.turns_lost.contains(&id)));
 }

@@ -12,8 +12,9 @@ fn segments(data: &Path) -> Vec<PathBuf> {
 }
 
 fn is_sound(file: &Path) -> bool {
-    let (group, number) = file.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap();
-    let id = SegmentId { group: group.parse().unwrap(), number: number.parse().unwrap() };
+    let name: Vec<_> = file.file_stem().unwrap().to_str().unwrap().split('-').collect();
+    let [term, count] = [name[1], name[2]].map(|it| it.parse().unwrap());
+    let id = SegmentId { group: name[0].parse().unwrap(), term, count };
     std::fs::read(file).is_ok_and(|bytes| segment::verify(id, &bytes).is_ok())
 }
 

@@ -19,7 +19,7 @@ use crate::mailbox::{Caller, Download, Mailbox, Message};
 use budget::Class;
 use crossbeam_channel::Sender;
 use fair_queue::FairQueue;
-use ironfield_core_host::{Done, InArchive, Job, Recording, Refusal, SegmentId};
+use ironfield_core_host::{Done, InArchive, Job, Recording, Refusal, SegmentId, SegmentNumber};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::upstream::Urgency;
 use ironfield_server_storage::segment::{self, Segments};
@@ -126,9 +126,7 @@ impl Jobs {
     pub fn submit(&self, job: Job) {
         match job {
             Job::WriteSegment { id, blocks } => self.change(Change::Write(id, blocks)),
-            Job::InstallSegment { id, file, suspect } => {
-                self.change(Change::Install(id, file, suspect))
-            }
+            Job::InstallSegment { id, file } => self.change(Change::Install(id, file)),
             Job::DeleteSegment(id) => self.change(Change::Delete(id)),
             Job::TrimSegment { id, rooms } => self.change(Change::Trim(id, rooms)),
             Job::Read { token, room, segments, urgency } => {
@@ -230,10 +228,10 @@ fn answer(queue: &Sender<Task>, task: impl FnOnce(&mut Reader) -> Done + Send + 
 /// Converts the core's name for a segment into the storage crate's. The core does not depend on
 /// that crate, so each has its own type.
 fn on_disk(SegmentId { group, number }: SegmentId) -> segment::SegmentId {
-    segment::SegmentId { group, number }
+    segment::SegmentId { group, term: number.term, count: number.count }
 }
 
 /// Converts the storage crate's name for a segment into the core's.
-pub fn in_core(segment::SegmentId { group, number }: segment::SegmentId) -> SegmentId {
-    SegmentId { group, number }
+pub fn in_core(segment::SegmentId { group, term, count }: segment::SegmentId) -> SegmentId {
+    SegmentId { group, number: SegmentNumber { term, count } }
 }

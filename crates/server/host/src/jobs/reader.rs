@@ -102,7 +102,7 @@ impl Reader {
         let id = SegmentId { group: room.group(), number };
         let block =
             self.with_retries(|| self.segments.read(on_disk(id), room)).map_err(|error| {
-                tracing::warn!(group = %id.group, number, %error, "cannot read a segment");
+                tracing::warn!(segment = %on_disk(id), %error, "cannot read a segment");
                 number
             })?;
         Ok(block.map(|segment::Block { room, first, count, turns, reports }| {
@@ -119,7 +119,7 @@ impl Reader {
             let id = SegmentId { group: room.group(), number };
             let read = || unless_short(self.segments.read_reports(on_disk(id), room));
             let reports = self.with_retries(read).inspect_err(
-                |error| tracing::warn!(group = %id.group, number, %error, "cannot read a segment"),
+                |error| tracing::warn!(segment = %on_disk(id), %error, "cannot read a segment"),
             );
             is_short |= matches!(reports, Ok(None));
             reports.ok()?

@@ -13,7 +13,7 @@ use std::path::PathBuf;
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
-    #[error("segment {0} cannot be read")]
+    #[error("{0:?} cannot be read")]
     Segment(SegmentNumber),
     #[error("it has only {0} turns")]
     Short(TurnNumber),

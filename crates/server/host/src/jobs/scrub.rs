@@ -60,14 +60,16 @@ pub fn spawn(
                 match watch.during(|| segments.verify(id)) {
                     Ok(bytes) => budget.spend(bytes),
                     Err(SegmentError::Damaged) => {
-                        tracing::warn!(group = %id.group, id.number, "a segment is damaged");
+                        tracing::warn!(segment = %id, "a segment is damaged");
                         mailbox.post(Message::Damaged(in_core(id)));
                     }
-                    Err(SegmentError::Unreadable(it)) => return mailbox.post(Message::Unreadable(it)),
+                    Err(SegmentError::Unreadable(it)) => {
+                        return mailbox.post(Message::Unreadable(it));
+                    }
                     // It has been deleted since it was listed.
                     Err(SegmentError::Missing) => {}
                     Err(SegmentError::Io(error)) => {
-                        tracing::warn!(group = %id.group, id.number, %error, "cannot read a segment");
+                        tracing::warn!(segment = %id, %error, "cannot read a segment");
                         is_complete = false;
                     }
                 }
@@ -91,7 +93,7 @@ fn report_vanished(segments: &Segments, mailbox: &Mailbox, watch: &Watch) -> Ins
     let vanished = watch.during(|| segments.vanished());
     if let Some(first) = vanished.first() {
         let count = vanished.len();
-        tracing::warn!(count, group = %first.group, first.number, "segments have vanished");
+        tracing::warn!(count, %first, "segments have vanished");
     }
     vanished.into_iter().for_each(|id| mailbox.post(Message::Damaged(in_core(id))));
     Instant::now()

@@ -8,7 +8,7 @@ use super::on_disk;
 use super::watch::Watch;
 use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use ironfield_core_host::{Block, Done, SegmentId, Suspect};
+use ironfield_core_host::{Block, Done, SegmentId};
 use ironfield_protocol::MatchId;
 use ironfield_server_storage::segment::{self, Segments};
 use rustc_hash::FxHashSet;
@@ -22,7 +22,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A change to one segment's file.
 pub enum Change {
     Write(SegmentId, Vec<Block>),
-    Install(SegmentId, Vec<u8>, Option<Suspect>),
+    Install(SegmentId, Vec<u8>),
     Delete(SegmentId),
     Trim(SegmentId, Arc<[MatchId]>),
 }
@@ -98,12 +98,8 @@ impl Writer {
                 self.segments.write(on_disk(id), blocks.iter().map(as_stored))?;
                 self.mailbox.post(Message::Done(Done::SegmentWritten(id)));
             }
-            Change::Install(id, ref file, suspect) => {
-                let installed = match suspect {
-                    None => self.segments.install(on_disk(id), file),
-                    Some(Suspect::Own) => self.segments.install_over_suspect(on_disk(id), file),
-                    Some(Suspect::Peers) => self.segments.install_suspect(on_disk(id), file),
-                };
+            Change::Install(id, ref file) => {
+                let installed = self.segments.install(on_disk(id), file);
                 if let Err(error) = &installed {
                     tracing::warn!(?id, %error, "a peer's copy has not made a segment whole");
                 }

@@ -149,10 +149,9 @@ impl Index {
         if bytes.is_empty() || word(header, 12)? != crc32fast::hash(bytes) {
             return Err(SegmentError::Damaged);
         }
-        Format::FIRST.decode::<Index>(bytes).map_err(|why| {
-            let what = format_args!("segment {} of group {}", id.number, id.group);
-            SegmentError::Unreadable(why.in_reading(what))
-        })
+        Format::FIRST
+            .decode::<Index>(bytes)
+            .map_err(|why| SegmentError::Unreadable(why.in_reading(format_args!("segment {id}"))))
     }
 }
 
@@ -204,7 +203,7 @@ pub fn verify(id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
 
 #[test]
 fn an_intact_index_that_cannot_be_read_is_not_taken_for_damage() {
-    let id = SegmentId { group: Default::default(), number: 1 };
+    let id = SegmentId { group: Default::default(), term: 2, count: 1 };
     let file =
         |checksum: u32| [MAGIC, &1u32.to_le_bytes()[..], &checksum.to_le_bytes(), b"?"].concat();
     assert!(matches!(verify(id, &file(crc32fast::hash(b"?"))), Err(SegmentError::Unreadable(_))));

@@ -17,17 +17,24 @@ use ironfield_protocol::{GroupId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fmt, io};
 
-/// The name of a segment: its group, and its position among that group's segments.
+/// The name of a segment: its group, the term in which it was closed, and how many came before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId {
     pub group: GroupId,
-    pub number: u64,
+    pub term: u64,
+    pub count: u64,
+}
+
+impl fmt::Display for SegmentId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.group, self.term, self.count)
+    }
 }
 
 /// One room's share of a segment.
@@ -97,7 +104,7 @@ impl Segments {
     }
 
     fn path(&self, id: SegmentId) -> PathBuf {
-        self.dir.join(format!("{}-{}.seg", id.group, id.number))
+        self.dir.join(format!("{id}.seg"))
     }
 
     /// Saves a segment atomically and durably, in place of any that has its id.
@@ -153,39 +160,11 @@ impl Segments {
             }
             own => own?,
         };
-        self.save_mended(id, &own, &mend::mend(id, &own, file))
-    }
-
-    /// Installs a peer's copy in place of a local file that may be from a lost history. That file only gives
-    /// the pieces that the copy's index names. If that index is damaged, nothing changes.
-    pub fn install_over_suspect(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
-        if verify(id, file).is_ok() {
-            return Ok(self.save(id, file)?);
-        }
-        let own = match self.read_remains(id) {
-            Err(SegmentError::Missing) => return self.install(id, file),
-            own => own?,
-        };
-        Index::of_file(id, file)?;
-        self.save_mended(id, &own, &mend::mend(id, file, &own))
-    }
-
-    /// Installs a peer's copy that may be from a lost history. If the local file has a sound index, the copy
-    /// only gives the pieces that it names.
-    pub fn install_suspect(&self, id: SegmentId, file: &[u8]) -> Result<(), SegmentError> {
-        match self.read_remains(id) {
-            Ok(own) if Index::of_file(id, &own).is_ok() => {
-                self.save_mended(id, &own, &mend::mend(id, &own, file))
-            }
-            _ => self.install(id, file),
-        }
-    }
-
-    fn save_mended(&self, id: SegmentId, own: &[u8], mended: &[u8]) -> Result<(), SegmentError> {
+        let mended = mend::mend(id, &own, file);
         if mended != own {
-            self.save(id, mended)?;
+            self.save(id, &mended)?;
         }
-        verify(id, mended)
+        verify(id, &mended)
     }
 
     /// Rewrites a segment with only the blocks of `rooms`, if it has others. It fails, and changes
@@ -207,7 +186,9 @@ impl Segments {
     pub fn list(&self) -> io::Result<Vec<SegmentId>> {
         let parse = |name: &str| {
             let (group, number) = name.strip_suffix(".seg")?.split_once('-')?;
-            Some(SegmentId { group: group.parse().ok()?, number: number.parse().ok()? })
+            let (term, count) = number.split_once('-')?;
+            let (term, count) = (term.parse().ok()?, count.parse().ok()?);
+            Some(SegmentId { group: group.parse().ok()?, term, count })
         };
         let mut ids = Vec::new();
         for entry in fs::read_dir(&self.dir)? {

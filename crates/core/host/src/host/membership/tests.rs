@@ -51,9 +51,9 @@ fn a_damaged_segment_that_the_group_is_done_with_is_deleted() {
     let mut host = blank_host();
     host.on_register(of_cell(1));
     assert!(joins(&mut host));
-    host.replicas.each_active(|group| group.state.skip_to_segment(1));
-    for (number, is_kept) in [(0, false), (1, true)] {
-        let id = crate::SegmentId { group: GROUP, number };
+    host.replicas.each_active(|group| group.state.enter_term(1));
+    for (term, is_kept) in [(0, false), (1, true)] {
+        let id = crate::SegmentId { group: GROUP, number: crate::SegmentNumber { term, count: 0 } };
         host.cx.segments.on_stored(id);
         host.on_segment_damaged(id);
         assert_eq!(host.cx.segments.groups().contains(&GROUP), is_kept);
@@ -63,14 +63,15 @@ fn a_damaged_segment_that_the_group_is_done_with_is_deleted() {
 /// Deleting it would void the write, and the compaction would wait for that for ever.
 #[test]
 fn a_damaged_segment_is_not_deleted_while_a_compaction_is_writing() {
-    let (mut host, id) = (blank_host(), crate::SegmentId { group: GROUP, number: 0 });
+    let (mut host, id) =
+        (blank_host(), crate::SegmentId { group: GROUP, number: Default::default() });
     host.on_register(of_cell(1));
     assert!(joins(&mut host));
     let (format, cx) = (host.format(), &mut host.cx);
     host.replicas.each_active(|group| {
-        group.state.skip_to_segment(1);
+        group.state.enter_term(1);
         let (consensus, state) = (&group.consensus, &group.state);
-        let compacted = Compacted { number: 0, blocks: Vec::new(), unix_s: 0 };
+        let compacted = Compacted { number: id.number, blocks: Vec::new(), unix_s: 0 };
         group.compaction.begin(Position::FOUNDING, compacted, consensus, state, format, cx);
     });
     host.cx.segments.on_stored(id);

@@ -1,5 +1,5 @@
 use super::*;
-use crate::raft::position::new_era;
+use crate::raft::position::{era, new_era};
 use ironfield_protocol::NodeId;
 use raft::Storage;
 
@@ -116,14 +116,12 @@ fn a_removal_counts_only_once_it_is_committed_and_an_addition_at_once() {
 }
 
 #[test]
-fn each_era_has_segment_numbers_of_its_own() {
-    let first = |term| at(term, 1).first_segment_of_era();
-    assert_eq!(first(1 << 19), 0);
+fn each_era_is_later_than_the_last() {
     for ordered_at in [0, 1_800_000_000, u64::MAX] {
         let mut term = 1;
         for _ in 0..1000 {
             let next = new_era(term, ordered_at, 0);
-            assert!(first(next) - first(term) >= 1 << 21 && next < NUMBER_MAX);
+            assert!(era(next) > era(term) && next < NUMBER_MAX);
             term = next;
         }
     }

@@ -294,7 +294,8 @@ fn a_checkpoint_says_how_far_its_group_had_come() {
 
 #[test]
 fn segments_are_noted_and_a_format_that_is_too_new_is_refused() {
-    let (mut restored, id) = (Restored::default(), SegmentId { group: GROUP, number: 3 });
+    let (mut restored, id) =
+        (Restored::default(), SegmentId { group: GROUP, number: Default::default() });
     restored.segment(id);
     assert!(restored.segments.contains(&id) && restored.check(Format::FIRST).is_ok());
     restored.adopted(Format::REHEARSAL);
