@@ -174,7 +174,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [One key can use up the bookmarks that another needs to read the feed](bug-one-key-uses-up-the-bookmarks.md) | open | a tester |
-| [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | fixed | a tester |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | open | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two seeds stop after disks have forgotten](bug-two-seeds-stop-after-disks-forget.md) | open |  |
@@ -225,6 +224,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A host was taken to have the last copies from its own loss](bug-a-host-was-blamed-for-its-own-loss.md) | fixed |  |
 | [A host whose data disk hung could not be stopped](bug-a-hung-disk-kept-a-host-from-exiting.md) | fixed | S3 |
 | [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
+| [A joiner was told that turns were lost, while a host that had got them since was down](bug-an-old-answer-let-a-segment-pass-for-gone.md) | fixed | by reading |
 | [A joiner who needed a lost segment was never told why it got no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | fixed |  |
 | [A key that hung up on its requests closed the links between hosts](bug-cancelled-calls-closed-the-links-between-hosts.md) | fixed | V4 |
 | [A lagging replica gave up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | fixed |  |
@@ -390,6 +390,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
 | [Two `admin init` at once wedged a new cell](bug-two-inits-wedged-a-new-cell.md) | fixed | L16 |
+| [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | fixed | a tester |
 | [Two accepted losses could begin the same era](bug-two-losses-began-one-era.md) | fixed | T2 |
 | [Two backups forked a match after a reboot, though the third host had heard both later](bug-backups-passed-after-a-reboot.md) | fixed | R5 |
 | [Two cells could use the same node ids, and their edges then could not serve each other](bug-cells-with-the-same-ids.md) | fixed | L15 |

@@ -45,6 +45,11 @@ struct Missing {
     /// The holders that have not said that they lack it. One of them may have the only copy, or the
     /// only entries to rebuild it from, and would throw those away if the group went on without it.
     may_have: Vec<NodeId>,
+    /// The holders that have said in this round that they lack it.
+    lacking: BTreeSet<NodeId>,
+    /// The holders that have not said so in this round or the last. Whatever one said before, it may have
+    /// got the segment since, from a host that has now lost it.
+    unheard: Vec<NodeId>,
     retry_at: Option<Time>,
     timeout: Duration,
     /// The number of rounds in a row after which no running host had a whole copy, or could rebuild
@@ -73,6 +78,12 @@ impl Missing {
         self.may_have.iter().any(|&host| host != cell.me && !cell.is_lost(host))
     }
 
+    /// Whether every holder that is not lost has lately said that it lacks the segment.
+    fn is_on_no_disk(&self, cell: &Cell) -> bool {
+        !self.is_awaited(cell)
+            && self.unheard.iter().all(|&host| host == cell.me || cell.is_lost(host))
+    }
+
     /// Whether a host that may have the segment can still be asked. If this host hears nobody, it
     /// is more likely cut off than the last one running, so the others' silence proves nothing.
     fn has_hope(&self, now: Time, cell: &Cell) -> bool {
@@ -84,6 +95,8 @@ impl Missing {
         let has_hope = self.has_hope(now, cell);
         self.rounds_in_vain = if has_hope { 0 } else { self.rounds_in_vain.saturating_add(1) };
         self.untried.clone_from(&self.holders);
+        let lacking = std::mem::take(&mut self.lacking);
+        self.unheard = self.holders.iter().copied().filter(|it| !lacking.contains(it)).collect();
         let is_hopeless = self.is_lost() && !self.is_being_mended();
         self.retry_at = Some(now + if is_hopeless { RETRY_LOST_AFTER } else { RETRY_AFTER });
         self.timeout = FETCH_TIMEOUT_MAX.min(2 * self.timeout);
@@ -164,7 +177,7 @@ impl Segments {
     /// Whether the segment is lost, and nobody is still waiting for a host that may bring it back.
     pub fn is_gone(&self, id: SegmentId, cell: &Cell) -> bool {
         self.missing.get(&id).filter(|it| it.is_lost()).is_some_and(|missing| {
-            self.given_up.contains(&id) || !missing.is_awaited(cell) && !missing.is_being_mended()
+            self.given_up.contains(&id) || missing.is_on_no_disk(cell) && !missing.is_being_mended()
         })
     }
 
@@ -465,7 +478,11 @@ impl Segments {
         let Some(missing) = self.missing.get_mut(&id) else { return };
         match lack {
             Lack::Obsolete => missing.may_have.clear(),
-            Lack::Missing => missing.may_have.retain(|&host| host != from),
+            Lack::Missing => {
+                missing.may_have.retain(|&host| host != from);
+                missing.unheard.retain(|&host| host != from);
+                missing.lacking.insert(from);
+            }
             Lack::NotYet => {}
         }
         if matches!(self.fetches.get(&id), Some(Fetch::Asked { .. })) {

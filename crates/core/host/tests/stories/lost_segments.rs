@@ -97,6 +97,38 @@ fn a_joiner_is_not_sent_away_while_a_host_that_is_down_may_have_the_segment() {
     assert!(cell.lost_pages.is_empty() && cell.pages.iter().any(Vec::is_empty));
 }
 
+/// Host `b` tells `a` that it lacks the segment, gets it from `c`, and goes down. Then `c` loses it.
+#[test]
+fn a_joiner_is_not_sent_away_while_a_host_that_is_down_may_have_got_the_segment_since() {
+    let mut cell = Cell::new(3);
+    let (id, [b, a, c]) = cell.play();
+    let lost = first_segment(id);
+    let take_from = |cell: &mut Cell, host| {
+        cell.disks.get_mut(&host).unwrap().segments.remove(&lost).unwrap();
+        cell.give(host, Input::SegmentDamaged(lost));
+    };
+    cell.avoid_leading.insert(c);
+    cell.restart(c);
+    cell.run_ms(20_000);
+    cell.cut_links.push([a, c]);
+    cell.run_ms(2000);
+    [a, b].into_iter().for_each(|host| take_from(&mut cell, host));
+    cell.run_ms(500);
+    assert_eq!([a, b].map(|host| cell.disks[&host].segments.contains_key(&lost)), [false, true]);
+    cell.stop(b);
+    take_from(&mut cell, c);
+    cell.cut_links.clear();
+    cell.run_ms(20_000);
+    assert!(asks_for_the_order(&mut cell, a, id));
+    fetch_the_first_turn(&mut cell, a, id);
+    assert!(cell.lost_pages.is_empty(), "the turns are called lost");
+
+    cell.call(a, Call::AcceptLoss(b)).unwrap();
+    cell.tell(a, &ToHost::Fetch { feed: FeedId(1000), from: 0, urgency: Urgency::Spectator });
+    cell.run_ms(1000);
+    assert_eq!(cell.lost_pages, [0]);
+}
+
 #[test]
 fn a_replay_is_not_called_lost_while_a_host_that_is_down_may_have_the_segment() {
     let mut cell = Cell::new(3);
