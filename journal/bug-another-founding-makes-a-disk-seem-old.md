@@ -1,6 +1,6 @@
 # A cell that is founded again in other directories makes the first cell's disks seem old
 
-**State:** open. **Found by:** an independent tester of [the marker's new name](bug-a-backup-in-a-new-directory-had-no-marker.md).
+**State:** fixed. **Found by:** an independent tester of [the marker's new name](bug-a-backup-in-a-new-directory-had-no-marker.md).
 
 ## How it showed
 
@@ -12,14 +12,16 @@ A host has one restart marker, whatever its directory. The second founding overw
 
 ## Fix
 
-Not made. Ignoring a marker of another founding is unsafe: a cell whose disks are wiped founds itself again, and backups that are restored after that would pass for current.
-It takes a marker for each founding, which a host does not know when it first opens the file. The old name is no way back, since it let turns change.
-Until then, give such a run a `RUNTIME_DIRECTORY` of its own.
+The marker keeps the batch that it requires for each of the last 16 foundings, and a disk is held to that of its own. There is still one file, so a host need not know its founding to open it. Only the newest batch
+proves a disk current, so the first cell's hosts come back as after a power cut.
+
+A disk whose founding the marker does not know, or which names none, is held to the last batch that was required in any. A cell whose disks are wiped after a reboot founds itself again, and backups that are
+restored after that would otherwise pass for current. So a reboot between the two cells' runs still costs an `accept-damage`, as [a boot on empty volumes](../README.md#known-issues) does.
 
 ## Test
 
-`a_cell_goes_on_by_itself_after_its_hosts_have_founded_another_elsewhere` is expected to fail.
+`a_cell_goes_on_by_itself_after_its_hosts_have_founded_another_elsewhere`. `backups_do_not_pass_after_their_hosts_have_founded_another_cell` holds the other side.
 
 ## Cost
 
-None.
+The marker's line is 47 bytes longer for each founding.

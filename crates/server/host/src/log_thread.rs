@@ -210,7 +210,7 @@ mod tests {
 
         full.store(true, Relaxed);
         let newest = ironfield_core_host::Stamp { run: 0, batch: 1 };
-        let marker = Marker { newest, required: newest };
+        let marker = Marker { newest, required: newest, by_founding: Vec::new() };
         orders.send(Order::Append { bytes: vec![1], summary: Vec::new(), marker }).unwrap();
         assert!(matches!(inbox.recv(), Ok(Message::Disk(DiskError::Log, true))));
         assert!(inbox.recv_timeout(3 * RETRY_AFTER).is_err());

@@ -55,16 +55,20 @@ impl MarkerFile {
         &self.path
     }
 
-    /// Stores the marker of a batch that is synced. It is one write of a fixed length within one page, so a
+    /// Stores the marker of a batch that is synced. It is one write of one line within one page, so a
     /// process that is killed leaves either the old marker or the new one.
     ///
     /// A marker that lags would let an old disk pass. So if it cannot be written it is removed, and
     /// `None` is returned. If it cannot even be removed, the host must not go on.
     #[must_use]
     pub fn store(self, marker: Marker) -> Option<MarkerFile> {
-        let stamps = [marker.newest, marker.required];
-        let [newest, required] = stamps.map(|it| format!("{:016x} {:016x}", it.run, it.batch));
-        let line = format!("{} {newest} {required}\n", self.boot_id);
+        let words = |it: Stamp| format!("{:016x} {:016x}", it.run, it.batch);
+        let mut line =
+            format!("{} {} {}", self.boot_id, words(marker.newest), words(marker.required));
+        for (founding, required) in marker.by_founding {
+            line += &format!(" {founding} {}", words(required));
+        }
+        line.push('\n');
         let Err(error) = self.file.write_all_at(line.as_bytes(), 0) else { return Some(self) };
         tracing::warn!(%error, "cannot store the restart marker; going on without it");
         let removed = self.file.set_len(0).or_else(|_| fs::remove_file(&self.path));
@@ -97,10 +101,12 @@ pub fn read_held(path: &Path) -> Option<Marker> {
 }
 
 fn parse(text: &str, boot_id: &str) -> Option<Marker> {
-    let mut numbers = text.strip_prefix(boot_id)?.split_whitespace();
-    let mut next = || u64::from_str_radix(numbers.next()?, 16).ok();
-    let mut stamp = || Some(Stamp { run: next()?, batch: next()? });
-    Some(Marker { newest: stamp()?, required: stamp()? })
+    let words: Vec<_> = text.lines().next()?.strip_prefix(boot_id)?.split_whitespace().collect();
+    let number = |at: usize| u64::from_str_radix(words.get(at)?, 16).ok();
+    let stamp = |at| Some(Stamp { run: number(at)?, batch: number(at + 1)? });
+    let of_founding = |at: usize| Some((words[at].parse().ok()?, stamp(at + 1)?));
+    let by_founding = (4..words.len()).step_by(3).map_while(of_founding).collect();
+    Some(Marker { newest: stamp(0)?, required: stamp(2)?, by_founding })
 }
 
 /// Makes the folder, and checks that it is in memory and that no other user can write to it.
@@ -120,10 +126,13 @@ fn prepare(folder: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use ironfield_protocol::FoundingId;
     use std::os::unix::fs::PermissionsExt;
 
     fn at(batch: u64) -> Marker {
-        Marker { newest: Stamp { run: 7, batch }, required: Stamp { run: 6, batch: 9 } }
+        let (newest, required) = (Stamp { run: 7, batch }, Stamp { run: 6, batch: 9 });
+        let by_founding = vec![(FoundingId([1; 6]), required), (FoundingId([2; 6]), newest)];
+        Marker { newest, required, by_founding }
     }
 
     #[test]

@@ -166,7 +166,7 @@ impl Disk {
 
     pub fn read_log(&self) -> Restored {
         let mut restored = Restored::default();
-        restored.marker(self.marker);
+        restored.marker(self.marker.clone());
         let mut batches = self.files.log.iter().peekable();
         while let Some(batch) = batches.next() {
             restored.batch(&batch.bytes);

@@ -11,9 +11,12 @@ use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
 use crate::ids::BatchNumber;
 use crate::recovery::answer::Tombstone;
-use ironfield_protocol::{GroupId, NodeId};
+use ironfield_protocol::{FoundingId, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// How many foundings a marker remembers. A disk of any other is taken for old.
+const FOUNDINGS_KEPT: usize = 16;
 
 /// Names one batch of one run of a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,12 +31,15 @@ pub struct Stamp {
 /// The driver keeps the marker of the newest synced batch in storage that outlives the process, is
 /// lost with the machine's memory, and is no part of any backup. It must store the marker *before*
 /// it reports the batch as logged, so that nothing is ever promised from a batch beyond it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Marker {
     pub newest: Stamp,
     /// A disk that lacks both this batch and the newest is old. While a host is in doubt, only a batch that
     /// adds to its age replaces it. So a run on the wrong disk does not make the right one seem old.
     pub required: Stamp,
+    /// The last batch that was required in each founding, with the latest last. A disk of one of those needs
+    /// that batch in place of `required`, since what its host has saved in another cell is no loss to its own.
+    pub by_founding: Vec<(FoundingId, Stamp)>,
 }
 
 /// One note in the write-ahead log.
@@ -74,13 +80,26 @@ pub struct Notes {
     pub(super) me: NodeId,
     pub(super) run: u64,
     /// The [`Marker::required`] of the last batch, which an earlier run may have written.
-    pub(super) required: Option<Stamp>,
+    required: Option<Stamp>,
+    by_founding: Vec<(FoundingId, Stamp)>,
     pub(super) host: HostNote,
     pub(super) took_part: BTreeMap<GroupId, Incarnation>,
     pub(crate) tombstones: BTreeMap<GroupId, Tombstone>,
 }
 
 impl Notes {
+    /// The marker of the batch `newest`. `is_required` says whether a disk that lacks the batch is old.
+    pub(super) fn mark(&mut self, newest: Stamp, is_required: bool) -> Marker {
+        let earlier = self.required.filter(|_| !is_required);
+        if let (None, Some(founding)) = (earlier, self.host.register.founding) {
+            self.by_founding.retain(|it| it.0 != founding);
+            self.by_founding.push((founding, newest));
+            self.by_founding.drain(..self.by_founding.len().saturating_sub(FOUNDINGS_KEPT));
+        }
+        let required = *self.required.insert(earlier.unwrap_or(newest));
+        Marker { newest, required, by_founding: self.by_founding.clone() }
+    }
+
     pub fn incarnation(&self) -> Incarnation {
         self.host.incarnation
     }
@@ -178,8 +197,17 @@ impl FoundNotes {
 
     /// Whether the marker requires a batch of which the log has no trace, not even a summary.
     pub fn is_behind_its_marker(&self) -> bool {
-        let Some(Marker { newest, required }) = self.marker else { return false };
-        !self.has_a_trace_of(newest) && !self.has_a_trace_of(required)
+        self.marker.as_ref().is_some_and(|marker| {
+            !self.has_a_trace_of(marker.newest) && !self.has_a_trace_of(self.required_by(marker))
+        })
+    }
+
+    /// The batch that the marker requires of this disk. A disk whose founding it does not know may be a
+    /// backup from before a reboot.
+    fn required_by(&self, marker: &Marker) -> Stamp {
+        let founding = self.notes.host.register.founding;
+        let own = marker.by_founding.iter().find(|it| Some(it.0) == founding);
+        own.map_or(marker.required, |it| it.1)
     }
 
     fn has_a_trace_of(&self, stamp: Stamp) -> bool {
@@ -193,7 +221,9 @@ impl FoundNotes {
         let runs = &mut self.notes.host.earlier_runs;
         runs.extend(self.last_stamp);
         runs.drain(..runs.len().saturating_sub(INCARNATIONS_KEPT));
-        Notes { me, run, required: self.marker.map(|it| it.required), ..self.notes }
+        let required = self.marker.as_ref().map(|marker| self.required_by(marker));
+        let by_founding = self.marker.map(|marker| marker.by_founding).unwrap_or_default();
+        Notes { me, run, required, by_founding, ..self.notes }
     }
 
     /// Whether the log holds everything that its last incarnation ever promised.
@@ -201,8 +231,8 @@ impl FoundNotes {
         // The disk may hold more than the marker names, if the process died between a sync and
         // storing the marker. Nothing was promised from those batches, so they do not matter.
         let is_on_disk =
-            |Marker { newest, .. }| self.reached.get(&newest.run) >= Some(&newest.batch);
-        self.marker.is_some_and(is_on_disk) && !self.has_gap
+            |Marker { newest, .. }: &Marker| self.reached.get(&newest.run) >= Some(&newest.batch);
+        self.marker.as_ref().is_some_and(is_on_disk) && !self.has_gap
     }
 }
 
@@ -221,7 +251,8 @@ mod tests {
 
     /// Whether a disk passes against the marker of this batch of this run.
     fn passes(disk: &[Found], run: u64, batch: BatchNumber) -> bool {
-        let marker = Some(Marker { newest: Stamp { run, batch }, required: Stamp { run, batch } });
+        let newest = Stamp { run, batch };
+        let marker = Some(Marker { newest, required: newest, by_founding: Vec::new() });
         let mut notes = FoundNotes { marker, ..FoundNotes::default() };
         for found in disk {
             match *found {

@@ -18,7 +18,7 @@ use crate::raft::position::Position;
 use crate::recovery::answer::Tombstone;
 use crate::recovery::damage::{Damage, Extent};
 use crate::storage::doubt::{Doubt, Loss};
-use crate::storage::notes::{Marker, Note, Notes, Stamp};
+use crate::storage::notes::{Note, Notes, Stamp};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId, Time, frame};
 use serde::{Deserialize, Serialize};
@@ -400,10 +400,7 @@ impl Wal {
             self.issued += 1;
             let newest = Stamp { run: self.notes.run, batch: self.issued };
             self.put_with_summary(&Record::Note(Note::Stamp(newest)));
-            if is_aging || self.doubt.is_none() {
-                self.notes.required = Some(newest);
-            }
-            let marker = Marker { newest, required: *self.notes.required.get_or_insert(newest) };
+            let marker = self.notes.mark(newest, is_aging || self.doubt.is_none());
             let (batch, bytes) = (self.issued, std::mem::take(&mut self.open));
             let groups = std::mem::take(&mut self.open_groups);
             self.unlogged_bytes += bytes.len();

@@ -162,7 +162,7 @@ impl Cell {
         // The new run numbers its batches from 1, and must not hear of the old run's syncs.
         self.syncing.retain(|&(_, host, _)| host != id);
         let (disk, mut restored) = (self.disks.get_mut(&id).unwrap(), Restored::default());
-        restored.marker(disk.marker);
+        restored.marker(disk.marker.clone());
         if std::mem::take(&mut disk.has_gap) {
             restored.gap();
         }

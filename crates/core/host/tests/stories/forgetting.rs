@@ -502,16 +502,35 @@ fn a_waiting_group_goes_on_by_itself_after_two_hosts_have_rebooted_eight_times()
     reboot_beside_a_waiting_group(40);
 }
 
-/// A known bug: see `journal/bug-another-founding-makes-a-disk-seem-old.md`.
+/// Without a reboot, the hosts found two more cells on empty disks, one after the other. Then they get these.
+fn found_other_cells_and_return(cell: &mut Cell, hosts: [NodeId; 3], disks: [Disk; 3]) {
+    for _ in 0..2 {
+        hosts.into_iter().for_each(|host| come_back(cell, host, Restored, &Disk::default()));
+        cell.run_ms(5000);
+        assert!(cell.call(hosts[0], Call::Allocate).is_ok(), "no cell was founded");
+    }
+    hosts.into_iter().zip(disks).for_each(|(host, disk)| come_back(cell, host, Restored, &disk));
+}
+
 #[test]
-#[should_panic(expected = "it stands still")]
 fn a_cell_goes_on_by_itself_after_its_hosts_have_founded_another_elsewhere() {
     let mut cell = Cell::new(3);
     let (id, hosts) = cell.play();
-    let own = cell.disks.clone();
-    hosts.into_iter().for_each(|host| come_back(&mut cell, host, Restored, &Disk::default()));
-    cell.run_ms(5000);
-    hosts.into_iter().for_each(|host| come_back(&mut cell, host, Restored, &own[&host]));
+    let own = hosts.map(|host| cell.disks[&host].clone());
+    found_other_cells_and_return(&mut cell, hosts, own);
     cell.run_ms(8000);
-    assert!(!is_stopped(&mut cell, &hosts, id), "it stands still");
+    assert!(!is_stopped(&mut cell, &hosts, id) && is_led(&mut cell, &hosts, id), "it stands still");
+}
+
+#[test]
+fn backups_do_not_pass_after_their_hosts_have_founded_another_cell() {
+    for has_rebooted in [false, true] {
+        let mut cell = Cell::new(3);
+        let (id, hosts) = cell.play();
+        let backups = hosts.map(|host| cell.disks[&host].clone());
+        cell.run_ms(1000);
+        cell.disks.values_mut().filter(|_| has_rebooted).for_each(|disk| disk.marker = None);
+        found_other_cells_and_return(&mut cell, hosts, backups);
+        assert_waits_for_the_order(&mut cell, &hosts, id);
+    }
 }

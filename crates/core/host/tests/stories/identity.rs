@@ -281,7 +281,7 @@ fn an_old_disk_does_not_become_current_by_a_restart_while_it_recovers() {
 fn a_marker_passes_no_more_once_its_disk_has_been_started_without_it() {
     let mut cell = Cell::new(3);
     let (_, [_, b, _]) = cell.play();
-    let marker = cell.disks[&b].marker;
+    let marker = cell.disks[&b].marker.clone();
     cell.start(b);
     // Soon the batch that the marker names would be trimmed.
     cell.run_ms(1);

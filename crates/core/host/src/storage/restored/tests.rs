@@ -277,7 +277,7 @@ fn a_log_is_proven_current_only_if_it_is_whole_and_reaches_the_marker() {
     let is_current = |lost: &[usize], batch| {
         let mut restored = disk.without(lost);
         let newest = crate::Stamp { run: 0, batch };
-        restored.marker(Some(Marker { newest, required: newest }));
+        restored.marker(Some(Marker { newest, required: newest, by_founding: Vec::new() }));
         restored.notes.is_proven()
     };
     assert!(is_current(&[], 4));
