@@ -232,6 +232,7 @@ impl Group {
                     self.consensus.apply_change(at, change, cx);
                     Outcome::Nothing
                 }
+                Body::LossAccepted((losses, _)) if losses.is_empty() => Outcome::Nothing,
                 Body::LossAccepted(_) => {
                     // The log's lineage counts the order only if that is known to be committed.
                     self.consensus.save_commit(cx);

@@ -2,6 +2,7 @@
 //! and disbanding an empty group.
 
 use crate::api::call::Health;
+use crate::cell::decisions::Losses;
 use crate::cell::placement;
 use crate::group::command::{Command, Slot};
 use crate::group::state::Hosted;
@@ -19,9 +20,6 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// A group compacts ahead of its timer once its log has this many bytes. That bounds its memory and
 /// the size of its segments.
 const COMPACT_BYTES: usize = 4 << 20;
-
-/// Sound clocks may be this far apart, so logging the time more often would show no more.
-const LOG_LOSSES_EVERY_S: u64 = 5;
 
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
@@ -58,16 +56,22 @@ impl Leading<'_> {
 
     /// Logs the accepted losses, which may have begun no era. The lost hosts may have gone on after an order
     /// of their own, and this entry shows which hosts the turns that follow it were saved without.
-    ///
-    /// It is repeated while matches play, to show how long after the other side's order this one went on.
     pub(super) fn log_accepted_losses(&mut self) {
         let (losses, unix_s) = (self.cx.cell.register.decisions.losses(), self.cx.unix_s);
-        let (logged, logged_unix_s) = &self.leader.losses_logged;
-        let is_due =
-            self.leader.live_rooms > 0 && unix_s.abs_diff(*logged_unix_s) >= LOG_LOSSES_EVERY_S;
-        let is_wanted = |(host, lost_at)| is_due || logged.get(host) != Some(lost_at);
-        if losses.iter().any(is_wanted) && self.consensus.propose_losses(&losses, unix_s) {
-            self.leader.losses_logged = (losses, unix_s);
+        let is_new = |(host, lost_at)| self.leader.losses_logged.get(host) != Some(lost_at);
+        if losses.iter().any(is_new) && self.consensus.propose_losses(&losses, unix_s) {
+            (self.leader.losses_logged, self.leader.time_logged) = (losses, Some(unix_s));
+        }
+    }
+
+    /// Logs the time before the first turn of each second, if the group has ever followed an order. Should it
+    /// meet a side with a later order, that shows whether it has played since.
+    pub(super) fn log_time(&mut self) {
+        let unix_s = self.cx.unix_s;
+        if self.leader.time_logged.is_some_and(|logged| logged != unix_s)
+            && self.consensus.propose_losses(&Losses::new(), unix_s)
+        {
+            self.leader.time_logged = Some(unix_s);
         }
     }
 

@@ -40,8 +40,10 @@ pub struct Leader {
     pub(super) handover: Option<Handover>,
     /// A counter that numbers the feeds and attachments of this term.
     pub(super) serial: u64,
-    /// The accepted losses that this leader has last logged, and when, by the wall clock.
-    pub(super) losses_logged: (Losses, u64),
+    /// The accepted losses that this leader has last logged.
+    pub(super) losses_logged: Losses,
+    /// The time that it has last logged, by the wall clock. It is `None` until the group has followed an order.
+    pub(super) time_logged: Option<u64>,
     /// The number of rooms that have not ended, as of the last review.
     pub(super) live_rooms: usize,
     pub(super) turns_per_s: u32,

@@ -28,7 +28,7 @@ pub struct Lineage {
     order: Position,
     /// When its checkpoint was proposed, by the leader's wall clock.
     checkpoint_unix_s: u64,
-    /// When a leader last logged the losses. Each does that before its first turn, and every few seconds.
+    /// When a leader last logged the time. After an order, each does that before any turn of a new second.
     led_unix_s: u64,
     /// Set for good once its dates have gone backwards, or it has gone on after a dispute. Later dates
     /// may come from the same wrong clock, so they prove nothing.
@@ -65,7 +65,7 @@ impl Lineage {
         }
     }
 
-    /// Notes that a leader proposed the last entry at this time, and that it is committed.
+    /// Notes that a leader proposed the last entry at this time.
     pub fn note_leader(&mut self, unix_s: u64) {
         self.led_unix_s = self.led_unix_s.max(unix_s);
     }
@@ -100,12 +100,13 @@ impl Lineage {
     }
 
     /// Whether the `other` log holds an order that gave up this one's `host`, and all that this log has done.
-    /// The order must be plainly later than any that this log has followed, and no earlier than the last
-    /// time that this log shows. And the clocks must give no sign of being wrong.
+    /// The order must be plainly later than any that this log has followed, no earlier than its
+    /// checkpoint, and of a later second than its last turn. And the clocks must give no sign of being wrong.
     pub fn gives_way_to(&self, other: &Lineage, host: NodeId, now_unix_s: u64) -> bool {
         other.losses.get(&host).is_some_and(|&lost_at| {
             is_well_before(self.last_order(), lost_at)
-                && self.checkpoint_unix_s.max(self.led_unix_s) <= lost_at
+                && self.checkpoint_unix_s <= lost_at
+                && self.led_unix_s < lost_at
                 && !is_well_before(now_unix_s, other.last_order())
                 && [self, other].iter().all(|it| !it.is_disputed && !it.is_misdated)
         })

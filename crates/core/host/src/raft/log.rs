@@ -36,7 +36,8 @@ pub enum Body {
     /// its term.
     Command(Bytes),
     Members(Change),
-    /// The accepted losses that stood, as far as the leader knew, and the time by its wall clock.
+    /// The accepted losses that stood, as far as the leader knew, and the time by its wall clock. An entry
+    /// that only gives the time has none.
     LossAccepted((Losses, u64)),
 }
 
@@ -173,9 +174,12 @@ impl Log {
         for entry in self.after(self.checkpoint.at.index).take_while(|it| it.at.index <= index) {
             let is_committed = entry.at.index <= self.hard_state.commit;
             lineage.extend(entry.at, is_committed);
-            if let (Body::LossAccepted((losses, unix_s)), true) = (&entry.body, is_committed) {
-                lineage.note_order(losses);
+            if let Body::LossAccepted((losses, unix_s)) = &entry.body {
+                // The turns that follow may have been committed and sent, though this disk does not know.
                 lineage.note_leader(*unix_s);
+                if is_committed {
+                    lineage.note_order(losses);
+                }
             }
         }
         lineage

@@ -704,10 +704,13 @@ fn a_side_that_has_woken_since_the_last_order_is_not_replaced_for_lack_of_a_chec
     assert!(view(&mut cell, a, id).is_some_and(|view| view.rival.is_some()));
 }
 
-/// A known bug: see `journal/bug-a-sides-last-seconds-are-given-up.md`.
-#[test]
-#[should_panic(expected = "its last turns were replaced")]
-fn a_side_that_played_for_a_second_after_the_last_order_is_not_replaced() {
+/// The first side goes on without the third host, and is still playing when the second side has it accepted
+/// as lost. It stops a second later by its own clock, which is this far behind. Returns whether an operator
+/// must choose when they meet.
+fn plays_on_and_is_kept(
+    before_the_order: impl Fn(&mut Cell, NodeId, NodeId),
+    behind_s: u64,
+) -> bool {
     let mut cell = Cell::configured(4, |config| config.compact_every = Duration::from_secs(3600));
     cell.unix_s = NOW_S;
     let (id, [a, b, c]) = cell.play();
@@ -717,14 +720,46 @@ fn a_side_that_played_for_a_second_after_the_last_order_is_not_replaced() {
     cell.run_ms(1000);
     cell.call(a, Call::AcceptLoss(c)).unwrap();
     cell.run_ms(7000);
+    before_the_order(&mut cell, a, c);
+    cell.unix_s += behind_s;
+    cell.run_ms(1);
     [a, b].into_iter().for_each(|host| drop(cell.call(c, Call::AcceptLoss(host)).unwrap()));
+    cell.unix_s -= behind_s;
     cell.run_ms(1000);
-    assert!(cell.raft_leaders(id).contains(&a));
+    assert!(cell.raft_leaders(id).iter().any(|it| [a, b].contains(it)));
     [a, b].into_iter().for_each(|host| cell.stop(host));
     cell.run_ms(6000);
     cell.cut_links.clear();
     [a, b].into_iter().for_each(|host| cell.start(host));
     cell.run_ms(10_000);
-    let is_kept = view(&mut cell, a, id).is_some_and(|view| view.rival.is_some());
-    assert!(is_kept, "its last turns were replaced");
+    view(&mut cell, a, id).is_some_and(|view| view.rival.is_some())
+}
+
+#[test]
+fn a_side_that_played_for_a_second_after_the_last_order_is_not_replaced() {
+    for later_ms in [0, 400, 1000, 2700] {
+        let is_kept = plays_on_and_is_kept(|cell, _, _| cell.run_ms(later_ms), 0);
+        assert!(is_kept, "its last turns were replaced");
+    }
+}
+
+#[test]
+fn a_side_whose_own_order_was_withdrawn_is_not_replaced_if_it_played_after_the_last() {
+    for has_a_new_leader in [false, true] {
+        let withdraw = |cell: &mut Cell, leader, host| {
+            cell.call(leader, Call::GiveUp { host, given_up: false }).unwrap();
+            if has_a_new_leader {
+                cell.restart(leader);
+            }
+            cell.run_ms(3000);
+        };
+        assert!(plays_on_and_is_kept(withdraw, 0), "its last turns were replaced");
+    }
+}
+
+/// Every disk and every clock is as if the first side had stopped before the order.
+#[test]
+#[should_panic(expected = "its last turns were replaced")]
+fn a_side_that_played_after_the_last_order_is_not_replaced_though_its_clock_is_behind() {
+    assert!(plays_on_and_is_kept(|_, _, _| {}, 2), "its last turns were replaced");
 }
