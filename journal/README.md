@@ -267,6 +267,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A replay was called lost while the host that had it was down](bug-replay-was-called-lost-while-its-holder-was-down.md) | fixed |  |
 | [A request beyond its key's share was cut off after 20 s, and a stalled download never was](bug-two-limits-on-connections-were-not-as-documented.md) | fixed | a tester |
 | [A request to resume was lost in a failover](bug-a-request-to-resume-was-lost-in-a-failover.md) | fixed | a tester |
+| [A restart's rejection named the same address twice](bug-a-rejection-named-one-address-twice.md) | fixed | a tester |
 | [A restarted replica waited for a dead host to bring a segment that was given up](bug-a-restart-waited-for-a-segment-that-was-given-up.md) | fixed | a tester |
 | [A retired API key kept its connections, and strangers could then shut the API](bug-a-retired-key-kept-its-connections.md) | fixed | G4 |
 | [A retried create missed its match once the group was disbanded](bug-a-retry-missed-its-match-in-a-disbanded-group.md) | fixed |  |

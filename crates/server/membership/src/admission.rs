@@ -48,8 +48,16 @@ impl View {
         };
         let Some(holder) = holder.filter(is_taken) else { return Ok(()) };
         let (first, second) = (holder.place(), other.place());
+        let why = if first == second {
+            format!(
+                "id {id} is held by another process at the same address, {first}, as it is for a \
+                 moment after a restart"
+            )
+        } else {
+            format!("id {id} is held by a process at {first}, and not by the one at {second}")
+        };
         Err(Box::new(Rejection {
-            why: format!("id {id} is held by a process at {first}, and not by the one at {second}"),
+            why,
             by: self.me().clone(),
             holder: Some(holder.clone()),
             hears_holder: self.is_connected(id),

@@ -77,6 +77,14 @@ async fn a_restart_at_the_same_address_waits_for_no_timeout_though_its_connectio
     assert!(call(&new, &peer) && new.ousted().is_none() && peer.clashes().is_empty());
 }
 
+#[test]
+fn the_rejection_of_a_restart_does_not_name_its_address_twice() {
+    let (peer, old, new) = (founded(1, "a"), founded(2, "b"), host(2, "b"));
+    assert!(call(&old, &peer) && !call(&new, &peer));
+    let why = "id 2 is held by another process at the same address, b, as it is for a moment after a restart";
+    assert_eq!(peer.clashes(), [why]);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_twin_that_cannot_reach_the_holder_stops_if_a_peer_hears_the_holder() {
     let (peer, holder, twin) = (founded(1, "a"), founded(2, "b"), host(2, "c"));
