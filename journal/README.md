@@ -337,6 +337,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Hosts that were out of descriptors declared intact turns lost](bug-a-shortage-of-descriptors-passed-for-lost-turns.md) | fixed |  |
 | [Matches were archived under the mount point of a volume that had just gone](bug-matches-were-archived-under-a-mount-point.md) | fixed | a tester |
 | [No follower was asked when a path stalled before a feed's first live turn](bug-a-stall-before-a-feeds-first-live-turn.md) | fixed |  |
+| [No match was created while one host of three was dead and another was slow](bug-no-match-was-created-beside-a-dead-and-a-slow-host.md) | fixed |  |
 | [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
 | [On a busy cell, spectators waited a minute for their matchmaker's search](bug-spectators-waited-a-minute-for-a-search.md) | fixed |  |

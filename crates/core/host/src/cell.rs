@@ -54,6 +54,9 @@ const DIALLED_WITHIN: Duration = Duration::from_secs(2);
 /// about 500 ms, and a leader stops closing turns when one has waited that long to be saved.
 const SLOW_ROUND_TRIP: Duration = Duration::from_millis(400);
 
+/// A host that is slower than this may have a disk that has hung, and would hold a group up for long.
+const USABLE_RESPONSE_MAX: Duration = Duration::from_secs(2);
+
 /// A longer sync time is cut to this, so that no peer can make a multiple of it overflow.
 const SYNC_TIME_MAX: Duration = Duration::from_secs(3600);
 
@@ -214,6 +217,13 @@ impl Cell {
     /// Whether that host's disk takes no writes. Such a host reports itself both full and degraded.
     pub fn refuses_writes(&self, host: NodeId) -> bool {
         self.get(host).is_some_and(|peer| peer.status.full && peer.status.degraded)
+    }
+
+    /// Whether that host is degraded, but would serve as a last resort.
+    pub fn is_merely_slow(&self, now: Time, host: NodeId) -> bool {
+        self.health(now, host) == Health::Degraded
+            && !self.refuses_writes(host)
+            && self.response_time(host) <= USABLE_RESPONSE_MAX
     }
 
     /// Whether more turns would fill disks that this group cannot do without. Those could then never

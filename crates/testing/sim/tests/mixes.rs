@@ -120,12 +120,3 @@ fn a_cell_becomes_whole_after_a_match_has_lost_both_its_end_and_a_segment() {
 fn a_group_goes_on_after_one_rollback_beside_a_host_that_was_deaf() {
     play("upgrade", [1_030_032_570]);
 }
-
-/// See journal/bug-two-seeds-stop-after-disks-forget.md.
-#[test]
-#[should_panic(expected = "match 1 has not resumed: Create")]
-fn a_create_succeeds_once_its_cell_has_gone_on_after_a_loss() {
-    if let Err(violation) = run(&Scenario::with_quitters(1_040_036_067)) {
-        panic!("{violation}");
-    }
-}

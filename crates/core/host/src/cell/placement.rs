@@ -46,7 +46,7 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
 }
 
 /// Chooses the replicas of a group that this host founds. A majority are working hosts with room,
-/// and so is the last if such a host is left.
+/// and so is the last if such a host is left. A slow host is taken only for want of any other.
 ///
 /// `siblings` are the other groups whose home is this host. Their successors are spread evenly, so
 /// that this host's load spreads over the cell when it dies.
@@ -59,11 +59,11 @@ pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> 
         }
         let spare = spare(cell, now, rng, &voters, |host| taken.get(&host).copied());
         let has_majority = voters.len() > REPLICAS / 2;
-        let next = spare.or_else(|| absent(cell, now, &voters).filter(|_| has_majority))?;
-        if spare.is_none() {
+        let stand_in = if has_majority { absent } else { slow };
+        voters.push(spare.or_else(|| stand_in(cell, now, &voters))?);
+        if has_majority && spare.is_none() {
             cov_mark::hit!(founded_with_an_absent_voter);
         }
-        voters.push(next);
     }
     Some(Members::founders(voters.into_iter().map(|host| (host, cell.incarnation_of(host)))))
 }
@@ -100,6 +100,16 @@ pub fn spare_except<K: Ord>(
         })
         .min()
         .map(|(_, id)| id)
+}
+
+/// Chooses the quickest of the degraded hosts that have room, and still save what they are sent.
+fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
+    let able = cell.hosts().filter(|&(id, peer)| {
+        cell.is_merely_slow(now, id)
+            && !peer.status.full
+            && closeness(cell, beside, &peer.member).is_some()
+    });
+    able.map(|(id, _)| id).min_by_key(|&id| cell.response_time(id))
 }
 
 /// Chooses, among the hosts that cannot take a replica now, the one that is likeliest to take one

@@ -11,7 +11,6 @@
 //! - The leader waits for as long as that host should need.
 //! - Attempts back off, and the backoff outlives the term.
 
-use crate::api::call::Health;
 use crate::cell::{Cell, SETTLED_AFTER};
 use crate::context::SLOW_SYNC;
 use crate::leader::state::{Handover, Leading};
@@ -24,9 +23,6 @@ const NEGLIGIBLE: Duration = Duration::from_millis(50);
 /// A group is not returned to a host whose syncs take longer. A write can wait for two syncs, so
 /// that host would soon find itself degraded, and hand the group back.
 const HOME_SYNC_MAX: Duration = SLOW_SYNC.checked_div(3).unwrap();
-
-/// A slower host may have a disk that has hung, and a handover to it would hold the group for long.
-const LAST_RESORT_RESPONSE_MAX: Duration = Duration::from_secs(2);
 
 /// After a handover, a host waits this long for each room in it before it starts the next. Edges
 /// must reopen every room's feed, and should not have to do so for all groups at once.
@@ -133,10 +129,8 @@ impl Leading<'_> {
         let cell = &self.cx.cell;
         self.cx.is_unreached()
             && self.leader.live_rooms > 0
-            && cell.health(self.cx.now, host) == Health::Degraded
+            && cell.is_merely_slow(self.cx.now, host)
             && !cell.is_unreached(host)
-            && !cell.refuses_writes(host)
-            && cell.response_time(host) <= LAST_RESORT_RESPONSE_MAX
     }
 }
 

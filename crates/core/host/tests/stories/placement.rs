@@ -1,7 +1,7 @@
 //! Where groups are led and held, and how many there are.
 
 use crate::cell::{Cell, create_call};
-use ironfield_core_host::{Call, CallId, Input, Member, Refusal, Reply, Role};
+use ironfield_core_host::{Call, CallId, Health, Input, Member, Refusal, Reply, Role};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -323,4 +323,28 @@ fn a_spare_that_turns_out_to_be_slow_makes_way_for_another() {
         let after = members(&cell);
         assert!(after.len() == 3 && !after.contains(&dead) && !after.contains(&slow), "{after:?}");
     }
+}
+
+#[test]
+fn a_group_is_founded_with_a_slow_host_if_the_third_is_dead() {
+    let mut cell = Cell::configured(3, |config| config.rooms_per_group = 1);
+    let (first, [home, slow, dead]) = cell.play();
+    cell.stop(dead);
+    cell.slow_disks.insert(slow, crate::ms(400));
+    cell.run_ms(3000);
+    assert!(cell.overview(home).hosts.iter().any(|it| it.health == Health::Degraded));
+    let second = create(&mut cell, home);
+    assert_ne!(second.group(), first.group());
+    assert_eq!(cell.overview(home).groups.len(), 3, "a founding was given up too soon");
+}
+
+#[test]
+fn no_group_is_founded_with_a_host_whose_disk_hangs() {
+    let mut cell = Cell::configured(3, |config| config.rooms_per_group = 1);
+    let (_, [home, hung, dead]) = cell.play();
+    cell.stop(dead);
+    cell.full_disks.insert(hung);
+    cell.run_ms(3000);
+    assert_eq!(cell.call(home, Call::Allocate), Err(Refusal::Unavailable));
+    assert_eq!(cell.overview(home).groups.len(), 2);
 }
