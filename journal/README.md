@@ -177,7 +177,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | open | a tester |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | open | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
-| [Two seeds stop after disks have forgotten](bug-two-seeds-stop-after-disks-forget.md) | open |  |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
 | [A `spec` that was given as a list lost its seed](bug-a-spec-given-as-a-list-lost-its-seed.md) | fixed | a tester |
@@ -348,6 +347,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Once two disks had forgotten together, no order brought 404s back](bug-doubt-about-unknown-groups-never-ended.md) | fixed |  |
 | [One 404 from the bucket made the feed's cursor skip results for good](bug-the-feed-skipped-a-missing-batch.md) | fixed | S8 |
 | [One address could keep a distant server off the peer port](bug-one-address-shut-the-peer-port.md) | fixed | G8 |
+| [One backup stopped a group whose third voter had never been heard](bug-a-host-that-was-never-heard-counted-as-a-wiped-one.md) | fixed |  |
 | [One flipped bit on one disk ruined every archived copy of a replay](bug-a-flipped-bit-ruined-every-archived-copy.md) | fixed | S1 |
 | [One host whose API could not be reached stopped every keyed create](bug-an-unreachable-api-stopped-creates.md) | fixed | A5 |
 | [One host's hung disk stopped the results feed and all archiving in its cell](bug-a-hung-disk-stopped-the-archive.md) | fixed | S3, L1 |

@@ -113,10 +113,3 @@ fn voters_do_not_wait_for_a_segment_from_a_host_that_they_have_replaced() {
 fn a_cell_becomes_whole_after_a_match_has_lost_both_its_end_and_a_segment() {
     play("plain,losses,forget", [1_040_019_983]);
 }
-
-/// See journal/bug-two-seeds-stop-after-disks-forget.md.
-#[test]
-#[should_panic(expected = "and its matches have stopped")]
-fn a_group_goes_on_after_one_rollback_beside_a_host_that_was_deaf() {
-    play("upgrade", [1_030_032_570]);
-}

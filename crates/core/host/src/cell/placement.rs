@@ -1,6 +1,7 @@
 //! Choosing the hosts for new matches and new replicas.
 
 use crate::api::call::{Health, Refusal};
+use crate::cell::incarnation::Incarnation;
 use crate::cell::{Cell, Peer};
 use crate::interface::Member;
 use crate::raft::members::{Members, REPLICAS};
@@ -114,10 +115,15 @@ fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
 
 /// Chooses, among the hosts that cannot take a replica now, the one that is likeliest to take one
 /// later.
+///
+/// One that has never been heard comes last, since its invitation would name no incarnation. Its blank
+/// disk would then count as one that has forgotten the group, and a second such disk stops a group.
 fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
     let ranked = cell.hosts().filter_map(|(id, peer)| {
         let is_given_up = cell.health(now, id) == Health::GivenUp;
-        Some((is_given_up, closeness(cell, beside, &peer.member)?, peer.status.draining, id))
+        let is_unknown = cell.incarnation_of(id) == Incarnation::default();
+        let closeness = closeness(cell, beside, &peer.member)?;
+        Some((is_unknown, is_given_up, closeness, peer.status.draining, id))
     });
     ranked.min().map(|(.., id)| id)
 }

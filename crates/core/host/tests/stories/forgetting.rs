@@ -515,3 +515,24 @@ fn a_cell_goes_on_by_itself_after_its_hosts_have_founded_another_elsewhere() {
     cell.run_ms(8000);
     assert!(!is_stopped(&mut cell, &hosts, id), "it stands still");
 }
+
+/// Nobody can tell a blank host that was never heard from one that has had the group and was wiped.
+#[test]
+fn one_backup_stops_no_group_that_was_founded_while_a_new_host_had_yet_to_start() {
+    let [founder, restored, away, new] = [1, 2, 3, 4].map(NodeId);
+    let mut cell = Cell::new(3);
+    cell.stop(away);
+    cell.call(founder, Call::GiveUp { host: away, given_up: true }).unwrap();
+    cell.disks.insert(new, Disk::default());
+    [founder, restored].into_iter().for_each(|host| cell.restart(host));
+    cell.run_ms(5000);
+    let backup = cell.disks[&restored].clone();
+    let (id, _) = cell.play();
+
+    come_back(&mut cell, restored, Restored, &backup);
+    [founder, away, new].into_iter().for_each(|host| cell.restart(host));
+    let before = cell.turns.len();
+    cell.run_ms(10_000);
+    assert!(!is_stopped(&mut cell, &[founder, restored, away, new], id));
+    assert!(cell.turns.len() > before + 50);
+}
