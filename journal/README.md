@@ -166,7 +166,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | open | a tester |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
-| [A match whose end was given up runs again, and keeps a lost segment from being deleted](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) | open |  |
 | [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |
 | [A quitter gets back in if its rival's own network holds her answer up](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
@@ -389,6 +388,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The read-only key could hold a node's whole API up](bug-a-kept-connection-held-the-api-up.md) | fixed | G3 |
 | [The read-only key stalled every match of a cell](bug-listings-stalled-every-match.md) | fixed | X7 |
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
+| [The simulator did not end a match again whose end had been given up](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) | fixed |  |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
 | [Two `admin init` at once wedged a new cell](bug-two-inits-wedged-a-new-cell.md) | fixed | L16 |
 | [Two accepted losses could begin the same era](bug-two-losses-began-one-era.md) | fixed | T2 |

@@ -1594,7 +1594,7 @@ The server's code has not changed since this commit.
 
 | Check | Result |
 |---|---|
-| 112,000 new seeds, in twelve modes and mixes | **Three failed**, and are [known issues](../README.md#known-issues): 1030032570, 1040019983 and 1040036067. None changed a turn |
+| 112,000 new seeds, in twelve modes and mixes | **Three failed**, and have since been traced: [1030032570](bug-a-host-that-was-never-heard-counted-as-a-wiped-one.md), [1040019983](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) and [1040036067](bug-no-match-was-created-beside-a-dead-and-a-slow-host.md). None changed a turn |
 | The reviews' 128 reproductions that need no quiet machine | 125 passed. **A6 shows.** L5's `retired_feed` and S16's `many_streams` set no scene, since they predate `close-cell` and the batches' new names |
 | Their 11 others, beside other work | Nine passed. X7's `listing` set no scene, since the cell refuses to hold its matches. **B2's `squeezed` failed:** its last outage ended 8.4 s after the cores were free |
 | `squeezed` once more, on a quiet machine as it requires | Passed, at 5.0 s |

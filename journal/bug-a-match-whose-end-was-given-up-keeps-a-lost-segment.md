@@ -1,6 +1,6 @@
-# A match whose end was given up runs again, and keeps a lost segment from being deleted
+# The simulator did not end a match again whose end had been given up
 
-**State:** open. **Found by:** the simulator, as seed 1040019983 of `--mix plain,losses,forget`.
+**State:** fixed, in the simulator. **Found by:** the simulator, as seed 1040019983 of `--mix plain,losses,forget`.
 
 ## How it showed
 
@@ -12,17 +12,19 @@ The match had been ended at turn 123. Several disks were then rolled back, and `
 One of its segments was lost as well. The search for that ended as it should: every holder answered, none was unsure, clients were told `turns lost`, and the loss was accepted.
 
 A lost segment is kept until its last room is released, and a room is released only after its end. The simulator's matchmaker had seen the match end, so it never ended it again.
-It only asked for the replay, and `TurnsLost`, which is checked before `NotEnded`, did not tell it that the match was running.
+It only asked for the replay.
 The match would count as abandoned 150 s after the election (30 s of grace, and its `abandon_after_s` of 120), at about 170 s. The run gives up at 162 s.
 
 ## Fix
 
-Not made. Whoever ends the match once more frees the segment: the seed passes with a matchmaker that calls `End` again when it is told `TurnsLost`.
-That changes the test and not the server, so it needs a check of its own. The server cannot end the match for that reason, since no disk knows that it had ended.
+The server is right. It cannot end the match, since no disk knows that it had ended, and it says that the match is running: in its status, and to whoever asks the HTTP API for the replay.
+[The runbook](../docs/runbook.md) has the operator end such matches after `accept-damage`, and now says that this holds for one that had ended before.
+
+The simulated operator did so only for a match whose matchmaker had got its replay. It now does so for every match whose matchmaker has seen the end. The check, its limit and the seed are unchanged.
 
 ## Test
 
-`a_cell_becomes_whole_after_a_match_has_lost_both_its_end_and_a_segment` is expected to fail. It pins the seed, so a change of timing may hide it.
+`a_cell_becomes_whole_after_a_match_has_lost_both_its_end_and_a_segment` is the seed. `a_match_that_has_lost_its_end_and_a_segment_is_released_once_it_is_ended_again` shows what the server does, whatever the timing.
 
 ## Cost
 

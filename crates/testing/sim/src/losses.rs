@@ -11,7 +11,7 @@ use crate::disk::{Damage, Files};
 use crate::event_queue::ms;
 use crate::fault::Fault;
 use crate::machine::{Machine, node};
-use crate::matchmaker::MatchmakerState;
+use crate::matchmaker::{Matchmaker, MatchmakerState};
 use crate::net::MachineState;
 use crate::sim::{Sim, World};
 use crate::tally;
@@ -220,9 +220,17 @@ impl Sim<'_> {
                 }
             }
         }
-        // A loss may have undone the end of a match whose matchmaker has finished.
-        let finished = self.matchmakers.iter().filter(|it| it.state == MatchmakerState::Done);
-        for id in finished.filter_map(|it| it.id).collect::<Vec<_>>() {
+        // A loss may have undone an end that a matchmaker has seen, so the runbook has those matches ended.
+        let has_seen_the_end = |it: &&Matchmaker| {
+            matches!(it.state, MatchmakerState::Replay(_) | MatchmakerState::Done)
+        };
+        for id in self
+            .matchmakers
+            .iter()
+            .filter(has_seen_the_end)
+            .filter_map(|it| it.id)
+            .collect::<Vec<_>>()
+        {
             if problem.is_some() && self.world.oracle.has_accepted_a_loss {
                 self.call_at_every_host(Call::End(id));
             }

@@ -107,9 +107,7 @@ fn voters_do_not_wait_for_a_segment_from_a_host_that_they_have_replaced() {
     play("churn,damage,officials", [1_010_006_499]);
 }
 
-/// See journal/bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md.
 #[test]
-#[should_panic(expected = "lacks a segment; the matches are in [Done, Done, Replay(")]
 fn a_cell_becomes_whole_after_a_match_has_lost_both_its_end_and_a_segment() {
     play("plain,losses,forget", [1_040_019_983]);
 }
