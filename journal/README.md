@@ -243,6 +243,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A lost segment was reported after its last match had been released](bug-a-lost-segment-was-sought-after-its-match.md) | fixed | seed 90026355 of `--damage` |
 | [A match that went on from a replay inherited its divergences](bug-a-resumed-match-inherited-its-flags.md) | fixed | a tester |
 | [A match was given up just as its replay had finished loading](bug-a-match-was-given-up-as-its-replay-finished-loading.md) | fixed | a tester |
+| [A move to another zone was begun over and over, or never again](bug-a-move-to-another-zone-never-ended.md) | fixed |  |
 | [A name that DNS did not answer for stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
 | [A new cell that was first to find etcd again took itself for the only cell](bug-a-new-cell-read-etcd-too-early.md) | fixed | a tester |
 | [A new host was taken to have the last copies from a loss before it joined](bug-a-new-host-was-blamed-for-an-earlier-loss.md) | fixed | a tester |

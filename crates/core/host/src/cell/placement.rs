@@ -144,16 +144,19 @@ pub fn shares_a_zone(cell: &Cell, voters: &[NodeId], host: NodeId) -> bool {
 }
 
 /// The hosts that could add a zone to a group of which two voters share one. There are some once a zone
-/// is back whose replicas were replaced. A learner counts even if its copy has filled it.
+/// is back whose replicas were replaced. A learner counts while it is up, though its copy unsettles it and
+/// may fill it.
 pub fn in_other_zones(cell: &Cell, now: Time, members: &Members) -> Vec<NodeId> {
     let Members { voters, learners, .. } = members;
     if !voters.iter().any(|&host| shares_a_zone(cell, voters, host)) {
         return Vec::new();
     }
     let able = cell.hosts().filter(|&(id, peer)| {
-        closeness(cell, voters, &peer.member) == Some((false, false))
-            && cell.is_settled(now, id)
-            && (!peer.status.full || learners.contains(&id))
+        let is_fit = match learners.contains(&id) {
+            true => cell.health(now, id) == Health::Up,
+            false => cell.is_settled(now, id) && !peer.status.full,
+        };
+        is_fit && closeness(cell, voters, &peer.member) == Some((false, false))
     });
     able.map(|(id, _)| id).collect()
 }

@@ -23,6 +23,10 @@ const COMPACT_BYTES: usize = 4 << 20;
 /// Sound clocks may be this far apart, so logging the time more often would show no more.
 const LOG_LOSSES_EVERY_S: u64 = 5;
 
+/// A host that was too slow as a learner is passed over for this many times `replace_after`. Each try
+/// copies the whole group.
+const SLOW_LEARNER_SHUNNED_FOR: u32 = 5;
+
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
 
@@ -190,14 +194,37 @@ impl Leading<'_> {
         }
     }
 
+    /// Notes a learner that is too slow, and returns all the hosts that have lately been so.
+    fn review_slow_learners(&mut self) -> Vec<NodeId> {
+        let (learners, cx) = (&self.consensus.members.learners, &*self.cx);
+        let maintenance = &mut self.leader.maintenance;
+        // Copying a large group may rightly take long, so that time is not held against a learner.
+        let is_running = |&host: &NodeId| {
+            cx.cell.get(host).is_some_and(|peer| peer.status.groups_recovering == 0)
+        };
+        if !learners.iter().any(is_running) {
+            maintenance.learner_lags_since = cx.now;
+        }
+        let is_overdue = cx.now - maintenance.learner_lags_since > cx.config.replace_after;
+        for &learner in learners {
+            if is_overdue || cx.cell.health(cx.now, learner) == Health::Degraded {
+                maintenance.slow_learners.insert(learner, cx.now);
+            }
+        }
+        let shunned_for = cx.config.replace_after.saturating_mul(SLOW_LEARNER_SHUNNED_FOR);
+        maintenance.slow_learners.retain(|_, &mut slow_at| cx.now - slow_at < shunned_for);
+        maintenance.slow_learners.keys().copied().collect()
+    }
+
     /// The next change of members that the group needs, if any. A lost voter is replaced in three
     /// steps: add a learner, promote it, remove the voter. The other order passes through two
     /// voters, and losing either then would stop the group for good.
     fn next_change(&mut self) -> Option<Change> {
-        let (members, cx) = (&self.consensus.members, &mut *self.cx);
         if self.consensus.is_changing_members() {
             return None;
         }
+        let slow = self.review_slow_learners();
+        let (members, cx) = (&self.consensus.members, &mut *self.cx);
         if let Some(host) = members.leaving {
             return Some(Change::Remove(host));
         }
@@ -216,18 +243,9 @@ impl Leading<'_> {
         let in_other_zones = placement::in_other_zones(&cx.cell, cx.now, members);
         let lacks_a_voter = members.voters.len() < REPLICAS
             || lost.is_some()
-            || in_other_zones.iter().any(|host| !maintenance.slow_learners.contains(host));
+            || in_other_zones.iter().any(|host| !slow.contains(host));
         if lacks_a_voter {
             maintenance.last_lacked_a_voter = cx.now;
-        } else if in_other_zones.is_empty() {
-            maintenance.slow_learners.clear();
-        }
-        // Copying a large group may rightly take long, so that time is not held against a learner.
-        let is_running = |&host: &NodeId| {
-            cx.cell.get(host).is_some_and(|peer| peer.status.groups_recovering == 0)
-        };
-        if !members.learners.iter().any(is_running) {
-            maintenance.learner_lags_since = cx.now;
         }
         let staying: Vec<_> = members.voters.iter().copied().filter(|it| !given_up(it)).collect();
         // A replacement is abandoned only for a voter that has caught up, or has stayed for long.
@@ -255,7 +273,7 @@ impl Leading<'_> {
                 let mut spare = |unfit: &[NodeId]| {
                     placement::spare_except(&cx.cell, cx.now, &mut cx.rng, &staying, unfit, |_| ())
                 };
-                let spare = spare(&maintenance.slow_learners).or_else(|| spare(&[]))?;
+                let spare = spare(&slow).or_else(|| spare(&[]))?;
                 Some(Change::AddLearner(spare, cx.cell.incarnation_of(spare)))
             }
             None => None,
@@ -270,13 +288,11 @@ impl Leading<'_> {
                     return Some(Change::Remove(learner));
                 }
                 // A slow learner may never keep up, so it makes way for a spare that is still untried.
-                let is_slow = cx.cell.health(cx.now, learner) == Health::Degraded
-                    || cx.now - maintenance.learner_lags_since > cx.config.replace_after;
-                let unfit =
-                    is_slow.then(|| [&maintenance.slow_learners[..], &[learner]].concat())?;
-                placement::spare_except(&cx.cell, cx.now, &mut cx.rng, &staying, &unfit, |_| ())?;
+                if !slow.contains(&learner) {
+                    return None;
+                }
+                placement::spare_except(&cx.cell, cx.now, &mut cx.rng, &staying, &slow, |_| ())?;
                 cov_mark::hit!(slow_learner_exchanged);
-                maintenance.slow_learners = unfit;
                 Some(Change::Remove(learner))
             }
             Some(learner) => {

@@ -95,8 +95,8 @@ pub struct Maintenance {
     pub(super) last_lacked_a_voter: Time,
     /// Since when the learner has been running without keeping up, or else when this term began.
     pub(super) learner_lags_since: Time,
-    /// The learners that were too slow for the replacement that is under way.
-    pub(super) slow_learners: Vec<NodeId>,
+    /// The hosts that have lately been too slow as learners, and when each last was.
+    pub(super) slow_learners: BTreeMap<NodeId, Time>,
     /// Whether a `Disband` has been proposed. If so, no more ids are given out.
     pub(super) disbanding: bool,
 }
@@ -114,7 +114,7 @@ impl Maintenance {
             last_used: cx.now,
             last_lacked_a_voter: cx.now,
             learner_lags_since: cx.now,
-            slow_learners: Vec::new(),
+            slow_learners: BTreeMap::new(),
             disbanding: false,
         }
     }

@@ -348,3 +348,67 @@ fn no_group_is_founded_with_a_host_whose_disk_hangs() {
     assert_eq!(cell.call(home, Call::Allocate), Err(Refusal::Unavailable));
     assert_eq!(cell.overview(home).groups.len(), 2);
 }
+
+/// Gives each host a zone of its own, but puts `twin` in that of host 1.
+fn share_a_zone(cell: &mut Cell, twin: NodeId) {
+    let zone = |id| if id == twin { NodeId(1) } else { id }.to_string();
+    let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: zone(id) };
+    let roster: Vec<_> = cell.disks.keys().map(member).collect();
+    roster.iter().for_each(|host| cell.give(host.id, Input::Roster(roster.clone())));
+}
+
+fn spares(cell: &Cell, id: MatchId) -> Vec<NodeId> {
+    let members = cell.possible_members(NodeId(1), id);
+    cell.disks.keys().copied().filter(|host| !members.contains(host)).collect()
+}
+
+#[test]
+fn a_move_to_another_zone_ends_though_its_copy_takes_a_while() {
+    let mut cell = Cell::new(4);
+    let (id, [home, twin, third]) = cell.play();
+    let spare = spares(&cell, id)[0];
+    cell.bulk_delay = crate::ms(400);
+    share_a_zone(&mut cell, twin);
+    cell.run_ms(30_000);
+    assert_eq!(cell.possible_members(home, id), [home, third, spare]);
+}
+
+#[test]
+fn a_host_in_another_zone_whose_disk_is_slow_under_load_is_not_tried_over_and_over() {
+    let mut cell = Cell::new(4);
+    let (id, voters @ [home, twin, _]) = cell.play();
+    let spare = spares(&cell, id)[0];
+    share_a_zone(&mut cell, twin);
+    let mut tries = 0;
+    for _ in 0..6000 {
+        cell.run_ms(10);
+        if cell.possible_members(home, id).contains(&spare) {
+            tries += u32::from(cell.slow_disks.insert(spare, crate::ms(1000)).is_none());
+        } else {
+            cell.slow_disks.clear();
+        }
+    }
+    assert_eq!((tries, cell.possible_members(home, id)), (1, voters.into()));
+}
+
+#[test]
+fn a_host_that_was_once_too_slow_to_add_a_zone_is_tried_again() {
+    let mut cell = Cell::configured(5, |config| config.replace_after = crate::ms(5000));
+    let Ok(Reply::Id(id)) = cell.call(NodeId(1), Call::Allocate) else { panic!("no id") };
+    let spec = MatchSpec { turn_hz: 60, start_timeout_s: 0, ..Default::default() };
+    cell.call(NodeId(1), create_call(id, spec)).unwrap();
+    let [home, second, dead] = cell.possible_members(NodeId(1), id).try_into().unwrap();
+    let [distant, near] = spares(&cell, id).try_into().unwrap();
+    share_a_zone(&mut cell, near);
+    cell.stop(dead);
+    while !cell.possible_members(home, id).contains(&distant) {
+        cell.run_ms(1);
+    }
+    cell.lags.insert(distant, crate::ms(350));
+    cell.run_ms(15_000);
+    assert_eq!(cell.possible_members(home, id), [home, second, near]);
+
+    cell.lags.clear();
+    cell.run_ms(40_000);
+    assert_eq!(cell.possible_members(home, id), [home, second, distant]);
+}
