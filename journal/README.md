@@ -166,7 +166,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | open | a tester |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
-| [A match whose end was given up runs again, and keeps a lost segment from being deleted](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) | open |  |
 | [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |
 | [A quitter gets back in if its rival's own network holds her answer up](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
@@ -177,7 +176,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | open | a tester |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | open | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
-| [Two seeds stop after disks have forgotten](bug-two-seeds-stop-after-disks-forget.md) | open |  |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
 | [A `spec` that was given as a list lost its seed](bug-a-spec-given-as-a-list-lost-its-seed.md) | fixed | a tester |
@@ -245,6 +243,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A lost segment was reported after its last match had been released](bug-a-lost-segment-was-sought-after-its-match.md) | fixed | seed 90026355 of `--damage` |
 | [A match that went on from a replay inherited its divergences](bug-a-resumed-match-inherited-its-flags.md) | fixed | a tester |
 | [A match was given up just as its replay had finished loading](bug-a-match-was-given-up-as-its-replay-finished-loading.md) | fixed | a tester |
+| [A move to another zone was begun over and over, or never again](bug-a-move-to-another-zone-never-ended.md) | fixed |  |
 | [A name that DNS did not answer for stopped the archive of healthy hosts](bug-dead-names-stopped-the-archive.md) | fixed | L11 |
 | [A new cell that was first to find etcd again took itself for the only cell](bug-a-new-cell-read-etcd-too-early.md) | fixed | a tester |
 | [A new host was taken to have the last copies from a loss before it joined](bug-a-new-host-was-blamed-for-an-earlier-loss.md) | fixed | a tester |
@@ -337,6 +336,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Hosts that were out of descriptors declared intact turns lost](bug-a-shortage-of-descriptors-passed-for-lost-turns.md) | fixed |  |
 | [Matches were archived under the mount point of a volume that had just gone](bug-matches-were-archived-under-a-mount-point.md) | fixed | a tester |
 | [No follower was asked when a path stalled before a feed's first live turn](bug-a-stall-before-a-feeds-first-live-turn.md) | fixed |  |
+| [No match was created while one host of three was dead and another was slow](bug-no-match-was-created-beside-a-dead-and-a-slow-host.md) | fixed |  |
 | [Nobody was paged when every host was dead](bug-no-page-when-every-host-was-dead.md) | fixed |  |
 | [Nothing recorded which archive a cell used, so one slip lost replays and results](bug-nothing-recorded-the-archive.md) | fixed | S10, L10 |
 | [On a busy cell, spectators waited a minute for their matchmaker's search](bug-spectators-waited-a-minute-for-a-search.md) | fixed |  |
@@ -347,6 +347,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Once two disks had forgotten together, no order brought 404s back](bug-doubt-about-unknown-groups-never-ended.md) | fixed |  |
 | [One 404 from the bucket made the feed's cursor skip results for good](bug-the-feed-skipped-a-missing-batch.md) | fixed | S8 |
 | [One address could keep a distant server off the peer port](bug-one-address-shut-the-peer-port.md) | fixed | G8 |
+| [One backup stopped a group whose third voter had never been heard](bug-a-host-that-was-never-heard-counted-as-a-wiped-one.md) | fixed |  |
 | [One flipped bit on one disk ruined every archived copy of a replay](bug-a-flipped-bit-ruined-every-archived-copy.md) | fixed | S1 |
 | [One host whose API could not be reached stopped every keyed create](bug-an-unreachable-api-stopped-creates.md) | fixed | A5 |
 | [One host's hung disk stopped the results feed and all archiving in its cell](bug-a-hung-disk-stopped-the-archive.md) | fixed | S3, L1 |
@@ -388,6 +389,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The read-only key could hold a node's whole API up](bug-a-kept-connection-held-the-api-up.md) | fixed | G3 |
 | [The read-only key stalled every match of a cell](bug-listings-stalled-every-match.md) | fixed | X7 |
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
+| [The simulator did not end a match again whose end had been given up](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) | fixed |  |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
 | [Two `admin init` at once wedged a new cell](bug-two-inits-wedged-a-new-cell.md) | fixed | L16 |
 | [Two accepted losses could begin the same era](bug-two-losses-began-one-era.md) | fixed | T2 |

@@ -1,7 +1,7 @@
 //! Where groups are led and held, and how many there are.
 
 use crate::cell::{Cell, create_call};
-use ironfield_core_host::{Call, CallId, Input, Member, Refusal, Reply, Role};
+use ironfield_core_host::{Call, CallId, Health, Input, Member, Refusal, Reply, Role};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -323,4 +323,92 @@ fn a_spare_that_turns_out_to_be_slow_makes_way_for_another() {
         let after = members(&cell);
         assert!(after.len() == 3 && !after.contains(&dead) && !after.contains(&slow), "{after:?}");
     }
+}
+
+#[test]
+fn a_group_is_founded_with_a_slow_host_if_the_third_is_dead() {
+    let mut cell = Cell::configured(3, |config| config.rooms_per_group = 1);
+    let (first, [home, slow, dead]) = cell.play();
+    cell.stop(dead);
+    cell.slow_disks.insert(slow, crate::ms(400));
+    cell.run_ms(3000);
+    assert!(cell.overview(home).hosts.iter().any(|it| it.health == Health::Degraded));
+    let second = create(&mut cell, home);
+    assert_ne!(second.group(), first.group());
+    assert_eq!(cell.overview(home).groups.len(), 3, "a founding was given up too soon");
+}
+
+#[test]
+fn no_group_is_founded_with_a_host_whose_disk_hangs() {
+    let mut cell = Cell::configured(3, |config| config.rooms_per_group = 1);
+    let (_, [home, hung, dead]) = cell.play();
+    cell.stop(dead);
+    cell.full_disks.insert(hung);
+    cell.run_ms(3000);
+    assert_eq!(cell.call(home, Call::Allocate), Err(Refusal::Unavailable));
+    assert_eq!(cell.overview(home).groups.len(), 2);
+}
+
+/// Gives each host a zone of its own, but puts `twin` in that of host 1.
+fn share_a_zone(cell: &mut Cell, twin: NodeId) {
+    let zone = |id| if id == twin { NodeId(1) } else { id }.to_string();
+    let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: zone(id) };
+    let roster: Vec<_> = cell.disks.keys().map(member).collect();
+    roster.iter().for_each(|host| cell.give(host.id, Input::Roster(roster.clone())));
+}
+
+fn spares(cell: &Cell, id: MatchId) -> Vec<NodeId> {
+    let members = cell.possible_members(NodeId(1), id);
+    cell.disks.keys().copied().filter(|host| !members.contains(host)).collect()
+}
+
+#[test]
+fn a_move_to_another_zone_ends_though_its_copy_takes_a_while() {
+    let mut cell = Cell::new(4);
+    let (id, [home, twin, third]) = cell.play();
+    let spare = spares(&cell, id)[0];
+    cell.bulk_delay = crate::ms(400);
+    share_a_zone(&mut cell, twin);
+    cell.run_ms(30_000);
+    assert_eq!(cell.possible_members(home, id), [home, third, spare]);
+}
+
+#[test]
+fn a_host_in_another_zone_whose_disk_is_slow_under_load_is_not_tried_over_and_over() {
+    let mut cell = Cell::new(4);
+    let (id, voters @ [home, twin, _]) = cell.play();
+    let spare = spares(&cell, id)[0];
+    share_a_zone(&mut cell, twin);
+    let mut tries = 0;
+    for _ in 0..6000 {
+        cell.run_ms(10);
+        if cell.possible_members(home, id).contains(&spare) {
+            tries += u32::from(cell.slow_disks.insert(spare, crate::ms(1000)).is_none());
+        } else {
+            cell.slow_disks.clear();
+        }
+    }
+    assert_eq!((tries, cell.possible_members(home, id)), (1, voters.into()));
+}
+
+#[test]
+fn a_host_that_was_once_too_slow_to_add_a_zone_is_tried_again() {
+    let mut cell = Cell::configured(5, |config| config.replace_after = crate::ms(5000));
+    let Ok(Reply::Id(id)) = cell.call(NodeId(1), Call::Allocate) else { panic!("no id") };
+    let spec = MatchSpec { turn_hz: 60, start_timeout_s: 0, ..Default::default() };
+    cell.call(NodeId(1), create_call(id, spec)).unwrap();
+    let [home, second, dead] = cell.possible_members(NodeId(1), id).try_into().unwrap();
+    let [distant, near] = spares(&cell, id).try_into().unwrap();
+    share_a_zone(&mut cell, near);
+    cell.stop(dead);
+    while !cell.possible_members(home, id).contains(&distant) {
+        cell.run_ms(1);
+    }
+    cell.lags.insert(distant, crate::ms(350));
+    cell.run_ms(15_000);
+    assert_eq!(cell.possible_members(home, id), [home, second, near]);
+
+    cell.lags.clear();
+    cell.run_ms(40_000);
+    assert_eq!(cell.possible_members(home, id), [home, second, distant]);
 }
