@@ -189,6 +189,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
 | [A cell that was founded again denied a match for a moment](bug-a-refounded-cell-denied-a-match-for-a-moment.md) | fixed | a tester |
 | [A cheat could win in the turns after `Ending`](bug-the-turns-after-ending-decided-a-game.md) | fixed | a tester |
+| [Honest matches were `unconfirmed` if an outcome came after `Ending`](bug-late-outcomes-confirmed-nothing.md) | fixed | a tester |
+| [An honest outcome that arrives behind its final hash confirms nothing](bug-an-outcome-behind-its-final-hash-confirms-nothing.md) | no fix is possible | a tester |
 | [A client that came back heard of its snapshot's withdrawal only after the turns that it had missed](bug-a-returning-client-heard-late-of-a-withdrawal.md) | fixed |  |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |

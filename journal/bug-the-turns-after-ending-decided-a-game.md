@@ -14,7 +14,7 @@ The exhaustive test's game stood still without inputs.
 
 ## Fix
 
-An outcome confirms a result only if it came before `Ending`, since a game may also take that event for its final whistle. Both SDKs' `adjudicate` count a game as decided only up to the turn that holds `Ending`. A seat that
+An outcome confirms a result only if it was given before `Ending`, since a game may also take that event for its final whistle. Both SDKs' `adjudicate` count a game as decided only up to the turn that holds `Ending`. A seat that
 truthfully reports a later decision is not dishonest.
 
 ## Test
@@ -24,6 +24,4 @@ truthfully reports a later decision is not dishonest.
 
 ## Cost
 
-An honest match in which one outcome is that late is `unconfirmed`, and must be replayed, though it was `agreed` before. An independent review showed three such cases:
-a game that is decided by your backend's `end`, a player who is out and gives its outcome after the others have ended the match, and an outcome that is over 10 s late.
-The room cannot tell those from the attack, since it does not know in which turn a game was decided. A referee needs the new SDK.
+A referee needs the new SDK. Some honest matches became `unconfirmed`, until [a narrower rule](bug-late-outcomes-confirmed-nothing.md) let most late outcomes count again.

@@ -383,7 +383,7 @@ class Client:
 
     def finish(self, outcomes):
         for outcome in outcomes:
-            self.note("outcome", outcome=outcome.hex())
+            self.note("outcome", outcome=outcome.hex(), next=self.next)
         self.note("finish")
         self.last_words = [*map(wire.outcome, outcomes), action(wire.FINISH)]
         for frame in self.last_words:

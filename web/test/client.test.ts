@@ -425,6 +425,25 @@ test("the final hash is that of the turn with `ending`, as the server records it
   assert.deepEqual([client.finalHash, runner.world], [2n, { turns: 4n }]);
 });
 
+test("a game that the backend's end decides can give its outcome ahead of its final hash", (t) => {
+  const { client, log, newest, play, runner } = scripted(t);
+  const edge = newest().open().welcome().turns(log.add());
+  play();
+  client.send(Uint8Array.of(0)); // The report of turn 0 goes with it.
+  edge.heard();
+  edge.turns(log.add(items.requestedEnding), log.add());
+  play();
+  assert.deepEqual(runner.world, { turns: 2n });
+  const outcome = Uint8Array.of(1);
+  client.finishWith(outcome);
+  play();
+  const finalHash = { kind: "report", turn: 1, hash: 2n } as const;
+  assert.deepEqual(
+    edge.heard(),
+    framed({ kind: "outcome", outcome }, { kind: "finish" }, finalHash),
+  );
+});
+
 test("every player outside a majority is told, even if there is none or the flag is late", (t) => {
   const { log, newest, play } = scripted(t);
   const edge = newest().open().welcome().turns(log.add());

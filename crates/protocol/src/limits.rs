@@ -31,6 +31,9 @@ pub fn reports_per_turn(period: Duration) -> usize {
     (WINDOW_REPORTS * period.as_micros() as usize).div_ceil(1_000_000).max(512)
 }
 
+/// The most turns that a player may play before it sends the hash report for an earlier one.
+pub const REPORT_DELAY_TURNS_MAX: u32 = 8;
+
 /// How many of a match's withdrawn snapshots the room and the edge remember.
 pub const WITHDRAWALS_KEPT: usize = 512;
 

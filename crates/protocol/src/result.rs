@@ -65,8 +65,8 @@ pub enum Agreement {
     Disagreed,
     /// Some seat was never in play, and no official had removed it.
     NoShow,
-    /// At least two seats gave an outcome before `Ending`, among them every seat
-    /// that was in play at the end.
+    /// At least two seats gave an outcome that no turn after `Ending` can have led to, and every
+    /// seat that was in play at the end gave one too.
     Agreed,
     /// Nobody disputes anything, but too few seats gave an outcome.
     Unconfirmed,

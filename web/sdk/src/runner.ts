@@ -42,13 +42,14 @@ export class Runner<World> {
 
   /**
    * Carries out the requests that are due. Call it once a frame. It stops after `budgetMs`, so that
-   * a game that is catching up can still draw.
+   * a game that is catching up can still draw. It also stops after the turn in which the backend
+   * ends the match, so that an outcome which that turn decides can go ahead of the final hash.
    */
   advance(budgetMs = Infinity): void {
     const until = performance.now() + budgetMs;
     for (let request; (request = this.client.nextRequest());) {
       this.perform(request);
-      if (performance.now() >= until) return;
+      if (performance.now() >= until || isFinalWhistle(request)) return;
     }
   }
 
@@ -69,6 +70,11 @@ export class Runner<World> {
         return client.save(request.turn, game.hash(world), game.save(world));
     }
   }
+}
+
+function isFinalWhistle(request: Request): boolean {
+  const items = request.kind === "play" ? request.turn.items : [];
+  return items.some((item) => item.kind === "ending" && item.reason === "requested");
 }
 
 export function tryLoad<World>(game: Game<World>, state: Uint8Array): World | null {

@@ -27,6 +27,7 @@ export const items = {
   paused: Uint8Array.of(1, 6),
   resumed: Uint8Array.of(1, 7),
   ending: Uint8Array.of(1, 10, 1),
+  requestedEnding: Uint8Array.of(1, 10, 0),
   ended: Uint8Array.of(1, 11, 0),
   diverged(turn: number, hashes: bigint[]) {
     const to = new Writer().u32(1).u32(9).u32(turn).u8(0).u32(hashes.length);

@@ -47,8 +47,8 @@ pub(crate) enum LeagueNote {
     Started { unix_s: u64 },
     /// Play stopped at this time by the leader's wall clock.
     Ended { unix_s: u64 },
-    /// A seat said what the outcome was.
-    Outcome(Seat, Outcome),
+    /// A seat said what the outcome was, when the newest turn that it had `reported` was this one.
+    Outcome { seat: Seat, outcome: Outcome, reported: Option<TurnNumber> },
     /// An imposed pause begins, changes or ends.
     Pause(Option<ImposedPause>),
     /// An official resumed the match without these seats, and it will not pause for them again.

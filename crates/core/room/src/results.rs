@@ -2,6 +2,8 @@
 
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::limits::REPORT_DELAY_TURNS_MAX;
+use ironfield_protocol::turn::EndReason;
 use ironfield_protocol::{
     Agreement, MatchResult, Outcome, Remarks, Seat, SeatResult, SeatSet, TurnNumber,
 };
@@ -18,6 +20,8 @@ pub(crate) struct Results {
     pub outcomes: BTreeMap<Seat, GivenOutcome>,
     /// How many turns the match had when each seat was last reissued.
     pub reissued_at: BTreeMap<Seat, TurnNumber>,
+    /// The seats that had finished when the match came to `Ending`.
+    pub finished_in_play: SeatSet,
 }
 
 /// What a seat said that the outcome was, and when it said so.
@@ -26,6 +30,25 @@ pub(crate) struct GivenOutcome {
     pub outcome: Outcome,
     /// How many turns the match had by then. No later turn can make the outcome true.
     pub turns: TurnNumber,
+    /// The newest turn that the seat had reported by then.
+    reported: Option<TurnNumber>,
+    /// The most turns that the seat can have played by then, if it is honest.
+    turns_played_max: TurnNumber,
+}
+
+impl GivenOutcome {
+    pub fn new(outcome: Outcome, turns: TurnNumber, reported: Option<TurnNumber>) -> GivenOutcome {
+        GivenOutcome { outcome, turns, reported, turns_played_max: turns }
+    }
+
+    /// Dates the outcome by a report of its seat, in a match whose turn `last` holds `Ending`. A seat's
+    /// words arrive in order, so it gave the outcome before a report that it had not sent yet was due.
+    pub fn note_report(&mut self, turn: TurnNumber, last: TurnNumber) {
+        if Some(turn) > self.reported {
+            let due = if turn == last { turn } else { turn + REPORT_DELAY_TURNS_MAX };
+            self.turns_played_max = self.turns_played_max.min(due + 1);
+        }
+    }
 }
 
 impl Results {
@@ -79,20 +102,31 @@ impl MatchState {
         self.results.outcomes.keys().copied().collect::<SeatSet>() & self.played
     }
 
+    /// The seats whose outcome cannot rest on the turns after `Ending`, in which nobody could play. Nor
+    /// may it rest on an `Ending` that a player can bring about, which a game may take for its whistle.
+    fn seats_with_timely_outcomes(&self) -> SeatSet {
+        let turns = match self.ending {
+            Some((last, EndReason::Requested)) => last + 1,
+            Some((last, _)) => last,
+            None => self.turns,
+        };
+        let is_timely = |seat: &Seat| self.results.outcomes[seat].turns_played_max <= turns;
+        self.seats_with_outcomes().iter().filter(is_timely).collect()
+    }
+
     /// What a no-show says has no part in this, or it could turn its forfeit into a dispute.
     fn agreement(&self, no_shows: SeatSet) -> Agreement {
         let with_outcomes = self.seats_with_outcomes();
         let outcomes = with_outcomes.iter().map(|seat| &self.results.outcomes[&seat].outcome);
         let hashes = self.final_hashes.iter().filter(|(seat, _)| self.played.contains(*seat));
-        // A later outcome may rest on `Ending` itself, or on the turns after it, in which nobody could play.
-        let turns_played = self.ending.map_or(self.turns, |(last, _)| last);
-        let is_timely = |seat: &Seat| self.results.outcomes[seat].turns <= turns_played;
-        let confirming: SeatSet = with_outcomes.iter().filter(is_timely).collect();
+        let timely = self.seats_with_timely_outcomes();
+        // A seat that had finished lost nothing by the end, and could as well have left.
+        let content = timely | (with_outcomes & self.results.finished_in_play);
         if differ(outcomes) || differ(hashes.map(|(_, hash)| hash)) {
             Agreement::Disagreed
         } else if !self.officials.removed.covers(no_shows) {
             Agreement::NoShow
-        } else if confirming.len() >= 2 && confirming.covers(self.playing) {
+        } else if timely.len() >= 2 && content.covers(self.playing) {
             Agreement::Agreed
         } else {
             Agreement::Unconfirmed

@@ -259,7 +259,9 @@ impl Sequencer {
             }
             return;
         }
-        self.record.league_note(LeagueNote::Outcome(seat, Outcome(outcome.to_vec())));
+        let reported = state.reported[seat.index()].max(self.detector.newest_queued(seat));
+        let outcome = Outcome(outcome.to_vec());
+        self.record.league_note(LeagueNote::Outcome { seat, outcome, reported });
         self.lifecycle.outcome(seat, last_input, is_early);
         // The next record may be written before the next tick, and must hold both or neither.
         self.lifecycle.save_attendance(&mut self.record);

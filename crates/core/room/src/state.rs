@@ -157,8 +157,8 @@ impl MatchState {
         match note {
             LeagueNote::Started { unix_s } => results.started_unix_s = Some(unix_s),
             LeagueNote::Ended { unix_s } => results.ended_unix_s = Some(unix_s),
-            LeagueNote::Outcome(seat, outcome) => {
-                results.outcomes.insert(seat, GivenOutcome { outcome, turns: self.turns });
+            LeagueNote::Outcome { seat, outcome, reported } => {
+                results.outcomes.insert(seat, GivenOutcome::new(outcome, self.turns, reported));
             }
             LeagueNote::PauseOrdered { limit_s } => {
                 if limit_s != officials.last_limit_s {
@@ -191,7 +191,11 @@ impl MatchState {
         let Some(newest) = self.reported.get_mut(seat.index()) else { return };
         *newest = Some(turn).max(*newest);
         self.snapshot_votes.report(turn, seat, hash);
-        if self.ending.is_some_and(|(last, _)| last == turn)
+        let Some((last, _)) = self.ending else { return };
+        if let Some(given) = self.results.outcomes.get_mut(&seat) {
+            given.note_report(turn, last);
+        }
+        if turn == last
             && let Err(at) = self.final_hashes.binary_search_by_key(&seat, |&(seat, _)| seat)
         {
             self.final_hashes.insert(at, (seat, hash));
@@ -255,6 +259,7 @@ impl MatchState {
             Event::Diverged(ref flag) => self.snapshot_votes.withdrawals.flagged(flag),
             Event::Ending { reason } => {
                 (self.phase, self.ending) = (Phase::Ending, Some((self.turns, reason)));
+                self.results.finished_in_play = self.attendance.finished;
             }
             Event::Ended { .. } => self.phase = Phase::Ended,
         }

@@ -179,6 +179,11 @@ impl DivergenceDetector {
         self.reporting.contains(seat) && !self.reporters[seat.index()].queued.is_empty()
     }
 
+    /// The newest turn among those reports.
+    pub fn newest_queued(&self, seat: Seat) -> Option<TurnNumber> {
+        self.reporters[seat.index()].queued.iter().map(|&(turn, _)| turn).max()
+    }
+
     /// Saves and compares the reports received since the last tick.
     pub fn record_reports(&mut self, record: &mut RecordBuilder) {
         let turns = record.state.turns;

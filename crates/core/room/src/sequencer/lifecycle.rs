@@ -431,6 +431,8 @@ impl Lifecycle {
         }
         if let Some(reason) = self.end_reason(now, spec, &record.state) {
             self.since = now;
+            // `Ending` reads the attendance, and a replica applies all notes before the turn.
+            self.save_attendance(record);
             record.event(Event::Ending { reason });
             return;
         }

@@ -175,6 +175,8 @@ enum Moment {
     InOfficialsPause(usize),
     /// The host has stalled until after the start timeout, and the rival could not get in.
     AfterAStall,
+    /// The backend ends the undecided match a few ticks later.
+    BeforeTheBackendEndsIt,
 }
 
 impl Moment {
@@ -302,10 +304,14 @@ impl Trial {
         (2..).zip(self.others).for_each(|(seat, &action)| self.table.act(seat, action));
         for seat in [CHEAT, RIVAL] {
             let Some(seq) = self.next_seq[usize::from(seat)] else { continue };
+            // An outcome that goes ahead of its turn's report looks older than one that follows it.
+            if let (RIVAL, Some(winner)) = (seat, self.race.winner) {
+                self.table.finish_with(seat, &[winner]);
+            }
             self.report(seat, self.race.hash());
             match (seat, self.race.winner, self.reply) {
                 (CHEAT, ..) if !self.is_cheat_ready => {}
-                (RIVAL, Some(winner), _) => self.table.finish_with(seat, &[winner]),
+                (RIVAL, Some(_), _) => {}
                 (RIVAL, _, Reply::Send(action)) if self.is_cheat_gone => {
                     self.table.act(seat, action)
                 }
@@ -370,7 +376,7 @@ impl Trial {
             self.tick_until(|it| it.race.points[1] >= points);
         }
         match moment {
-            BeforeItIsReady | InPlay | AboutToLose => {}
+            BeforeItIsReady | InPlay | AboutToLose | BeforeTheBackendEndsIt => {}
             RivalIsAway => {
                 self.flip_connection(RIVAL);
                 (0..3).for_each(|_| self.tick());
@@ -432,6 +438,7 @@ impl Trial {
                     return false;
                 }
                 (Moment::InOfficialsPause(_), 12) => self.table.resume().unwrap(),
+                (Moment::BeforeTheBackendEndsIt, 2) => self.table.sequencer.request_end(),
                 (Moment::AfterAStall, 2) => self.table.join(RIVAL),
                 _ => {}
             }
@@ -479,15 +486,19 @@ fn try_every_sequence(others: &'static [Action], reply: Reply, moment: Moment) {
         assert!(trial.play(moment, moves), "an official's pause is broken by {}", story(moves));
         trial.fates().unwrap_or_else(|| panic!("held open by {}", story(moves)))
     };
+    let honest = match moment {
+        Moment::BeforeTheBackendEndsIt => [Fate::Undecided; 2],
+        _ => [Fate::Loss, Fate::Win],
+    };
     if !matches!(moment, Moment::AfterItHasGone | Moment::AfterTheStart) {
-        assert_eq!(fates(&[Move::Ready]), [Fate::Loss, Fate::Win], "honest play, {moment:?}");
+        assert_eq!(fates(&[Move::Ready]), honest, "honest play, {moment:?}");
     }
     for moves in sequences(&MOVES, moment.moves_max()) {
         let [cheat, rival] = fates(&moves);
         // The test below shows what a rival gives away by finishing early.
         let may_draw = reply == Reply::FinishEarly
             && moves.iter().any(|it| matches!(it, Move::Finish | Move::Leave));
-        let best = if may_draw { Fate::Undecided } else { Fate::Loss };
+        let best = if may_draw { Fate::Undecided } else { honest[0] };
         assert!(cheat <= best, "the cheat gets {cheat:?} by {}", story(&moves));
         assert!(rival >= Fate::Undecided, "its rival gets {rival:?} by {}", story(&moves));
     }
@@ -521,6 +532,7 @@ fn a_lone_cheat_never_ends_up_better_off_than_by_playing_on_honestly() {
         InOfficialsPause(0),
         InOfficialsPause(10),
         AfterAStall,
+        BeforeTheBackendEndsIt,
     ];
     std::thread::scope(|threads| {
         for (others, reply) in tables.into_iter().flat_map(|it| replies.map(|reply| (it, reply))) {

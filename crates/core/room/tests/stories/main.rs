@@ -3,6 +3,7 @@
 mod divergence;
 mod endings;
 mod inputs;
+mod late_outcomes;
 mod lifecycle;
 mod officials;
 mod recorded;

@@ -180,6 +180,14 @@ impl Table {
         }
     }
 
+    /// Saves the notes that would otherwise wait for the next tick, as a leader does for a welcome.
+    pub fn save_notes(&mut self) {
+        let mut record = Vec::new();
+        if self.format.scope(|| self.sequencer.write_notes(&mut record)) {
+            self.save(&record);
+        }
+    }
+
     /// Lets time go by with no tick, as on a leader that can save nothing.
     pub fn stall(&mut self, seconds: u64) {
         self.now += Duration::from_secs(seconds);
