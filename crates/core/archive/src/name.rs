@@ -31,6 +31,11 @@ impl Name {
         }
     }
 
+    /// The match whose replay or status this is.
+    pub fn match_id(self) -> Option<MatchId> {
+        if let Name::Replay(id) | Name::Status(id) = self { Some(id) } else { None }
+    }
+
     /// The name under which the object was written, and which it bears inside.
     pub fn as_written(self) -> Name {
         match self {

@@ -97,7 +97,7 @@ impl Transfer for Download {
         };
         let (archive, began) = (&node.host()?.archive, Instant::now());
         let failure = tokio::select! {
-            stored = archive.get_own(name) => match stored {
+            stored = archive.get_own(node, name) => match stored {
                 Ok(Lookup::Found(file)) => return Ok(Some(file)),
                 other => other.err(),
             },

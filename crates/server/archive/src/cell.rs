@@ -1,7 +1,7 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
 use crate::{
-    Blob, Checksum, Difference, Inquiry, Lookup, Name, Probe, ProbeAnswer, Result, Summary,
+    Blob, Checksum, Difference, Inquiry, Lookup, Name, News, Probe, ProbeAnswer, Result, Summary,
     Whereabouts,
 };
 use ironfield_core_archive::Keeper;
@@ -52,6 +52,9 @@ pub trait Cell: Sync {
         host: NodeId,
         inquiry: Inquiry,
     ) -> impl Future<Output = Result<Whereabouts>> + Send;
+
+    /// [`Archive::news_for`](crate::Archive::news_for) this host.
+    fn news(&self, host: NodeId) -> impl Future<Output = Result<News>> + Send;
 
     /// [`Store::compare`](crate::Store::compare).
     fn compare(

@@ -12,10 +12,12 @@
 mod absence;
 mod acceptance;
 mod backups;
+mod news;
 mod roster;
 mod verdict;
 
 pub use backups::Comparers;
+pub use news::News;
 pub use roster::Stage;
 pub use verdict::Whereabouts;
 
@@ -72,6 +74,8 @@ pub struct Identity {
     state: Mutex<State>,
     /// Held while the record is written, so that an older one never replaces a newer.
     saving: tokio::sync::Mutex<()>,
+    /// Held while the others are asked for news, so that readers share one round of that.
+    asked: tokio::sync::Mutex<Option<news::Asked>>,
     /// Begins the next round at once.
     pub wake: Notify,
 }
@@ -152,7 +156,8 @@ impl Identity {
             absence: Absence::default(),
             empty_at: None,
         };
-        Identity { home, state: Mutex::new(state), saving: Default::default(), wake: Notify::new() }
+        let (saving, asked, wake) = Default::default();
+        Identity { home, state: Mutex::new(state), saving, asked, wake }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {

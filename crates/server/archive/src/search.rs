@@ -8,11 +8,14 @@ use ironfield_protocol::NodeId;
 
 impl Archive {
     /// Reads an object from this host's store, for a client. A folder has none until the others would miss it.
-    pub async fn get_own(&self, name: Name) -> Result<Lookup<Blob>> {
+    pub async fn get_own(&self, cell: &impl Cell, name: Name) -> Result<Lookup<Blob>> {
+        if !self.store.is_folder() {
+            return self.store.get(name).await;
+        }
+        // A batch only repeats what the feed has said.
+        let is_recorded = name.match_id().is_none() || self.hear_news(cell).await;
         Ok(match self.store.get(name).await? {
-            Lookup::Found(_) if self.store.is_folder() && !self.monitor.is_recorded() => {
-                Lookup::Unreadable
-            }
+            Lookup::Found(_) if !is_recorded || !self.monitor.is_recorded() => Lookup::Unreadable,
             other => other,
         })
     }
@@ -22,7 +25,7 @@ impl Archive {
     ///
     /// A folder that comes back after its loss was accepted is not read until it would be missed again.
     pub async fn find(&self, cell: &impl Cell, name: Name) -> Lookup<Blob> {
-        let mut outcome = match self.get_own(name).await {
+        let mut outcome = match self.get_own(cell, name).await {
             Ok(Lookup::Found(blob)) => return Lookup::Found(blob),
             Ok(Lookup::Absent) => Lookup::Absent,
             Ok(Lookup::Unreadable) | Err(_) => Lookup::Unreadable,

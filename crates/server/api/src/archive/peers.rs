@@ -7,7 +7,7 @@ use crate::{Error, Node, Result};
 use ironfield_core_host::Call;
 use ironfield_protocol::{CellId, FoundingId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, ProbeAnswer, Summary,
+    Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, News, ProbeAnswer, Summary,
     Whereabouts,
 };
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,10 @@ impl Cell for Node {
 
     async fn whereabouts(&self, host: NodeId, inquiry: Inquiry) -> anyhow::Result<Whereabouts> {
         Ok(self.call(&self.keeper(host)?, &Locate(inquiry)).await?)
+    }
+
+    async fn news(&self, host: NodeId) -> anyhow::Result<News> {
+        Ok(self.call(&self.keeper(host)?, &NewsFor(self.info.id)).await?)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
@@ -139,6 +143,18 @@ impl Rpc for Locate {
 
     async fn handle(self, node: &Node) -> Result<Whereabouts> {
         Ok(node.host()?.archive.whereabouts(self.0).await)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NewsFor(NodeId);
+
+impl Rpc for NewsFor {
+    const NAME: &str = "archive-news";
+    type Response = News;
+
+    async fn handle(self, node: &Node) -> Result<News> {
+        Ok(node.host()?.archive.news_for(self.0))
     }
 }
 

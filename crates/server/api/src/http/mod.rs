@@ -142,6 +142,7 @@ fn rpcs() -> Vec<Route> {
         route::<members::ListMembers>(),
         route::<members::RunOf>(),
         route::<officials::Officiate>(),
+        route::<peers::NewsFor>(),
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),
         route::<peers::Locate>(),

@@ -205,6 +205,10 @@ impl ironfield_server_archive::Cell for Host<'_> {
         Ok(self.cell.reach(host)?.whereabouts(inquiry).await)
     }
 
+    async fn news(&self, host: NodeId) -> Result<News> {
+        Ok(self.cell.reach(host)?.news_for(self.me()))
+    }
+
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {
         self.cell.reach(host)?.store().compare(summary.clone()).await
     }

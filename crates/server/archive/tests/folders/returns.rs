@@ -57,18 +57,28 @@ async fn a_batch_that_is_copied_back_into_one_folder_is_copied_on_before_health_
     .await;
 }
 
-/// A known bug: see `journal/bug-a-folder-that-returned-was-not-missed.md`.
-#[tokio::test]
-#[should_panic(expected = "it serves what would not be missed")]
-async fn a_running_host_serves_nothing_until_it_has_heard_of_its_accepted_loss() {
+/// Hosts 1 and 2 are accepted as lost while they run. Host 1 then reads a replay, and cannot reach `silent`.
+async fn assert_a_lost_host_serves_nothing(silent: &[usize]) {
     in_a_cell(async |cell| {
         let (other, lost) = (cell.host(0), cell.host(1));
         lost.add(3).await.unwrap();
-        cell.silent.lock().unwrap().extend([1, 2]);
+        cell.silent.lock().unwrap().extend(silent);
         other.archive().write_off(&[NodeId(1), NodeId(2)], &[], 1).await.unwrap();
+        let served = lost.archive().get_own(&lost, Name::Replay(ID)).await.unwrap().found();
         let is_missed = other.archive().may_have_last_copies(NodeId(1));
-        let served = lost.archive().get_own(Name::Replay(ID)).await.unwrap().found();
         assert!(is_missed || served.is_none(), "it serves what would not be missed");
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_running_host_serves_nothing_until_it_has_heard_of_its_accepted_loss() {
+    assert_a_lost_host_serves_nothing(&[1, 2]).await;
+}
+
+/// A known bug: see `journal/bug-a-folder-that-returned-was-not-missed.md`.
+#[tokio::test]
+#[should_panic(expected = "it serves what would not be missed")]
+async fn a_lost_host_that_is_still_cut_off_serves_nothing() {
+    assert_a_lost_host_serves_nothing(&[0, 1, 2]).await;
 }
