@@ -163,7 +163,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
 | [A host that knew its disk to be old vouched for its folder](bug-an-old-disk-vouched-for-its-folder.md) | fixed in part | a tester |
-| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | open | a tester |
+| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed | a tester |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A match whose end was given up runs again, and keeps a lost segment from being deleted](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) | open |  |

@@ -2,10 +2,10 @@
 
 use crate::{
     Blob, Checksum, Difference, Inquiry, Lookup, Name, News, Probe, ProbeAnswer, Result, Summary,
-    Whereabouts,
+    Versions, Whereabouts,
 };
 use ironfield_core_archive::Keeper;
-use ironfield_protocol::{CellId, NodeId};
+use ironfield_protocol::{CellId, MatchId, NodeId};
 
 /// Each call runs the method that its comment names on `host`, which may be this host.
 pub trait Cell: Sync {
@@ -62,6 +62,13 @@ pub trait Cell: Sync {
         host: NodeId,
         summary: &Summary,
     ) -> impl Future<Output = Result<Difference>> + Send;
+
+    /// [`Archive::versions`](crate::Archive::versions).
+    fn versions(
+        &self,
+        host: NodeId,
+        ids: Vec<MatchId>,
+    ) -> impl Future<Output = Result<Versions>> + Send;
 
     /// [`Store::checksum_of`](crate::Store::checksum_of).
     fn checksum_of(

@@ -1,5 +1,7 @@
 //! An archive folder on a file system. Every method may block.
 
+mod versions;
+
 use crate::layout::{self, FEED, Partition, REPLAYS};
 use crate::stamp::Stamp;
 use crate::store::{FOLDERS, FOREIGN_FOLDER};

@@ -18,7 +18,7 @@ mod verdict;
 
 pub use backups::Comparers;
 pub use news::News;
-pub use roster::Stage;
+pub use roster::{Stage, Tenure};
 pub use verdict::Whereabouts;
 
 use crate::folder::Folder;
@@ -174,6 +174,10 @@ impl Identity {
 
     pub fn stage(&self, me: NodeId) -> Stage {
         self.state().roster.stage(me)
+    }
+
+    pub fn tenure(&self, host: NodeId) -> Tenure {
+        self.state().roster.tenure(host)
     }
 
     /// Whether this host has yet to hear of a folder of `host` that may have last copies. If so, it asks at once.

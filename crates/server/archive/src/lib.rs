@@ -13,7 +13,8 @@
 //! keeps the feed's readers from passing a batch that is missing before its time.
 //!
 //! An object is written once: only a damaged copy is ever replaced. `matches` makes a match that is
-//! offered twice agree with what is stored.
+//! offered twice agree with what is stored, and `versions` has a folder give way if its match was archived
+//! again while it was taken for lost.
 //!
 //! Hosts may also share one folder. They then find that every copy is already there.
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
@@ -41,6 +42,7 @@ mod search;
 mod stamp;
 mod store;
 pub mod streaming;
+mod versions;
 mod watchdog;
 
 pub use bookmarks::{Bookmark, Positions};
@@ -54,6 +56,7 @@ pub use lookup::Lookup;
 pub use monitor::{Epoch, Probe, ProbeAnswer, Reliance, Testimony};
 pub use pacer::Pacer;
 pub use store::{Location, Store};
+pub use versions::Versions;
 
 use anyhow::Result;
 use std::time::Duration;

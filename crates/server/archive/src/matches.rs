@@ -62,6 +62,9 @@ impl Archive {
     }
 
     async fn look_for(&self, cell: &impl Cell, others: &[NodeId], id: MatchId) -> Stored {
+        if self.store.is_folder() {
+            self.hear_news(cell).await;
+        }
         let find = |name| self.find_prevailing(cell, others, name);
         let (status, replay) = tokio::join!(find(Name::Status(id)), find(Name::Replay(id)));
         Stored { status, replay }

@@ -7,7 +7,9 @@ mod writes;
 use crate::bookmarks::BOOKMARKS;
 use crate::bucket::Bucket;
 use crate::folder::Folder;
+use crate::identity::Tenure;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
+use crate::versions::objects;
 use crate::watchdog::Watchdog;
 use crate::{
     Blob, Checksum, Difference, Home, Lookup, Name, Result, Summary, blocking, checksum, streaming,
@@ -15,10 +17,11 @@ use crate::{
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ironfield_core_archive::Storage;
-use ironfield_protocol::{CellId, NodeId};
+use ironfield_protocol::{CellId, MatchId, NodeId};
 use ironfield_server_net::{Faults, Traffic};
 use object_store::{ObjectStore, ObjectStoreExt};
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -191,7 +194,7 @@ impl Store {
 
     pub(crate) async fn in_folder<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Folder) -> std::io::Result<T> + Send + 'static,
+        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         self.with_bytes(0, work).await
     }
@@ -200,7 +203,7 @@ impl Store {
     async fn with_bytes<T: Send + 'static>(
         &self,
         bytes: u64,
-        work: impl FnOnce(&Folder) -> std::io::Result<T> + Send + 'static,
+        work: impl FnOnce(&Folder) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let Place::Folder(folder, watchdog) = &self.place else {
             bail!("this archive is not a folder")
@@ -289,6 +292,22 @@ impl Store {
             names.retain(|name| !damaged.contains(name));
         }
         Ok(names)
+    }
+
+    /// The tenure in which the folder was last reconciled, and the fingerprints of these matches' objects in it.
+    pub(crate) async fn fingerprints(
+        &self,
+        ids: Vec<MatchId>,
+    ) -> Result<(Tenure, Vec<[Option<u64>; 2]>)> {
+        self.reach()?;
+        self.in_folder(move |folder| {
+            let of_match = |id| {
+                let [replay, status] = objects(id).map(|name| folder.fingerprint(name));
+                Ok([replay?, status?])
+            };
+            Ok((folder.reconciled()?, ids.into_iter().map(of_match).collect::<io::Result<_>>()?))
+        })
+        .await
     }
 
     /// How this host's folder differs from the one that `summary` describes.

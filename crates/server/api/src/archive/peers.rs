@@ -5,10 +5,10 @@ use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_core_host::Call;
-use ironfield_protocol::{CellId, FoundingId, NodeId, NodeInfo};
+use ironfield_protocol::{CellId, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
     Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, News, ProbeAnswer, Summary,
-    Whereabouts,
+    Versions, Whereabouts,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,10 @@ impl Cell for Node {
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
         Ok(self.call(&self.keeper(host)?, &Compare(summary.clone())).await?)
+    }
+
+    async fn versions(&self, host: NodeId, ids: Vec<MatchId>) -> anyhow::Result<Versions> {
+        Ok(self.call(&self.keeper(host)?, &VersionsOf(ids)).await?)
     }
 
     async fn checksum_of(&self, host: NodeId, name: Name) -> anyhow::Result<Lookup<Checksum>> {
@@ -167,6 +171,18 @@ impl Rpc for Compare {
 
     async fn handle(self, node: &Node) -> Result<Difference> {
         node.host()?.archive.store().compare(self.0).await.map_err(failed)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct VersionsOf(Vec<MatchId>);
+
+impl Rpc for VersionsOf {
+    const NAME: &str = "archive-versions";
+    type Response = Versions;
+
+    async fn handle(self, node: &Node) -> Result<Versions> {
+        node.host()?.archive.versions(self.0).await.map_err(failed)
     }
 }
 

@@ -143,6 +143,7 @@ fn rpcs() -> Vec<Route> {
         route::<members::RunOf>(),
         route::<officials::Officiate>(),
         route::<peers::NewsFor>(),
+        route::<peers::VersionsOf>(),
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),
         route::<peers::Locate>(),

@@ -40,6 +40,23 @@ pub struct Stage {
     losses: u64,
 }
 
+/// A time in which a host's folder is a part of the cell's archive. A move ends it, and so does the end of the
+/// host's life, since the cell may then go on without what the folder has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tenure {
+    moves: u64,
+    /// How many losses had been accepted since the move, which shows the later of two hosts' tenures.
+    losses: u64,
+    life: Life,
+}
+
+impl Tenure {
+    /// Whether these are one tenure of a host, perhaps at different times.
+    pub fn is_same(self, other: Tenure) -> bool {
+        (self.moves, self.life) == (other.moves, other.life)
+    }
+}
+
 /// A host begins a new life when it is removed, or when the loss of its folders is accepted.
 type Life = u64;
 
@@ -97,6 +114,10 @@ impl Roster {
     pub fn stage(&self, host: NodeId) -> Stage {
         let of_others = self.losses.values().filter(|lost| lost.iter().any(|&it| it != host));
         Stage { moves: self.moves, losses: of_others.count() as u64 }
+    }
+
+    pub fn tenure(&self, host: NodeId) -> Tenure {
+        Tenure { moves: self.moves, losses: self.losses.len() as u64, life: self.of(host).0 }
     }
 
     /// Notes that other hosts had all of this one's objects at that stage. Returns whether that is news.

@@ -18,6 +18,9 @@ use std::time::Duration;
 
 pub const ID: MatchId = MatchId([0; 16]);
 
+/// `accept-loss` is refused until a host has been silent for this long.
+pub const SILENT_AFTER: Duration = Duration::from_millis(450);
+
 pub struct Cell {
     root: PathBuf,
     archives: [Archive; 3],
@@ -211,6 +214,10 @@ impl ironfield_server_archive::Cell for Host<'_> {
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {
         self.cell.reach(host)?.store().compare(summary.clone()).await
+    }
+
+    async fn versions(&self, host: NodeId, ids: Vec<MatchId>) -> Result<Versions> {
+        self.cell.reach(host)?.versions(ids).await
     }
 
     async fn checksum_of(&self, host: NodeId, name: Name) -> Result<Lookup<Checksum>> {

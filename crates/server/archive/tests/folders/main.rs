@@ -8,4 +8,5 @@ mod damage;
 mod platter;
 mod returns;
 mod syncs;
+mod versions;
 mod write_once;

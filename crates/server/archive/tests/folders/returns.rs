@@ -1,6 +1,6 @@
 //! Objects that come back from a folder whose loss an operator accepts.
 
-use crate::cell::{ID, bytes, in_a_cell, until, version};
+use crate::cell::{ID, SILENT_AFTER, bytes, in_a_cell, until, version};
 use ironfield_protocol::NodeId;
 use ironfield_server_archive::Name;
 
@@ -63,6 +63,7 @@ async fn assert_a_lost_host_serves_nothing(silent: &[usize]) {
         let (other, lost) = (cell.host(0), cell.host(1));
         lost.add(3).await.unwrap();
         cell.silent.lock().unwrap().extend(silent);
+        tokio::time::sleep(SILENT_AFTER).await;
         other.archive().write_off(&[NodeId(1), NodeId(2)], &[], 1).await.unwrap();
         let served = lost.archive().get_own(&lost, Name::Replay(ID)).await.unwrap().found();
         let is_missed = other.archive().may_have_last_copies(NodeId(1));

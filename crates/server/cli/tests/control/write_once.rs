@@ -54,9 +54,7 @@ fn an_accepted_loss_revives_no_archived_match_even_while_the_archive_cannot_be_r
     }
 }
 
-/// A known bug: see `journal/bug-a-returned-folder-keeps-another-version.md`.
 #[test]
-#[should_panic(expected = "two hosts serve different replays")]
 fn a_host_that_returns_from_its_accepted_loss_serves_the_same_replay_as_the_others() {
     let mut lab = Lab::new(false).with_cell(HASTY);
     let id = lab.api(1).create_running("twice");
@@ -84,16 +82,29 @@ fn a_host_that_returns_from_its_accepted_loss_serves_the_same_replay_as_the_othe
     });
     api.status_once(id, |status| status.replicas.is_empty());
 
-    lab.start(1);
+    let (status, second) = (api.status_once(id, |_| true), replay(&api, id));
+    let first = first.unwrap();
+    assert!(first != second);
+
+    // Both come back, so that their version has as many copies as a new one needs.
+    [1, 2].into_iter().for_each(|host| lab.start(host));
     let route = format!("GET /v1/matches/{id}/replay");
     let served = |host| lab.api(host).try_send(&route, None, vec![]).filter(|it| it.status == 200);
-    until("host 1 serves from its folder", || {
-        served(1).filter(|it| it.body == *first.as_ref().unwrap())
-    });
-    assert!(
-        until("a replay", || served(3)).body == first.unwrap(),
-        "two hosts serve different replays"
-    );
+    let assert_all_agree = || {
+        for host in 1..=5 {
+            let body = until("a replay", || served(host)).body;
+            assert!(body == second, "two hosts serve different replays");
+            assert_eq!(lab.api(host).status_once(id, |_| true), status);
+        }
+    };
+    assert_all_agree();
+    for host in [1, 2] {
+        until("its version has been set aside", || {
+            let aside = fs::read_dir(folder(&lab, host).join("superseded/0")).ok()?.next()?.ok()?;
+            (fs::read(aside.path().join(format!("{id}.replay"))).ok()? == first).then_some(())
+        });
+    }
+    assert_all_agree();
 }
 
 /// Reads the feed while `hide` is in force, and then checks that the cursor has skipped nothing.
