@@ -1,11 +1,11 @@
 //! What the archive needs of the process around it: the cell's hosts, and a way to call them.
 
 use crate::{
-    Blob, Checksum, Difference, Inquiry, Lookup, Name, Probe, ProbeAnswer, Result, Summary,
-    Whereabouts,
+    Blob, Checksum, Difference, Inquiry, Lookup, Name, News, Probe, ProbeAnswer, Result, Summary,
+    Versions, Whereabouts,
 };
 use ironfield_core_archive::Keeper;
-use ironfield_protocol::{CellId, NodeId};
+use ironfield_protocol::{CellId, MatchId, NodeId};
 
 /// Each call runs the method that its comment names on `host`, which may be this host.
 pub trait Cell: Sync {
@@ -53,12 +53,22 @@ pub trait Cell: Sync {
         inquiry: Inquiry,
     ) -> impl Future<Output = Result<Whereabouts>> + Send;
 
+    /// [`Archive::news_for`](crate::Archive::news_for) this host.
+    fn news(&self, host: NodeId) -> impl Future<Output = Result<News>> + Send;
+
     /// [`Store::compare`](crate::Store::compare).
     fn compare(
         &self,
         host: NodeId,
         summary: &Summary,
     ) -> impl Future<Output = Result<Difference>> + Send;
+
+    /// [`Archive::versions`](crate::Archive::versions).
+    fn versions(
+        &self,
+        host: NodeId,
+        ids: Vec<MatchId>,
+    ) -> impl Future<Output = Result<Versions>> + Send;
 
     /// [`Store::checksum_of`](crate::Store::checksum_of).
     fn checksum_of(
