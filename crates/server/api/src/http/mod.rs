@@ -142,6 +142,8 @@ fn rpcs() -> Vec<Route> {
         route::<members::ListMembers>(),
         route::<members::RunOf>(),
         route::<officials::Officiate>(),
+        route::<peers::NewsFor>(),
+        route::<peers::VersionsOf>(),
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),
         route::<peers::Locate>(),
