@@ -210,6 +210,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A flood of headers from the read-only key slowed another key's upload](bug-a-flood-of-headers-slowed-an-upload.md) | fixed | G3 |
 | [A folder that came back after its accepted loss was not missed if it went again at once](bug-a-folder-that-returned-was-not-missed.md) | fixed | a tester |
 | [A gateway could take a dead host's id](bug-a-gateway-took-a-dead-hosts-id.md) | fixed | a tester |
+| [A gateway with a removed host's id made the cell wait for that host again](bug-a-gateway-brought-a-removed-host-back.md) | fixed | a tester |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
 | [A group went back to a host that an edge could not hear](bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md) | fixed | N5 |
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |

@@ -33,6 +33,9 @@ pub struct Entry {
     /// Whether the id has been taken over from another address, so that `--peer` flags may be out of date.
     #[serde(default)]
     pub has_moved: bool,
+    /// Whether this is a gateway with the id of a removed host. Its entry is then that host's tombstone too.
+    #[serde(default)]
+    pub was_host: bool,
     /// Whether the process follows etcd, so that its cluster may have other cells.
     #[serde(default)]
     pub has_registry: bool,
@@ -60,6 +63,11 @@ impl Entry {
 
     pub(crate) fn is_host(&self) -> bool {
         self.info.peer_address.is_some()
+    }
+
+    /// Whether the cell's register may name this id as a host's.
+    pub(crate) fn is_or_was_host(&self) -> bool {
+        self.is_host() || self.was_host
     }
 
     /// The order of the entries for one id. It is total between processes, so all nodes come to

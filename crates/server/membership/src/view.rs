@@ -93,9 +93,9 @@ impl View {
         self.with_me(present.map(|peer| peer.entry.info.clone()))
     }
 
-    /// The nodes that an operator has removed from this cell.
+    /// The nodes that an operator has removed from this cell, even if a gateway now has a host's id.
     pub fn removed(&self) -> impl Iterator<Item = NodeId> {
-        self.entries().filter(|entry| entry.removed).map(|entry| entry.info.id)
+        self.entries().filter(|entry| entry.removed || entry.was_host).map(|entry| entry.info.id)
     }
 
     /// The entries of this node and of those that it has a peer connection with.
@@ -206,14 +206,14 @@ impl View {
 
     /// The version and the id of each removed gateway. Those that were removed later rank higher.
     fn removed_gateways(&self) -> impl Iterator<Item = (u64, NodeId)> {
-        let removed = self.entries().filter(|it| it.removed && !it.is_host());
+        let removed = self.entries().filter(|it| it.removed && !it.is_or_was_host());
         removed.map(|it| (it.version, it.info.id))
     }
 
     /// Whether `entry` is of a gateway that was removed before all those that are remembered.
     pub(crate) fn is_forgotten(&self, entry: &Entry) -> bool {
         let later = || self.removed_gateways().filter(|&it| it > (entry.version, entry.info.id));
-        entry.removed && !entry.is_host() && later().count() >= REMOVED_GATEWAYS_MAX
+        entry.removed && !entry.is_or_was_host() && later().count() >= REMOVED_GATEWAYS_MAX
     }
 
     /// Removes a member other than this node. Only the removed node itself can undo that.
@@ -275,6 +275,7 @@ impl View {
             return self.oust(Ousted::IdOfAHost(rival.info.id));
         }
         (self.me.version, self.me.replaces) = (rival.version.saturating_add(1), Some(rival.run));
+        self.me.was_host |= rival.is_or_was_host() && !self.me.is_host();
         self.me.has_moved |=
             rival.has_moved || rival.info.peer_address != self.me.info.peer_address;
         true

@@ -111,6 +111,32 @@ fn any_number_of_gateways_can_come_and_go() {
 }
 
 #[test]
+fn a_host_stays_removed_whatever_becomes_of_a_gateway_with_its_id() {
+    let (mut a, id) = (view(1, "a"), NodeId(3));
+    let gateway = |id| NodeInfo { id, ..NodeInfo::default() };
+    a.merge(view(3, "c").me().clone());
+    assert!(a.remove(id));
+    for _each_start in 0..2 {
+        let mut view = crate::Membership::new(gateway(id)).view().as_ref().clone();
+        let earlier = a.entry(id).unwrap().clone();
+        assert!(view.merge(earlier.clone()) && view.outbid(&earlier));
+        exchange(&mut a, &mut view);
+        assert!(a.members().contains(&gateway(id)) && a.removed().eq([id]));
+    }
+    assert!(a.remove(id));
+    for id in (100..400).map(NodeId) {
+        assert!(
+            a.merge(Entry { info: gateway(id), version: 2, ..Entry::default() }) && a.remove(id)
+        );
+    }
+    assert!(a.removed().any(|it| it == id));
+
+    let (mut host, earlier) = (view(3, "c"), a.entry(id).unwrap().clone());
+    assert!(host.merge(earlier.clone()) && host.outbid(&earlier) && a.merge(host.me().clone()));
+    assert!(a.removed().all(|it| it != id));
+}
+
+#[test]
 fn a_version_that_could_never_be_outbid_is_ignored() {
     let mut a = view(1, "a");
     assert!(!a.merge(Entry { version: u64::MAX, ..view(2, "b").me().clone() }));
