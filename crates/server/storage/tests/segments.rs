@@ -203,3 +203,12 @@ fn a_trimmed_copy_and_a_whole_one_mend_each_other() {
         }
     }
 }
+
+#[test]
+fn segments_of_one_count_and_different_terms_have_files_of_their_own() {
+    let (_root, dir) = with_segment(Disk::default());
+    let ids = [ID.term, ID.term + 1, u64::MAX].map(|term| SegmentId { term, ..ID });
+    ids[1..].iter().for_each(|&id| dir.segments().write(id, []).unwrap());
+    assert_eq!(dir.segments().list().unwrap(), ids);
+    assert_eq!(ID.to_string(), format!("{}-3", ID.group));
+}

@@ -12,9 +12,7 @@ fn segments(data: &Path) -> Vec<PathBuf> {
 }
 
 fn is_sound(file: &Path) -> bool {
-    let name: Vec<_> = file.file_stem().unwrap().to_str().unwrap().split('-').collect();
-    let [term, count] = [name[1], name[2]].map(|it| it.parse().unwrap());
-    let id = SegmentId { group: name[0].parse().unwrap(), term, count };
+    let id = SegmentId::of_file(file.file_name().unwrap().to_str().unwrap()).unwrap();
     std::fs::read(file).is_ok_and(|bytes| segment::verify(id, &bytes).is_ok())
 }
 

@@ -31,9 +31,24 @@ pub struct SegmentId {
     pub count: u64,
 }
 
+/// The term of a group's first leader. File names count from it, so that a group's first segment is number 0.
+const FIRST_TERM: u64 = 2;
+
+impl SegmentId {
+    /// The segment whose file has this name.
+    pub fn of_file(name: &str) -> Option<SegmentId> {
+        let (group, number) = name.strip_suffix(".seg")?.split_once('-')?;
+        let number: u128 = number.parse().ok()?;
+        let (term, count) = (((number >> 64) as u64).wrapping_add(FIRST_TERM), number as u64);
+        Some(SegmentId { group: group.parse().ok()?, term, count })
+    }
+}
+
+/// The stem of the file's name: the group, and one number that has both the term and the count.
 impl fmt::Display for SegmentId {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}-{}-{}", self.group, self.term, self.count)
+        let term = u128::from(self.term.wrapping_sub(FIRST_TERM));
+        write!(f, "{}-{}", self.group, term << 64 | u128::from(self.count))
     }
 }
 
@@ -184,15 +199,9 @@ impl Segments {
 
     /// Lists the segments in order, without looking inside their files.
     pub fn list(&self) -> io::Result<Vec<SegmentId>> {
-        let parse = |name: &str| {
-            let (group, number) = name.strip_suffix(".seg")?.split_once('-')?;
-            let (term, count) = number.split_once('-')?;
-            let (term, count) = (term.parse().ok()?, count.parse().ok()?);
-            Some(SegmentId { group: group.parse().ok()?, term, count })
-        };
         let mut ids = Vec::new();
         for entry in fs::read_dir(&self.dir)? {
-            ids.extend(entry?.file_name().to_str().and_then(parse));
+            ids.extend(entry?.file_name().to_str().and_then(SegmentId::of_file));
         }
         ids.sort();
         Ok(ids)
