@@ -15,11 +15,11 @@ If the match's last turn was among them, it never came.
 ## Fix
 
 Both SDKs send `Loaded` together with the `Hello`. The edge holds `Withdrawn` back until it has sent the `Welcome`, since a client takes none before that.
-A client that sends `Loaded` after the `Welcome` is served as before. So is one whose network holds its `Loaded` back until the edge has answered its `Hello`.
+That left out a client whose `Loaded` was held up on its way, so it now goes [ahead of the `Hello`](bug-the-last-turn-overtook-a-withdrawal.md).
 
 ## Test
 
-`a_snapshot_is_named_before_the_welcome`, `a_snapshot_named_with_the_hello_is_withdrawn_between_the_welcome_and_the_turns`,
+`a_snapshot_is_named_before_the_hello`, `a_snapshot_named_with_the_hello_is_withdrawn_between_the_welcome_and_the_turns`,
 and "a snapshot is named on each connection, and given up when it is withdrawn" in `web/test/client.test.ts`.
 
 ## Cost

@@ -31,12 +31,14 @@ but not the first. A spectator that resumed with a new pass was still missed. Th
 The client could also be kept from every snapshot, by serving them only to clients that announce `Loaded` beforehand. Every older client would then
 play each match from its seed, and so lose P13 (late joiners catch up) in all long matches.
 
-A client that sends `Loaded` is told in every case, as the SDKs and the Python example are. It takes forgers who were
+A client that sends `Loaded` only after its `Hello` looks like such a client until that arrives. So the last turn can [wait for it](bug-the-last-turn-overtook-a-withdrawal.md) only briefly.
+
+A client that sends `Loaded` ahead of its `Hello` is told in every case, as the SDKs and the Python example are. It takes forgers who were
 a majority of the seats in play, against whom P16 (colluders do not win) promises nothing.
 
 ## Test
 
-`a_client_that_sends_no_loaded_is_told_though_no_seat_has_disputed_its_snapshot`, which is expected to fail.
+`a_client_that_sends_no_loaded_is_told_though_no_seat_has_disputed_its_snapshot` and `a_client_is_told_however_long_after_its_hello_it_names_its_snapshot`, which are expected to fail.
 
 ## Cost
 

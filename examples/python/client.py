@@ -77,7 +77,11 @@ class Client:
                 time.sleep(0.05)
 
     def run_connection(self):
-        self.send(wire.hello(self.ticket, *((0, self.next) if self.game else (1, self.before))))
+        # Loaded goes first, so that a Withdrawn comes before the last turn. The largest turn is any snapshot's.
+        if self.game:
+            self.send(self.loaded + wire.hello(self.ticket, 0, self.next))
+        else:
+            self.send(wire.loaded(2**32 - 1) + wire.hello(self.ticket, 1, self.before))
         stream = b""
         while not self.over:
             if taken := wire.take_message(stream):
@@ -110,7 +114,7 @@ class Client:
         if not self.game and min(head, self.before) == 0:
             self.begin()
         again = [wire.input_(seq, payload) for seq, payload in self.unsaved] + self.reports
-        self.send(b"".join([self.loaded] + again + [wire.READY] * self.ready))
+        self.send(b"".join(again + [wire.READY] * self.ready))
         log("connected")
 
     def begin(self):
@@ -132,7 +136,6 @@ class Client:
             self.fall_back()
         self.game, self.next, self.link = Game(state), claim["turn"] + 1, self.header["link"]
         self.loaded = wire.loaded(claim["turn"])
-        self.send(self.loaded)
         log("restored", claim["turn"])
 
     def on_Withdrawn(self, turn):

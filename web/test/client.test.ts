@@ -9,6 +9,7 @@ import { WINDOW_INPUTS } from "../sdk/src/limits.js";
 import { Writer } from "../sdk/src/postcard.js";
 import {
   AFTER_HELLO,
+  BEFORE_JOINING,
   counting,
   framed,
   items,
@@ -258,9 +259,9 @@ test("a snapshot is named on each connection, and given up when it is withdrawn"
   assert.deepEqual(first.heard(), framed(hello(NEWEST), { kind: "loaded", turn: 10 }));
   first.reset();
   wait(20);
-  // The edge may send the rest of the match with its welcome, and then no later word is in time.
+  // The edge may answer a hello with the rest of the match, and then no later word is in time.
   const second = newest().open();
-  assert.deepEqual(second.heard(), framed(from(40), { kind: "loaded", turn: 10 }));
+  assert.deepEqual(second.heard(), framed({ kind: "loaded", turn: 10 }, from(40)));
   second.welcome({ seat: null, head: 40 });
   assert.deepEqual(second.heard(), framed());
   second.say(new Writer().u32(10).u32(10));
@@ -524,8 +525,9 @@ for (const hasOne of [false, true]) {
   });
 }
 
-test("every hello is followed by a request for advice", (t) => {
-  assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), AFTER_HELLO);
+test("a joiner asks for withdrawals before its hello, and for advice after it", (t) => {
+  const expected = [...BEFORE_JOINING, ...framed(hello(NEWEST)), ...AFTER_HELLO];
+  assert.deepEqual(scripted(t).newest().open().heardAll(), expected);
 });
 
 test("an edge that advises that it is congested is given longer, until it takes that back", (t) => {

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// The version of the client protocol, which a client names in its `Hello`.
 pub const VERSION: u8 = 1;
 
+/// The turn in a `Loaded` that stands for whichever snapshot the connection will be sent.
+pub const ANY_SNAPSHOT: TurnNumber = TurnNumber::MAX;
+
 /// A message from a client to an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientMessage<'a> {
@@ -58,9 +61,9 @@ pub enum ClientMessage<'a> {
         ticket: &'a str,
     },
     /// Says that the client's world came from a snapshot, and asks for `Withdrawn` if that snapshot
-    /// loses its backing, or has lost it.
+    /// loses its backing, or has lost it. It may come ahead of the `Hello`.
     Loaded {
-        /// The snapshot's turn.
+        /// The snapshot's turn, or [`ANY_SNAPSHOT`].
         turn: TurnNumber,
     },
     /// Asks for a `Receipt` whenever more of this player's reports and vouches are saved.

@@ -28,6 +28,8 @@ const ATTEMPT_ROUND_TRIPS = 4;
  * may be joining at once, so an edge that is slow to answer is more likely busy than dead.
  */
 const FIRST_STAGGER_MS = 900;
+/** The turn in a `loaded` that stands for whichever snapshot the connection will be sent. */
+const ANY_SNAPSHOT = 2 ** 32 - 1;
 /** An edge that says it is overloaded is left alone for one to three times this. */
 const OVERLOADED_MS = 500;
 /**
@@ -360,10 +362,11 @@ export class Route {
     conn.start = start;
     conn.helloSent = conn.heard = performance.now();
     conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS;
+    // After the hello it could be too late, since that may be answered with the rest of the match.
+    const turn = start.kind === "snapshot" ? ANY_SNAPSHOT : loaded;
+    if (turn !== null) conn.connection.send({ kind: "loaded", turn });
     conn.connection.send({ kind: "hello", version: VERSION, ticket, start });
     conn.connection.send({ kind: "want_advice" });
-    // After the welcome it could be too late, since the rest of the match may come with that.
-    if (loaded !== null) conn.connection.send({ kind: "loaded", turn: loaded });
   }
 
   private heard(conn: EdgeConnection): void {

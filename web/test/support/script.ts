@@ -73,9 +73,9 @@ export class Edge extends EventTarget {
     return this.frames.splice(0).map(bytesToHex);
   }
 
-  /** The same, but for `AFTER_HELLO`. */
+  /** The same, but for `AFTER_HELLO` and `BEFORE_JOINING`. */
   heard(): string[] {
-    return this.heardAll().filter((frame) => !AFTER_HELLO.includes(frame));
+    return this.heardAll().filter((frame) => ![...BEFORE_JOINING, ...AFTER_HELLO].includes(frame));
   }
 
   open(): this {
@@ -128,6 +128,9 @@ export class Edge extends EventTarget {
 export function framed(...messages: ClientMessage[]): string[] {
   return messages.map((message) => bytesToHex(encode(message)));
 }
+
+/** What comes before a `hello` that asks for a snapshot. */
+export const BEFORE_JOINING = framed({ kind: "loaded", turn: 2 ** 32 - 1 });
 
 /** What follows every `hello`. */
 export const AFTER_HELLO = framed({ kind: "want_advice" });

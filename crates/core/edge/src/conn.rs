@@ -22,6 +22,8 @@ pub struct Conn {
     pub partial: Vec<u8>,
     /// Encoded messages other than turns and snapshots. They go at the front of the next write.
     pub notices: Vec<u8>,
+    /// What a `Loaded` ahead of its `Hello` has named.
+    pub loaded: Option<TurnNumber>,
     pub meter: Meter,
     /// The seat that is left with the meter's charges when this connection goes.
     pub account: Option<Account>,
@@ -71,6 +73,8 @@ pub struct Client {
     /// The turn of the snapshot that its world came from, if it has asked to be told should that be
     /// withdrawn.
     pub loaded: Option<TurnNumber>,
+    /// Until when the match's last turn waits for its `Loaded`.
+    pub loaded_due: Time,
     /// How many changes of the advice it has heard of, if it has asked for advice.
     pub advice_heard: Option<u32>,
     /// Since when it has been behind its match, if it is. The deadline of its bulk writes counts
@@ -139,6 +143,7 @@ impl Conn {
             state: ConnState::Unauthenticated { since: now },
             partial: Vec::new(),
             notices: Vec::new(),
+            loaded: None,
             meter: Meter::default(),
             account: None,
             is_readable: false,

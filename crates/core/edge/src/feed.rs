@@ -220,6 +220,12 @@ impl Feed {
         }
     }
 
+    /// How many turns a client may be sent whose snapshot, if it has one, this edge does not know. The
+    /// last turn is not among them if a `Withdrawn` may have to come first.
+    pub fn turns_safe_without_loaded(&self) -> TurnNumber {
+        self.head.saturating_sub((self.ended && self.snapshot_lookups.has_withdrawals()).into())
+    }
+
     /// Releases more of the spectator delay if the match has ended. The sweep calls this.
     pub fn lift_delay(&mut self) {
         if self.ended {

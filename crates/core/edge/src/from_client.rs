@@ -117,6 +117,14 @@ impl Edge {
                 Ok(ClientMessage::Return { version: VERSION, ticket }),
                 ConnState::Unauthenticated { .. },
             ) => self.on_standby(now, id, ticket, Intent::Return),
+            (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
+                (client.loaded, client.loaded_due) = (Some(turn), Time::ZERO);
+                Ok(())
+            }
+            (Ok(ClientMessage::Loaded { turn }), _) => {
+                conn.loaded = Some(turn);
+                Ok(())
+            }
             (_, ConnState::Unauthenticated { .. }) => match body {
                 // In every version of the protocol, `Hello` starts with a zero and the version.
                 [0, version, ..] if *version != VERSION => Err((CloseReason::BadVersion, "")),
@@ -152,10 +160,6 @@ impl Edge {
                 ),
                 ConnState::Admitted(Client { role: Role::Player(_), .. }),
             ) => self.on_outcome(id, outcome, matches!(message, ClientMessage::EarlyOutcome(_))),
-            (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
-                client.loaded = Some(turn);
-                Ok(())
-            }
             (Ok(ClientMessage::WantAdvice), ConnState::Admitted(client)) => {
                 client.advice_heard.get_or_insert(0);
                 Ok(())
@@ -292,7 +296,8 @@ impl Edge {
             since: now,
             role,
             cursor: Cursor::Welcome(start),
-            loaded: None,
+            loaded: conn.loaded,
+            loaded_due: Time::ZERO,
             advice_heard: None,
             catching_up_since: Some(arrived),
             waiting_since: None,

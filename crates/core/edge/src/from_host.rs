@@ -55,10 +55,16 @@ impl Edge {
                 self.on_paths(host, &prompt, &late);
                 return Ok(());
             }
-            // A follower that relays a feed's turns tells of its revocations too.
+            // A follower that relays a feed's turns tells of its revocations and withdrawals too.
             ToEdge::Revoked { feed, seat, below } => {
                 if let Some(key) = self.feeds.of_id(feed) {
                     self.on_revoked(now, key, seat, below);
+                }
+                return Ok(());
+            }
+            ToEdge::SnapshotWithdrawn { feed, withdrawal } => {
+                if let Some(key) = self.feeds.of_id(feed) {
+                    self.feeds[key].snapshot_lookups.withdraw(withdrawal);
                 }
                 return Ok(());
             }
@@ -76,7 +82,6 @@ impl Edge {
             | ToEdge::Page { feed, .. }
             | ToEdge::TurnsLost { feed, .. }
             | ToEdge::Snapshot { feed, .. }
-            | ToEdge::SnapshotWithdrawn { feed, .. }
             | ToEdge::SnapshotPart { feed, .. }
             | ToEdge::UploadWanted { feed, .. } => feed,
         };
@@ -151,9 +156,6 @@ impl Edge {
                 self.feeds[key].snapshot_lookups.confirmed();
                 self.wake_waiters(now, key);
             }
-            ToEdge::SnapshotWithdrawn { withdrawal, .. } => {
-                self.feeds[key].snapshot_lookups.withdraw(withdrawal);
-            }
             ToEdge::SnapshotPart { name, offset, bytes, .. } => {
                 self.on_snapshot_part(now, key, route, name, offset, bytes);
             }
@@ -163,6 +165,7 @@ impl Edge {
             | ToEdge::Pong { .. }
             | ToEdge::Paths { .. }
             | ToEdge::Revoked { .. }
+            | ToEdge::SnapshotWithdrawn { .. }
             | ToEdge::Relayed { .. } => {
                 unreachable!("these are about no feed of this host's")
             }

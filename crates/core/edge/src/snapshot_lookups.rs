@@ -111,10 +111,16 @@ impl SnapshotLookups {
 
     pub fn withdraw(&mut self, withdrawal: Withdrawal) {
         self.forget(|it| it.header.claim.turn == withdrawal.turn);
+        // Each new leader or relay tells of them all again.
+        self.withdrawn.retain(|it| *it != withdrawal);
         if self.withdrawn.len() == WITHDRAWALS_KEPT {
             self.withdrawn.pop_front();
         }
         self.withdrawn.push_back(withdrawal);
+    }
+
+    pub fn has_withdrawals(&self) -> bool {
+        !self.withdrawn.is_empty()
     }
 
     /// Whether a client in `seat`, or else a spectator, must give up the snapshot of `turn`.

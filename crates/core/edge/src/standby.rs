@@ -308,6 +308,7 @@ impl Edge {
                 ring.next()
             }
         };
+        let until = until.min(feed.turns_safe_without_loaded());
         if (ring.first()..until).contains(&standby.next) {
             let after = ring.copy(standby.next, until, out, PROMPT_WRITE_BYTES);
             self.counts.standby_turns += u64::from(after - standby.next);

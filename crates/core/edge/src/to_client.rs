@@ -11,7 +11,7 @@ use crate::snapshots::{CacheStatus, Snapshots};
 use crate::sweep::{alive_after, silence_max};
 use crate::upstream::Upstream;
 use crate::{ConnId, Edge, Task};
-use ironfield_protocol::client::{CloseReason, ServerMessage, Start, Welcome};
+use ironfield_protocol::client::{ANY_SNAPSHOT, CloseReason, ServerMessage, Start, Welcome};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, StoredSnapshot, ToHost};
@@ -26,6 +26,11 @@ const BULK_WRITE_BYTES: usize = 48 * 1024;
 
 /// How long a joiner waits for room in the cache of snapshots. It then starts from the seed.
 const NO_ROOM_FOR_MAX: Duration = Duration::from_secs(2);
+
+/// How long a client that resumes an ended match has to answer its `Welcome` with `Loaded`, if a snapshot
+/// was withdrawn. It reads nothing after the last turn, so that turn waits. A client that has no snapshot
+/// waits for all of this time, which comes out of the 2 s of P8 (failover within 2 s).
+const LOADED_WITHIN: Duration = Duration::from_millis(500);
 
 /// Why a write ends where it does.
 enum Stop {
@@ -71,6 +76,9 @@ impl Edge {
                 Cursor::SnapshotHeader { before: before.min(head), since: now, fetched: 0 }
             }
         };
+        if feed.ended && client.loaded.is_none() && matches!(start, Start::Turn(1..)) {
+            client.loaded_due = now + LOADED_WITHIN;
+        }
         client.waiting_since = None;
         match client.role {
             Role::Player(_) => client.queue_catch_up(now, id, &mut self.scheduler),
@@ -212,9 +220,16 @@ impl Writer<'_> {
 
     fn turns(&mut self, next: TurnNumber) -> Result<Cursor, Stop> {
         let (feed, out_max) = (&*self.feed, self.out_max());
-        let visible = feed.visible(self.client.role.urgency());
+        let mut visible = feed.visible(self.client.role.urgency());
         if feed.ended && next >= feed.head {
             return Err(Stop::Over(CloseReason::Ended, ""));
+        }
+        if self.now < self.client.loaded_due {
+            let sendable = feed.turns_safe_without_loaded();
+            if (sendable..visible).contains(&next) {
+                return Err(Stop::Waiting);
+            }
+            visible = visible.min(sendable);
         }
         if next >= visible || next >= feed.ring.next() {
             // A delayed spectator may live on pages, and its turns must not wait for them.
@@ -307,6 +322,9 @@ impl Writer<'_> {
         let end = packed.len().min(offset + CHUNK_BYTES_MAX);
         frame::put(self.out, &ServerMessage::Chunk(&packed[offset..end]));
         let is_done = end == packed.len();
+        if is_done && self.client.loaded == Some(ANY_SNAPSHOT) {
+            self.client.loaded = Some(turn);
+        }
         Ok(if is_done { Cursor::Turn(turn + 1) } else { Cursor::Chunk { turn, name, offset: end } })
     }
 

@@ -10,6 +10,7 @@ use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Divergence, Event, Item, Turn};
+use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{
     Link, MatchResult, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber, frame,
 };
@@ -261,6 +262,12 @@ impl Room {
     /// The generation below which the seat's passes are revoked.
     pub fn pass_generation(&self, seat: Seat) -> PassGeneration {
         self.state.officials.pass_generation(seat)
+    }
+
+    /// The snapshots that have been withdrawn, but for the first `told`, which then counts them all.
+    pub fn new_withdrawals(&self, told: &mut usize) -> impl Iterator<Item = Withdrawal> {
+        let withdrawals = &self.state.snapshot_votes.withdrawals;
+        withdrawals.after(std::mem::replace(told, withdrawals.count))
     }
 
     /// Whether an official's order to pause or resume is saved, but the turn that shows it is not.

@@ -9,7 +9,7 @@ use crate::Notice;
 use crate::output::{ConnId, Effect, Output};
 use crate::standby;
 use crate::trace::Trace;
-use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION};
+use ironfield_protocol::client::{ANY_SNAPSHOT, ClientMessage, CloseReason, Start, VERSION};
 use ironfield_protocol::{EdgeAddress, NodeId, Time, TurnNumber};
 use std::ops::Range;
 use std::time::Duration;
@@ -611,16 +611,20 @@ impl Route {
 
     fn begin(&mut self, now: Time, attempt: Conn, ticket: &str, out: &mut Output) {
         out.trace(now, || Trace::Dialed { node: attempt.node });
+        // After the `Hello` it could be too late, since that may be answered with the rest of the match.
+        let loaded = match attempt.start {
+            Start::Turn(_) => self.loaded,
+            Start::Snapshot { .. } => Some(ANY_SNAPSHOT),
+        };
+        if let Some(turn) = loaded {
+            out.send(now, attempt.id, ClientMessage::Loaded { turn });
+        }
         out.send(
             now,
             attempt.id,
             ClientMessage::Hello { version: VERSION, ticket, start: attempt.start },
         );
         out.send(now, attempt.id, ClientMessage::WantAdvice);
-        // After the `Welcome` it could be too late, since the rest of the match may come with that.
-        if let Some(turn) = self.loaded {
-            out.send(now, attempt.id, ClientMessage::Loaded { turn });
-        }
         self.has_tried_one = true;
         self.attempts.push(attempt);
         if now >= std::mem::replace(&mut self.abandoned_hellos_until, now + ABANDONED_HELLO_LIFE) {

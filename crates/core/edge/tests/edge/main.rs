@@ -12,3 +12,4 @@ mod spectators;
 mod standby;
 mod streams;
 mod waits;
+mod withdrawals;

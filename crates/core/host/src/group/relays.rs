@@ -3,8 +3,8 @@
 //! Only a [`Group`](crate::group::Group) relays, so a recovering replica sends nothing: P19 (stale
 //! nodes wait). It relays only what it has applied, so every turn is saved: P1 (saved before seen).
 //! A follower learns that a turn is saved from the leader's next append or heartbeat, so a relayed
-//! turn is up to 120 ms late. Such an edge cannot hear of revoked passes from the leader, so
-//! those are relayed too.
+//! turn is up to 120 ms late. Such an edge cannot hear of revoked passes or withdrawn snapshots from
+//! the leader, so those are relayed too.
 
 use crate::context::Context;
 use crate::feeds::FEEDS_PER_ROOM_MAX;
@@ -32,6 +32,8 @@ struct Lease {
     until: Time,
     /// For each seat, the generation below which the edge has been told that passes are revoked.
     told: [PassGeneration; SEATS_MAX as usize],
+    /// How many of the match's withdrawals it has been told of.
+    withdrawals_told: usize,
 }
 
 impl Lease {
@@ -41,6 +43,11 @@ impl Lease {
             let below = room.pass_generation(seat);
             if std::mem::replace(told, below) < below && cx.feeds.is_open(edge) {
                 cx.out.edge(edge, &ToEdge::Revoked { feed, seat, below });
+            }
+        }
+        for withdrawal in room.new_withdrawals(&mut self.withdrawals_told) {
+            if cx.feeds.is_open(edge) {
+                cx.out.edge(edge, &ToEdge::SnapshotWithdrawn { feed, withdrawal });
             }
         }
     }
@@ -67,7 +74,7 @@ impl Relays {
             && let Some(missed) = turns_in_memory(&hosted.history, request.from, TURN_BYTES_MAX)
         {
             let RelayRequest { edge, feed, .. } = request;
-            let mut lease = Lease { request, until, told: Default::default() };
+            let mut lease = Lease { request, until, told: Default::default(), withdrawals_told: 0 };
             lease.tell_of_revocations(&hosted.room, cx);
             for bytes in missed {
                 cx.out.edge(edge, &ToEdge::Relayed { feed, bytes });
@@ -76,8 +83,8 @@ impl Relays {
         }
     }
 
-    /// Tells the edges of the passes that have been revoked since the last call. An order has an
-    /// entry of its own, so a call before each entry comes ahead of every later turn.
+    /// Tells the edges of the passes revoked and the snapshots withdrawn since the last call. An order
+    /// has an entry of its own, so a call before each entry comes ahead of every later turn.
     pub fn tell_of_revocations(&mut self, state: &State, cx: &mut Context) {
         for (&slot, leases) in &mut self.leases {
             let Some(hosted) = state.get(slot) else { continue };

@@ -101,6 +101,8 @@ pub struct Cell {
     pub relayed: Vec<(Time, Vec<u8>)>,
     /// For each revocation that came by relay, how many turns had been relayed before it.
     pub relayed_before_revocations: Vec<usize>,
+    /// The same for withdrawn snapshots.
+    pub relayed_before_withdrawals: Vec<usize>,
     pub receipts: Vec<u64>,
     pub departures: usize,
     pub confirmations: usize,
@@ -462,6 +464,9 @@ impl Cell {
             ToEdge::Displaced { feed, .. } => self.displaced.push(feed),
             ToEdge::Revoked { feed: FeedId(0), .. } => {
                 self.relayed_before_revocations.push(self.relayed.len());
+            }
+            ToEdge::SnapshotWithdrawn { feed: FeedId(0), .. } => {
+                self.relayed_before_withdrawals.push(self.relayed.len());
             }
             ToEdge::Revoked { feed, .. } => self.revoked.push(feed),
             ToEdge::Relayed { bytes, .. } => self.relayed.push((self.now, bytes.to_vec())),

@@ -1,7 +1,7 @@
 //! Seats upload snapshots that they never finish.
 
 use crate::cell::{Cell, create_call};
-use ironfield_core_host::{Call, Reply};
+use ironfield_core_host::{Call, Order, Reply};
 use ironfield_protocol::client::{Action, SnapshotClaim};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{Digest, MatchSpec, NodeId, Seat};
@@ -59,4 +59,33 @@ fn a_host_that_is_full_of_unfinished_uploads_sheds_some_and_asks_another_seat() 
         cell.run_ms(1000);
     }
     assert!(cell.asked_to_upload.len() > 5, "it asked only {:?}", cell.asked_to_upload);
+}
+
+#[test]
+fn a_follower_tells_of_a_withdrawal_once_and_ahead_of_the_later_turns_that_it_relays() {
+    let mut cell = Cell::new(3);
+    let Ok(Reply::Id(room)) = cell.call(LEADER, Call::Allocate) else { panic!("no id") };
+    let spec = MatchSpec { seats: 2, snapshot_every_turns: 20, ..Default::default() };
+    cell.call(LEADER, create_call(room, spec)).unwrap();
+    let (feed, generation) = (FeedId(1000), Default::default());
+    cell.tell(LEADER, &ToHost::Open { feed, match_id: room, from: None, urgency: Urgency::Player });
+    let all_say = |cell: &mut Cell, action| {
+        for seat in [Seat(0), Seat(1)] {
+            let conn = seat.0.into();
+            cell.tell(LEADER, &ToHost::Attach { feed, seat, conn, epoch: None, generation });
+            cell.tell(LEADER, &ToHost::Act { feed, seat, action });
+        }
+    };
+    all_say(&mut cell, Action::Ready);
+    cell.run_ms(3000);
+    let claim = SnapshotClaim { turn: 20, hash: 7.into(), digest: Digest::default(), len: 1 };
+    all_say(&mut cell, Action::Vouch(claim));
+    cell.run_ms(500);
+    let from = cell.turns.len();
+    cell.ask_for_relay(NodeId(2), room, from);
+    let removal = Call::Officiate(room, Order::Remove(Seat(0), generation));
+    let Ok(Reply::Status(status)) = cell.call(LEADER, removal) else { panic!("refused") };
+    cell.run_ms(500);
+    let [relayed] = cell.relayed_before_withdrawals[..] else { panic!("not told once") };
+    assert!(from + relayed <= status.room.turns as usize && relayed < cell.relayed.len());
 }

@@ -4,7 +4,7 @@ use ironfield_client::{Config, ConnId, Effect, Notice, Request, Session, Trace};
 use ironfield_demo_game::{World, setup};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{
-    Action, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
+    ANY_SNAPSHOT, Action, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
 };
 use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
@@ -26,9 +26,15 @@ pub struct Conn {
 pub const AFTER_HELLO: [ClientMessage; 1] = [ClientMessage::WantAdvice];
 
 impl Conn {
-    /// What the client has sent, but for `AFTER_HELLO`.
+    /// What the client has sent, but for `AFTER_HELLO` and the `Loaded` of every first join.
     pub fn messages(&self) -> Vec<ClientMessage<'_>> {
-        self.all_messages().into_iter().filter(|it| !AFTER_HELLO.contains(it)).collect()
+        let any = ClientMessage::Loaded { turn: ANY_SNAPSHOT };
+        let is_routine = |it: &ClientMessage| AFTER_HELLO.contains(it) || *it == any;
+        self.all_messages().into_iter().filter(|it| !is_routine(it)).collect()
+    }
+
+    pub fn hello_at(&self) -> usize {
+        usize::from(matches!(self.all_messages()[0], ClientMessage::Loaded { .. }))
     }
 
     pub fn all_messages(&self) -> Vec<ClientMessage<'_>> {
@@ -53,7 +59,9 @@ impl Conn {
     }
 
     pub fn start(&self) -> Start {
-        let ClientMessage::Hello { start, .. } = self.messages()[0] else { panic!("no Hello") };
+        let ClientMessage::Hello { start, .. } = self.all_messages()[self.hello_at()] else {
+            panic!("no Hello")
+        };
         start
     }
 }

@@ -1,6 +1,8 @@
 use crate::rig::{AFTER_HELLO, Rig, SEAT};
 use ironfield_client::{Failure, Notice, SendError, Trace, claim};
-use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Start};
+use ironfield_protocol::client::{
+    ANY_SNAPSHOT, Action, ClientMessage, ServerMessage, SnapshotHeader, Start,
+};
 use ironfield_protocol::turn::{Divergence, Event};
 use ironfield_protocol::{Seat, SeatSet, StateHash};
 
@@ -105,20 +107,22 @@ fn a_snapshot_is_named_on_each_connection_and_given_up_when_it_is_withdrawn() {
     serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
     rig.hang_up(0);
     rig.welcome(1);
-    assert_eq!(rig.conns[1].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
+    assert_eq!(rig.conns[1].messages()[0], ClientMessage::Loaded { turn: 80 });
     rig.say(1, ServerMessage::Withdrawn { turn: 80 });
     assert!(rig.notices.contains(&Notice::SnapshotRejected { turn: 80 }));
     assert_eq!(rig.conns[2].start(), Start::Snapshot { before: 100 });
 }
 
-/// The edge may send the rest of the match with its `Welcome`, and then no later word is in time.
+/// The edge may answer a `Hello` with the rest of the match, and then no later word is in time.
 #[test]
-fn a_snapshot_is_named_before_the_welcome() {
+fn a_snapshot_is_named_before_the_hello() {
     let mut rig = spectator();
     let world = rig.world_after(80);
     serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
     rig.hang_up(0);
-    assert_eq!(rig.conns[1].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
+    for (conn, turn) in rig.conns.iter().zip([ANY_SNAPSHOT, 80]) {
+        assert_eq!(conn.all_messages()[0], ClientMessage::Loaded { turn });
+    }
 }
 
 #[test]
@@ -247,7 +251,7 @@ fn every_hello_is_followed_by_a_request_for_advice() {
     let mut rig = Rig::playing(3);
     rig.wait(600);
     for conn in &rig.conns[..2] {
-        assert_eq!(conn.all_messages()[1..=AFTER_HELLO.len()], AFTER_HELLO);
+        assert_eq!(conn.all_messages()[conn.hello_at() + 1..][..AFTER_HELLO.len()], AFTER_HELLO);
     }
 }
 
