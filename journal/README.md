@@ -260,6 +260,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A promotion that was not known to be committed hid a lost majority](bug-a-pending-promotion-hid-a-lost-majority.md) | fixed | seed 90078758 of `--mix plain,losses,forget` |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
 | [A quitter got back in if its rival's edge failed just after the drop](bug-a-failed-edge-let-a-quitter-back.md) | fixed | a tester |
+| [A quitter got back in if its rival's answer met a frozen edge of another cell](bug-a-frozen-edge-of-another-cell-let-a-quitter-back.md) | fixed | a tester |
 | [A read error at the end of the log was taken for a torn write](bug-unreadable-end-was-taken-for-a-torn-write.md) | fixed | S2 |
 | [A reader that had fallen behind got no page from a slow bucket](bug-a-slow-bucket-gave-no-page-of-the-feed.md) | fixed | a tester |
 | [A refusal closed its connection without saying so](bug-a-refusal-closed-its-connection-unannounced.md) | fixed |  |

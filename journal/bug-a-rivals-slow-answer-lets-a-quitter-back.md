@@ -9,7 +9,6 @@ A seat is dropped, and comes back at once. Its rival's `Leave` takes over a seco
 ## Cause
 
 A dropped seat is kept out for a second, or longer [if a server fails](bug-a-failed-edge-let-a-quitter-back.md). When only the path to her edge fails, the room cannot know that an answer is on its way.
-Nor does it notice that an edge of another cell has frozen, since edges send heartbeats only within their own. No player's pass names such an edge. Sending those has not been tried.
 
 ## Fix
 

@@ -27,7 +27,8 @@ pub const GROUP_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(120);
 pub const ELECTION_TIMEOUT: Duration =
     GROUP_HEARTBEAT_INTERVAL.saturating_mul(3).saturating_add(Duration::from_millis(10));
 
-/// An edge that has players sends each host of its cell a [`ToHost::Heartbeat`] this often.
+/// An edge that has players sends each host of its cell a [`ToHost::Heartbeat`] this often, and any
+/// other that leads one of their matches.
 pub const EDGE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(25);
 
 /// How long a host goes on relaying after it was last asked to.
@@ -138,7 +139,7 @@ pub enum ToHost<'a> {
         /// Whether the player has yet to send some of the inputs that came before it.
         is_early: bool,
     },
-    /// This edge has players. If all the heartbeats of its node stop, the host says `Suspects`.
+    /// This edge has players. If all the heartbeats of its node stop, a host of its cell says `Suspects`.
     Heartbeat,
     /// Asks whether the feed has missed a withdrawal of a snapshot, and is answered by `Confirmed`.
     Confirm { feed: FeedId },
@@ -191,7 +192,7 @@ pub enum ToEdge<'a> {
     /// The answer to `FindSnapshot`. With no snapshot, the client starts from the seed.
     Snapshot { feed: FeedId, before: TurnNumber, snapshot: Option<StoredSnapshot> },
     /// A snapshot has lost its backing, for good. A feed is told when that happens,
-    /// or else just after its `Opened`, before any turn.
+    /// or else just after its `Opened`, before any turn. A follower that relays turns tells of it too.
     SnapshotWithdrawn { feed: FeedId, withdrawal: Withdrawal },
     /// Some of a snapshot's bytes. It is empty if the host no longer has that snapshot.
     SnapshotPart {

@@ -63,8 +63,8 @@ impl Edge {
             {
                 upstream.send_now(&fetch);
             }
-            if self.capacity.all.players > 0 && upstream.cell == self.settings.cell {
-                upstream.beat(now);
+            if self.capacity.all.players > 0 {
+                upstream.beat(now, self.settings.cell);
             }
             upstream.ping(now, self.settings.cell);
             if upstream.flush(now, self.settings.upstream_batch, out) {

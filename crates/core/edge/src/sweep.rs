@@ -152,11 +152,12 @@ impl Edge {
     fn note_foreign_feed(&mut self, now: Time, key: FeedKey) {
         let feed = &self.feeds[key];
         let (cell, route) = (feed.match_id.cell(), feed.route());
+        let played_at = feed.players.iter().any(Option::is_some).then_some(now);
         self.foreign_cells.insert(cell, now);
         let lacks_leader = match route {
             Some(route) => {
                 let upstream = self.upstream(route);
-                upstream.fed_at = now;
+                (upstream.fed_at, upstream.played_at) = (now, played_at.or(upstream.played_at));
                 upstream.failing_since(now).is_some()
             }
             None => !matches!(feed.state, FeedState::Refused(_)),

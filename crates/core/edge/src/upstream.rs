@@ -14,6 +14,9 @@ pub const PING_EVERY: Duration = Duration::from_millis(150);
 /// leader or a relay need not wait for a handshake, and its pings are nearly all that it costs.
 const SPARE_PING_EVERY: Duration = Duration::from_millis(700);
 
+/// How long another cell's host is still sent heartbeats after a sweep has last found a player's feed there.
+const BEATS_OUTLAST_PLAYERS_BY: Duration = Duration::from_millis(700);
+
 /// How long a ping may go unanswered, or a turn be late, before the connection counts as stalled.
 /// The host may be dead, or unable to hear this edge.
 ///
@@ -44,6 +47,8 @@ pub struct Upstream {
     pub heard_at: Time,
     /// When it was last seen to carry a feed, if its host is in another cell.
     pub fed_at: Time,
+    /// The same for a feed that has a player, if it ever was.
+    pub played_at: Option<Time>,
     out: Vec<u8>,
     urgent: bool,
     flushed_at: Time,
@@ -69,6 +74,7 @@ impl Upstream {
             path: Path::default(),
             heard_at: now,
             fed_at: now,
+            played_at: None,
             out: Vec::new(),
             urgent: false,
             flushed_at: now,
@@ -100,9 +106,12 @@ impl Upstream {
         self.unread_bytes + self.out.len() >= CROWDED_BYTES
     }
 
-    /// Sends a heartbeat with the next batch, if one is due.
-    pub fn beat(&mut self, now: Time) {
-        if now >= self.heartbeat_at {
+    /// Sends a heartbeat with the next batch, if one is due. Every host of the edge's own cell, `home`,
+    /// watches it. Another cell's host does so only for the players in the matches that it leads.
+    pub fn beat(&mut self, now: Time, home: CellId) {
+        let is_watched = self.cell == home
+            || self.played_at.is_some_and(|at| now - at < BEATS_OUTLAST_PLAYERS_BY);
+        if is_watched && now >= self.heartbeat_at {
             self.heartbeat_at = now + EDGE_HEARTBEAT_INTERVAL;
             self.send(&ToHost::Heartbeat);
         }

@@ -23,8 +23,17 @@ pub struct Feed {
 /// All the edges that are connected to this host, and all their open feeds.
 #[derive(Default)]
 pub struct Feeds {
-    edges: BTreeMap<EdgeId, NodeId>,
+    edges: BTreeMap<EdgeId, Origin>,
     pub rooms: FxHashMap<Feed, (GroupId, Slot)>,
+}
+
+/// Whose heartbeats vouch for an edge.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// Those of any edge of this node, which is in the host's cell.
+    Node(NodeId),
+    /// Only its own, since it is in another cell, whose nodes may have the same ids as this one's.
+    Foreign(EdgeId),
 }
 
 /// A page that is being filled.
@@ -43,20 +52,20 @@ impl Feeds {
         self.edges.keys().copied()
     }
 
-    pub fn edges_of(&self, node: NodeId) -> Vec<EdgeId> {
-        self.edges().filter(|edge| self.edges[edge] == node).collect()
+    pub fn edges_of(&self, origin: Origin) -> Vec<EdgeId> {
+        self.edges().filter(|edge| self.edges[edge] == origin).collect()
     }
 
     pub fn is_open(&self, edge: EdgeId) -> bool {
         self.edges.contains_key(&edge)
     }
 
-    pub fn node_of(&self, edge: EdgeId) -> Option<NodeId> {
+    pub fn origin_of(&self, edge: EdgeId) -> Option<Origin> {
         self.edges.get(&edge).copied()
     }
 
-    pub fn add_edge(&mut self, edge: EdgeId, node: NodeId) {
-        self.edges.insert(edge, node);
+    pub fn add_edge(&mut self, edge: EdgeId, origin: Origin) {
+        self.edges.insert(edge, origin);
     }
 
     /// Forgets an edge, and returns its feeds, which the caller must close.

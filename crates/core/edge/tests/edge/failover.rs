@@ -406,6 +406,23 @@ fn a_foreign_host_without_a_feed_is_pinged_rarely_and_can_take_over_at_once() {
 }
 
 #[test]
+fn a_foreign_host_is_sent_heartbeats_only_while_it_leads_a_match_that_has_a_player_here() {
+    let (mut rig, _) = foreign_edge();
+    let beats_in_1_s = |rig: &mut Rig| {
+        let beats = |rig: &Rig, host: usize| rig.hosts[host].count(|it| *it == ToHost::Heartbeat);
+        rig.play(10);
+        let before = [0, 1].map(|host| beats(rig, host));
+        rig.play(10);
+        [0, 1].map(|host| beats(rig, host) - before[host])
+    };
+    assert_eq!(beats_in_1_s(&mut rig), [0, 0]);
+    rig.player(0, 0);
+    assert_eq!(beats_in_1_s(&mut rig), [40, 0]);
+    rig.elect(1);
+    assert_eq!(beats_in_1_s(&mut rig), [0, 40]);
+}
+
+#[test]
 fn a_foreign_cell_is_awaited_only_while_a_feed_lacks_its_leader() {
     let (mut rig, _) = foreign_edge();
     let is_awaited = |rig: &mut Rig| {

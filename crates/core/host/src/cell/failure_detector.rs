@@ -14,6 +14,7 @@
 //! node are silent, the other edges push turns to its players' standbys.
 
 use crate::cell::Cell;
+use crate::feeds::Origin;
 use crate::interface::FAILURE_TIMEOUT_MAX;
 use crate::outbox::Outbox;
 use crate::wire::PeerMessage;
@@ -31,7 +32,7 @@ pub struct FailureDetector {
     timeout: Duration,
     peers: BTreeMap<NodeId, Watched>,
     /// When each node's edges last sent a heartbeat. A node is forgotten once it is suspected.
-    edges: BTreeMap<NodeId, Time>,
+    edges: BTreeMap<Origin, Time>,
     last_check: Time,
 }
 
@@ -39,7 +40,7 @@ pub struct FailureDetector {
 #[derive(Default)]
 pub struct Suspects {
     pub hosts: Vec<NodeId>,
-    pub edges: Vec<NodeId>,
+    pub edges: Vec<Origin>,
 }
 
 struct Watched {
@@ -92,9 +93,9 @@ impl FailureDetector {
         }
     }
 
-    /// Returns whether the node's edges have been silent until now.
-    pub fn on_edge_heartbeat(&mut self, node: NodeId, now: Time) -> bool {
-        self.edges.insert(node, now).is_none()
+    /// Returns whether those edges have been silent until now.
+    pub fn on_edge_heartbeat(&mut self, origin: Origin, now: Time) -> bool {
+        self.edges.insert(origin, now).is_none()
     }
 
     fn edge_timeout(&self) -> Duration {
@@ -108,10 +109,10 @@ impl FailureDetector {
         let since_last_check = now - std::mem::replace(&mut self.last_check, now);
         let stalled_for = since_last_check.saturating_sub(self.heartbeat_interval());
         let (mut suspects, edge_timeout) = (Suspects::default(), self.edge_timeout());
-        self.edges.retain(|&node, last_heard| {
+        self.edges.retain(|&origin, last_heard| {
             *last_heard = now.min(*last_heard + stalled_for);
             let is_silent = now >= *last_heard + edge_timeout;
-            suspects.edges.extend(is_silent.then_some(node));
+            suspects.edges.extend(is_silent.then_some(origin));
             !is_silent
         });
         for (&host, peer) in &mut self.peers {

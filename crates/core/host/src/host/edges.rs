@@ -1,5 +1,6 @@
 //! Handling the connections and messages of edges.
 
+use crate::feeds::Origin;
 use crate::group::relays::RelayRequest;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
@@ -23,7 +24,8 @@ impl Host {
             self.cx.formats.on_edge_opened(edge, format);
             self.cx.reach.on_edge_opened(edge, node);
         }
-        self.cx.feeds.add_edge(edge, node);
+        let origin = if foreign { Origin::Foreign(edge) } else { Origin::Node(node) };
+        self.cx.feeds.add_edge(edge, origin);
         for (group, term) in self.replicas.led() {
             self.cx.out.edge(edge, &ToEdge::Leads { group, term });
         }
@@ -60,10 +62,10 @@ impl Host {
             }
             Ok(ToHost::Late) => cx.out.edge(edge, &cx.reach.on_late(edge, cx.now)),
             Ok(ToHost::Heartbeat) => {
-                if let Some(node) = cx.feeds.node_of(edge) {
+                if let Some(origin) = cx.feeds.origin_of(edge) {
                     cx.reach.on_players(edge);
-                    if cx.failure_detector.on_edge_heartbeat(node, cx.now) {
-                        let edges = cx.feeds.edges_of(node);
+                    if cx.failure_detector.on_edge_heartbeat(origin, cx.now) {
+                        let edges = cx.feeds.edges_of(origin);
                         self.tell_rooms_of_edges(&edges, true);
                     }
                 }

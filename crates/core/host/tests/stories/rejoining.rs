@@ -10,6 +10,7 @@ use ironfield_protocol::{MatchId, MatchSpec, NodeId, Seat};
 
 const LEADER: NodeId = NodeId(1);
 const RIVALS_EDGE: EdgeId = EdgeId(2);
+const RIVALS_NODE: NodeId = NodeId(98);
 const QUITTER: Seat = Seat(1);
 
 fn join(cell: &mut Cell, edge: EdgeId, feed: u64, match_id: MatchId, seat: Seat) {
@@ -29,10 +30,10 @@ fn beat_for_ms(cell: &mut Cell, ms: u32) {
 }
 
 /// Whether the quitter is in play again once `befall` is over. That begins 0.4 s after its drop.
-fn is_back_after(befall: fn(&mut Cell)) -> bool {
+fn is_back_after(foreign: bool, befall: fn(&mut Cell)) -> bool {
     let mut cell = Cell::new(3);
-    let (edge, node, format) = (RIVALS_EDGE, NodeId(98), Format::NEWEST);
-    cell.give(LEADER, Input::EdgeOpened { edge, node, format, foreign: false });
+    let (edge, node, format) = (RIVALS_EDGE, RIVALS_NODE, Format::NEWEST);
+    cell.give(LEADER, Input::EdgeOpened { edge, node, format, foreign });
     let Ok(Reply::Id(id)) = cell.call(LEADER, Call::Allocate) else { panic!("no id") };
     let spec = MatchSpec { seats: 2, drop_after_s: 5, ..Default::default() };
     cell.call(LEADER, create_call(id, spec)).unwrap();
@@ -53,18 +54,37 @@ fn is_back_after(befall: fn(&mut Cell)) -> bool {
     !is_dropped(&mut cell)
 }
 
-#[test]
-fn a_dropped_seat_stays_out_while_its_rivals_edge_is_frozen_or_dead() {
-    assert!(is_back_after(|cell| beat_for_ms(cell, 1000)));
-    assert!(!is_back_after(|cell| cell.run_ms(2000)), "the quitter is back");
+fn stays_out_while_the_edge_is_frozen_or_dead(foreign: bool) {
+    assert!(is_back_after(foreign, |cell| beat_for_ms(cell, 1000)));
+    assert!(!is_back_after(foreign, |cell| cell.run_ms(2000)), "the quitter is back");
     let kill = |cell: &mut Cell| {
         cell.give(LEADER, Input::EdgeClosed(RIVALS_EDGE));
         cell.run_ms(2000);
     };
-    assert!(!is_back_after(kill), "the quitter is back");
+    assert!(!is_back_after(foreign, kill), "the quitter is back");
     let stall = |cell: &mut Cell| {
         cell.run_ms(300);
         beat_for_ms(cell, 800);
     };
-    assert!(is_back_after(stall), "a short stall kept it out");
+    assert!(is_back_after(foreign, stall), "a short stall kept it out");
+}
+
+#[test]
+fn a_dropped_seat_stays_out_while_its_rivals_edge_is_frozen_or_dead() {
+    stays_out_while_the_edge_is_frozen_or_dead(false);
+}
+
+/// Ids are a cell's own, so that edge's heartbeats must not pass for those of this cell's node.
+#[test]
+fn the_same_holds_for_an_edge_of_another_cell_whose_node_has_the_id_of_one_here() {
+    stays_out_while_the_edge_is_frozen_or_dead(true);
+    let namesake_beats = |cell: &mut Cell| {
+        let (edge, node, format) = (EdgeId(3), RIVALS_NODE, Format::NEWEST);
+        cell.give(LEADER, Input::EdgeOpened { edge, node, format, foreign: false });
+        for _ in 0..80 {
+            cell.tell_from(edge, LEADER, &ToHost::Heartbeat);
+            cell.run_ms(25);
+        }
+    };
+    assert!(!is_back_after(true, namesake_beats), "the quitter is back");
 }
