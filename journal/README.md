@@ -206,6 +206,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A deleted lock file let a second process into a data directory](bug-a-deleted-lock-file-let-two-processes-in.md) | fixed | a tester |
 | [A displaced connection could give up its seat at the next leader](bug-a-displaced-connection-came-back-at-the-next-leader.md) | fixed | a tester |
 | [A divergence was flagged late while its leader was out of descriptors](bug-a-scan-that-waits-makes-a-flag-late.md) | fixed |  |
+| [A divergence was flagged late while a read of its leader hung](bug-a-hung-read-made-a-flag-late.md) | fixed | a tester |
 | [A download that its caller had abandoned was still read to its end](bug-abandoned-downloads-were-still-checked.md) | fixed | X7 |
 | [A dropped seat was `Joined` before its game had loaded](bug-a-dropped-seat-joined-before-it-had-loaded.md) | fixed | a tester |
 | [A failed write to a client lost the client's last words](bug-a-failed-write-lost-a-clients-last-words.md) | fixed | a tester |

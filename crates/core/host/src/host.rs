@@ -130,6 +130,7 @@ impl Host {
                 let since = self.cx.segments_failing_since.unwrap_or(self.cx.now);
                 self.cx.segments_failing_since = failing.then_some(since);
             }
+            Input::ScansStalled(are_stalled) => self.on_scans_stalled(are_stalled),
             Input::OutOfRoom(is_out) => self.cx.out_of_room = is_out,
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),

@@ -145,6 +145,8 @@ pub enum Input<'a> {
     /// Segments have begun or stopped failing to be written, or their reads or writes hang. If that lasts,
     /// the host is replaced.
     SegmentsFailing(bool),
+    /// Whether the scan of old reports that is under way has waited unusually long for a single read.
+    ScansStalled(bool),
     /// The disk has begun or stopped having only the room that is needed in order to free more.
     OutOfRoom(bool),
     /// A scrub or a read found this segment damaged or missing. It is fetched again from a peer.

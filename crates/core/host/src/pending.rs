@@ -32,7 +32,7 @@ pub enum Purpose {
         job: LateReportsJob,
         term: u64,
     },
-    /// A scan that this host runs for a leader whose own segments are damaged.
+    /// A scan that this host runs for a leader whose own segments are damaged, or cannot be read.
     DelegatedScan {
         room: MatchId,
         term: u64,
@@ -59,6 +59,8 @@ pub struct Pending {
     purposes: BTreeMap<u64, Purpose>,
     readers: BTreeMap<(MatchId, SegmentNumber), Vec<Page>>,
     archiving: BTreeSet<MatchId>,
+    /// Whether the scans of old reports, which share a thread, wait for a read that has not returned.
+    pub are_scans_stalled: bool,
 }
 
 impl Purpose {
@@ -118,6 +120,14 @@ impl Pending {
     /// The pages that waited for this block.
     pub fn take_readers(&mut self, room: MatchId, number: SegmentNumber) -> Vec<Page> {
         self.readers.remove(&(room, number)).unwrap_or_default()
+    }
+
+    /// The scans that this host has begun as a leader, each with its term.
+    pub fn own_scans(&self) -> impl Iterator<Item = (u64, LateReportsJob)> {
+        self.purposes.values().filter_map(|purpose| match purpose {
+            Purpose::LateReports { job, term } => Some((*term, job.clone())),
+            _ => None,
+        })
     }
 
     pub fn is_judging_late_reports(&self, room: MatchId, in_term: u64) -> bool {

@@ -149,6 +149,9 @@ impl Driver {
                 self.helpers.board.publish(self.core.stats(), self.time_on_surveys);
                 self.helpers.board.publish_given_up(self.core.given_up());
                 self.helpers.board.publish_owned_up(self.core.has_owned_up());
+                if let Some(are_stalled) = self.helpers.jobs.scan_reads.is_stalled() {
+                    self.core.handle(now, Input::ScansStalled(are_stalled));
+                }
                 if let Some(is_hung) = self.helpers.jobs.watch.is_overdue()
                     && is_hung != self.disk_errors.contains(&DiskError::Hung)
                 {

@@ -4,7 +4,8 @@
 //! A repair takes longer the more is damaged, but P17 (divergence flagged) has a deadline. So a
 //! leader whose scan fails does not only wait for the repair. It also sends the scan to its
 //! followers, which have the same segments, and takes whichever result comes first. It does the same
-//! in a shortage, but not with a scan that is merely slow, since any player can cause one.
+//! in a shortage, and while a read does not return. It does not with a scan that is merely slow, since
+//! any player can cause one.
 
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
@@ -64,16 +65,27 @@ impl Host {
         self.tell_sequencer(job.room, Some(term), |sequencer, now| {
             failures = sequencer.scan_failed(now);
         });
-        if failures.is_power_of_two()
-            && let Some(group) = self.replicas.get(job.room.group()).and_then(Replica::active)
-        {
+        if failures.is_power_of_two() {
             if failures > 1 {
                 cov_mark::hit!(report_scan_delegated_again);
             }
-            let request = PeerMessage::ScanReports { term, job };
-            for follower in group.consensus.members.all().filter(|&it| it != self.cx.config.id) {
-                self.cx.out.peer(follower, &request);
+            self.delegate_scan(term, job);
+        }
+    }
+
+    /// A stall counts as no failure, and so holds no turn back: a busy machine can look the same.
+    pub(super) fn on_scans_stalled(&mut self, are_stalled: bool) {
+        let were_stalled = std::mem::replace(&mut self.cx.pending.are_scans_stalled, are_stalled);
+        if are_stalled && !were_stalled {
+            for (term, job) in Vec::from_iter(self.cx.pending.own_scans()) {
+                self.delegate_scan(term, job);
             }
+        }
+    }
+
+    fn delegate_scan(&mut self, term: u64, job: LateReportsJob) {
+        if let Some(mut leading) = self.replicas.leading(job.room.group(), &mut self.cx) {
+            leading.delegate_scan(term, job);
         }
     }
 

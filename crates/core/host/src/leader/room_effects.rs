@@ -8,6 +8,7 @@ use crate::interface::Job;
 use crate::leader::state::{Leading, Led};
 use crate::pending::Purpose;
 use crate::storage::late_reports_job::LateReportsJob;
+use crate::wire::PeerMessage;
 use ironfield_core_room::{ReportScan, RoomEffect, Sequencer};
 use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
@@ -69,12 +70,13 @@ impl Leading<'_> {
     }
 
     /// Has late reports compared on another thread. If the disk is too busy, or the room's last job
-    /// is still out, this does nothing and the sequencer asks again.
+    /// is still out, no job begins here and the sequencer asks again.
     fn scan_reports(&mut self, hosted: &Hosted, request: Arc<ReportScan>) {
         let (room, term) = (hosted.id, self.leader.term);
-        if !self.cx.pending.has_room(Urgency::Player)
-            || self.cx.pending.is_judging_late_reports(room, term)
-        {
+        let pending = &self.cx.pending;
+        let can_begin =
+            pending.has_room(Urgency::Player) && !pending.is_judging_late_reports(room, term);
+        if !can_begin && !pending.are_scans_stalled {
             return;
         }
         let (segments, warm) = hosted.history.blocks_from(request.first_turn());
@@ -83,8 +85,21 @@ impl Leading<'_> {
             |&number: &_| self.cx.segments.is_lost(SegmentId { group: room.group(), number });
         let lost = segments.iter().copied().filter(is_lost).collect();
         let job = LateReportsJob { room, segments, lost, warm, request };
-        let token = self.cx.pending.begin(Purpose::LateReports { job: job.clone(), term });
-        self.cx.out.job(Job::ScanReports { token, job });
+        if self.cx.pending.are_scans_stalled {
+            self.delegate_scan(term, job.clone());
+        }
+        if can_begin {
+            let token = self.cx.pending.begin(Purpose::LateReports { job: job.clone(), term });
+            self.cx.out.job(Job::ScanReports { token, job });
+        }
+    }
+
+    /// Asks the followers, which have the same segments, to run a scan that was begun in `term`.
+    pub fn delegate_scan(&mut self, term: u64, job: LateReportsJob) {
+        let request = PeerMessage::ScanReports { term, job };
+        for follower in self.consensus.members.all().filter(|&it| it != self.cx.config.id) {
+            self.cx.out.peer(follower, &request);
+        }
     }
 
     /// Tells a room's sequencer something, and then does whatever that leads to.

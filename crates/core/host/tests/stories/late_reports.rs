@@ -1,6 +1,7 @@
 //! A report about a turn that is only on disk differs, and the leader cannot read just now.
 
 use crate::cell::Cell;
+use ironfield_core_host::Input;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedId, ToHost};
@@ -9,11 +10,11 @@ use std::time::Duration;
 
 const LEADER: NodeId = NodeId(1);
 
-fn report(cell: &mut Cell, seat: u8, hash: u64) {
+fn report(cell: &mut Cell, seat: u8, turn: u32, hash: u64) {
     let (feed, seat, generation) = (FeedId(1), Seat(seat), Default::default());
     let attach = ToHost::Attach { feed, seat, conn: seat.0.into(), epoch: None, generation };
     cell.tell(LEADER, &attach);
-    let action = Action::Report { turn: 0, hash: hash.into() };
+    let action = Action::Report { turn, hash: hash.into() };
     cell.tell(LEADER, &ToHost::Act { feed, seat, action });
 }
 
@@ -21,10 +22,10 @@ fn report(cell: &mut Cell, seat: u8, hash: u64) {
 fn reported_late(hash: u64, afflict: fn(&mut Cell)) -> (Cell, usize) {
     let mut cell = Cell::new(3);
     cell.play();
-    report(&mut cell, 0, 7);
+    report(&mut cell, 0, 0, 7);
     cell.run_ms(60_000);
     afflict(&mut cell);
-    report(&mut cell, 1, hash);
+    report(&mut cell, 1, 0, hash);
     let turns = cell.turns.len();
     (cell, turns)
 }
@@ -53,6 +54,23 @@ fn a_match_waits_for_its_flag_while_every_replica_is_out_of_descriptors() {
     cell.short_scans.clear();
     cell.run_ms(1000);
     assert_flagged_in_time(&cell, reported_at);
+}
+
+#[test]
+fn followers_answer_for_a_leader_whose_scan_hangs_in_a_read() {
+    let (mut cell, reported_at) = reported_late(8, |cell| _ = cell.slow_scans.insert(LEADER));
+    cell.run_ms(200);
+    cell.give(LEADER, Input::ScansStalled(true));
+    cell.run_ms(1000);
+    assert_flagged_in_time(&cell, reported_at);
+
+    // The first scan still has the leader's thread.
+    cell.run_ms(200_000);
+    let reported_again_at = cell.turns.len();
+    [(0, 7), (1, 8)].into_iter().for_each(|(seat, hash)| report(&mut cell, seat, 1500, hash));
+    cell.run_ms(3900);
+    assert_flagged_in_time(&cell, reported_again_at);
+    assert!(cell.longest_gap_since(reported_at) < Duration::from_millis(150));
 }
 
 /// P11 (a slow player stalls nobody): a player can make scans slow with true reports.

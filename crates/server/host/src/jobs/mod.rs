@@ -75,6 +75,8 @@ pub struct Jobs {
     _scrub: Sender<()>,
     pub scrubbed: Scrubbed,
     pub watch: Watch,
+    /// The same, for the reads of scans alone.
+    pub scan_reads: Watch,
     archiver: Archiver,
     /// The free space that a download must leave. Archiving may use it, since it frees more.
     reserve_bytes: u64,
@@ -116,6 +118,7 @@ impl Jobs {
             _scrub: scrub::spawn(SCRUB, segments.clone(), mailbox.clone(), scrubbed.clone())?,
             scrubbed,
             watch,
+            scan_reads: Watch::default(),
             archiver,
             reserve_bytes: tuning.disk_reserve_bytes,
         };
@@ -141,9 +144,13 @@ impl Jobs {
                     blocks: reader.blocks(room, &segments),
                 });
             }
-            Job::ScanReports { token, job } => self.scan(job.room, move |reader| {
-                Done::ReportsScanned { token, answer: reader.scan_reports(job) }
-            }),
+            Job::ScanReports { token, job } => {
+                let reads = self.scan_reads.clone();
+                self.scan(job.room, move |reader| Done::ReportsScanned {
+                    token,
+                    answer: reader.scan_reports(job, &reads),
+                })
+            }
             Job::ExportSegment { id, to } => {
                 answer(&self.repair, move |reader| Done::SegmentExported {
                     id,

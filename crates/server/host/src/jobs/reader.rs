@@ -112,13 +112,17 @@ impl Reader {
     }
 
     /// Compares late reports with those on disk. A flag has a deadline, so this does not wait out a
-    /// shortage, but says that it has met one.
-    pub fn scan_reports(&mut self, job: LateReportsJob) -> Result<ScanResult, LateReportsError> {
+    /// shortage, but says that it has met one. Each of its reads is noted in `reads`.
+    pub fn scan_reports(
+        &mut self,
+        job: LateReportsJob,
+        reads: &Watch,
+    ) -> Result<ScanResult, LateReportsError> {
         let (room, mut is_short) = (job.room, false);
         let answer = job.run(|number| {
             let id = SegmentId { group: room.group(), number };
             let read = || unless_short(self.segments.read_reports(on_disk(id), room));
-            let reports = self.with_retries(read).inspect_err(
+            let reports = reads.during(|| self.with_retries(read)).inspect_err(
                 |error| tracing::warn!(group = %id.group, number, %error, "cannot read a segment"),
             );
             is_short |= matches!(reports, Ok(None));
