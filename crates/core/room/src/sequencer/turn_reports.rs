@@ -94,8 +94,14 @@ impl TurnReports {
 
     pub fn divergence(&self, turn: TurnNumber) -> Divergence {
         let firsts = self.reporters.iter().map(|seat| (seat, self.first[seat.index()]));
-        let hashes = firsts.chain(self.second).collect();
-        Divergence { turn, minority: self.minority().unwrap_or_default(), hashes }
+        let minority = self.minority().unwrap_or_default();
+        // Clients count the hashes, so a seat that is outvoted already must not be against the others twice.
+        let majority = (self.reporters - minority).iter().next().filter(|_| !minority.is_empty());
+        let is_outvoted = |seat: Seat| {
+            majority.is_some_and(|it| self.first[it.index()] != self.first[seat.index()])
+        };
+        let hashes = firsts.chain(self.second.filter(|&(seat, _)| !is_outvoted(seat))).collect();
+        Divergence { turn, minority, hashes }
     }
 }
 

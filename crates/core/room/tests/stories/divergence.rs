@@ -25,6 +25,18 @@ fn a_flag_names_the_minority_as_soon_as_all_have_reported() {
     assert_eq!(table.room.status().divergences, std::slice::from_ref(flag));
 }
 
+/// A client counts a flag's hashes. With no majority it is out of sync, or gives up its snapshot.
+#[test]
+fn a_liar_does_not_take_the_others_majority_away_by_lying_twice() {
+    let mut table = all_but_the_last_report(3);
+    table.run_through(10);
+    [WRONG, WRONG + 1].into_iter().for_each(|hash| table.report(2, 10, hash));
+    table.run(1);
+    let [(_, flag)] = &table.flags()[..] else { panic!("{:?}", table.flags()) };
+    let true_ones = flag.hashes.iter().filter(|(_, hash)| *hash == TRUE.into()).count();
+    assert!(2 * true_ones > flag.hashes.len() && flag.minority == seats(&[2]), "{flag:?}");
+}
+
 #[test]
 fn a_silent_seat_delays_a_flag_only_a_little() {
     let mut table = Table::playing(spec(3));
