@@ -210,6 +210,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A divergence was flagged late while a read of its leader hung](bug-a-hung-read-made-a-flag-late.md) | fixed | a tester |
 | [A download that its caller had abandoned was still read to its end](bug-abandoned-downloads-were-still-checked.md) | fixed | X7 |
 | [A dropped seat was `Joined` before its game had loaded](bug-a-dropped-seat-joined-before-it-had-loaded.md) | fixed | a tester |
+| [A pause for a disconnection ended before the returning game had loaded](bug-a-pause-ended-before-its-seat-had-loaded.md) | fixed | a tester |
 | [A failed write to a client lost the client's last words](bug-a-failed-write-lost-a-clients-last-words.md) | fixed | a tester |
 | [A failover let a dropped seat in ahead of its rival's answer](bug-a-failover-let-a-quitter-back-early.md) | fixed | a tester |
 | [A failover took over 2 s if several edges had died earlier](bug-many-dead-edges-make-a-failover-late.md) | fixed | the simulator |

@@ -132,7 +132,8 @@ impl Lifecycle {
 
     pub fn attach(&mut self, seat: Seat, state: &MatchState) {
         // Its game may have restarted, with everything still to load.
-        if state.phase != Phase::Waiting && !state.playing.contains(seat) {
+        let is_missed = state.phase == Phase::Paused && !self.attendance.connected.contains(seat);
+        if is_missed || (state.phase != Phase::Waiting && !state.playing.contains(seat)) {
             self.attendance.ready.remove(seat);
         }
         self.attached.insert(seat);
@@ -225,7 +226,8 @@ impl Lifecycle {
     /// Whether an input from `seat` may go into a turn. An input also shows that its seat is ready.
     pub fn admits_input(&mut self, seat: Seat, state: &MatchState) -> bool {
         // A game must receive that a seat is in before it sees that seat's inputs.
-        if state.phase != Phase::Waiting && !state.playing.contains(seat) {
+        if state.phase != Phase::Waiting && !(state.playing & self.attendance.ready).contains(seat)
+        {
             self.attendance_mut().ready.insert(seat);
         }
         state.ending.is_none() && self.staying(state).contains(seat)
@@ -327,14 +329,15 @@ impl Lifecycle {
             && (self.out(state) - state.officials.removed).covers(state.playing)
     }
 
-    /// The seats that the match should pause for: those that are away or far behind, are not done,
-    /// and have some of their `disconnect_pause_s` left. What other seats say changes nothing here.
+    /// The seats that the match should pause for: those that are away, far behind or still loading, are
+    /// not done, and have some of their `disconnect_pause_s` left. What other seats say changes nothing here.
     pub fn awaited(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
         let allowance_s = state.policy.disconnect_pause_s;
         if allowance_s == 0 {
             return SeatSet::EMPTY;
         }
-        let missing = self.lagging(spec, state) - self.out(state);
+        let missing =
+            (self.lagging(spec, state) | (state.playing - self.attendance.ready)) - self.out(state);
         missing.iter().filter(|&seat| state.officials.may_wait_for(seat, allowance_s)).collect()
     }
 

@@ -343,6 +343,26 @@ fn a_match_waits_for_a_disconnected_player_until_it_has_caught_up() {
     assert_eq!(table.when(|event| *event == Event::Paused), [last]);
 }
 
+/// Its last report is then so recent that the seat does not count as far behind.
+#[test]
+fn a_match_waits_for_a_restarted_game_to_load_though_it_has_missed_few_turns() {
+    for is_loaded in [Action::Ready, input(1)] {
+        let spec = MatchSpec { turn_hz: 2, ..spec(2) };
+        let mut table =
+            Table::registered(spec, Policy { disconnect_pause_s: 20, ..Policy::default() });
+        table.seat_everyone();
+        table.reporting = seats(&[0, 1]);
+        table.run_through(20);
+        table.vanish(1);
+        ticks_until(&mut table, true);
+        table.sequencer.attach(table.now, Seat(1));
+        table.run(10);
+        assert_eq!(table.when(|event| *event == Event::Resumed), [], "it has yet to load");
+        table.act(1, is_loaded);
+        assert_eq!(ticks_until(&mut table, false), 1);
+    }
+}
+
 #[test]
 fn each_seat_has_its_own_limited_time_whatever_leaders_come_and_go() {
     let mut table = duel(20);
