@@ -262,6 +262,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A port that had had callers waiting for 5 s let nobody in](bug-busy-port-locked-everybody-out.md) | fixed | D1, B1 |
 | [A promotion that was not known to be committed hid a lost majority](bug-a-pending-promotion-hid-a-lost-majority.md) | fixed | seed 90078758 of `--mix plain,losses,forget` |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
+| [A seat that had quit in a recorded log did not forfeit](bug-a-quit-in-a-recorded-log-was-forgotten.md) | fixed | a tester |
 | [A quitter got back in if its rival's edge failed just after the drop](bug-a-failed-edge-let-a-quitter-back.md) | fixed | a tester |
 | [A quitter got back in if its rival's answer met a frozen edge of another cell](bug-a-frozen-edge-of-another-cell-let-a-quitter-back.md) | fixed | a tester |
 | [A read error at the end of the log was taken for a torn write](bug-unreadable-end-was-taken-for-a-torn-write.md) | fixed | S2 |

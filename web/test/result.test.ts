@@ -8,7 +8,7 @@ import type { Replay } from "../sdk/src/replay.js";
 import { readRemarks, type Remarks } from "../sdk/src/result.js";
 
 /** The forfeits of an undecided duel that has these items, one to a turn. */
-function forfeits(...items: { kind: string; seat: number }[]): number[] {
+function forfeits(...items: object[]): number[] {
   const [started, ending] = [{ kind: "started", present: [0, 1] }, { kind: "ending" }];
   const all = [started, ...items, ending, { kind: "ended", hashes: [] }];
   const turns = all.map((item, number) => ({ number, items: [item] }));
@@ -22,6 +22,12 @@ test("a seat that quits forfeits, unless it comes back or is the last to go", ()
   assert.deepEqual(forfeits({ kind: "left", seat: 1 }), [1]);
   assert.deepEqual(forfeits({ kind: "dropped", seat: 1 }, { kind: "left", seat: 0 }), [1]);
   assert.deepEqual(forfeits({ kind: "dropped", seat: 1 }, { kind: "joined", seat: 1 }), []);
+});
+
+test("a seat that left in a recorded log is a quitter, and one that was dropped there may come", () => {
+  const started = (...present: number[]) => ({ kind: "started", present });
+  assert.deepEqual(forfeits({ kind: "left", seat: 1 }, started(0)), [1]);
+  assert.deepEqual(forfeits({ kind: "dropped", seat: 1 }, started(0, 1)), []);
 });
 
 /** The forfeits of an undecided duel whose turn 1 has these items, and in which every hash is 0. */

@@ -148,17 +148,21 @@ export function adjudicate<World>(
  */
 function quitters(turns: Turn[]): number[] {
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
-  const droppedAt = new Map<number, number>();
+  const [droppedAt, left] = [new Map<number, number>(), new Set<number>()];
   for (const { number, items } of turns) {
     for (const item of items) {
-      if (item.kind === "started") [playing, goneAt] = [new Set(item.present), new Map()];
-      else if (item.kind === "ending") ending = number;
+      if (item.kind === "started") {
+        playing = new Set(item.present);
+        // Of the seats that went in a recorded log, those that left can never come.
+        goneAt = new Map([...goneAt].filter(([seat]) => left.has(seat)));
+      } else if (item.kind === "ending") ending = number;
       else if (item.kind === "joined") {
         playing.add(item.seat);
         goneAt.delete(item.seat);
       } else if (item.kind === "left" || item.kind === "dropped") {
         if (playing.delete(item.seat)) goneAt.set(item.seat, number);
         if (item.kind === "dropped") droppedAt.set(item.seat, number);
+        else left.add(item.seat);
       }
     }
   }

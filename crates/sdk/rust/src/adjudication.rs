@@ -98,10 +98,18 @@ pub fn adjudicate<G: Game>(
 /// them. The last to go had nobody left to play, and so is no quitter.
 fn quitters(replay: &Replay) -> SeatSet {
     let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
+    let mut left = SeatSet::EMPTY;
     for turn in replay.turns() {
         for event in turn.events() {
+            if let Event::Left { seat } = event {
+                left.insert(seat);
+            }
             match event {
-                Event::Started { present } => (playing, gone_at) = (present, BTreeMap::new()),
+                // Of the seats that went in a recorded log, those that left can never come.
+                Event::Started { present } => {
+                    playing = present;
+                    gone_at.retain(|&seat, _| left.contains(seat));
+                }
                 Event::Joined { seat } => {
                     playing.insert(seat);
                     gone_at.remove(&seat);

@@ -121,6 +121,17 @@ fn the_turns_after_ending_decide_nothing_and_make_no_liar_of_a_seat_that_plays_t
 }
 
 #[test]
+fn a_seat_that_left_in_a_recorded_log_is_a_quitter_and_one_that_was_dropped_there_may_come() {
+    let forfeits = |exit, present| {
+        let started = |present| Event::Started { present: SeatSet(present) };
+        let replay = replay(played(4, &[started(0b11), exit, started(present)], &[]), [None; 2]);
+        rule(&replay).unwrap().forfeits
+    };
+    assert_eq!(forfeits(Event::Left { seat: Seat(1) }, 0b01), SeatSet(0b10));
+    assert_eq!(forfeits(Event::Dropped { seat: Seat(1) }, 0b11), SeatSet::EMPTY);
+}
+
+#[test]
 fn a_substitute_answers_only_for_the_hashes_of_its_own_turns() {
     let lie = Divergence { turn: 1, minority: SeatSet::EMPTY, hashes: hashes(&[9, 2]) };
     let events = played(8, &[Event::SnapshotDue, Event::Diverged(lie)], &[8, 8]);
