@@ -1,6 +1,7 @@
 //! Choosing the hosts for new matches and new replicas.
 
 use crate::api::call::{Health, Refusal};
+use crate::cell::incarnation::Incarnation;
 use crate::cell::{Cell, Peer};
 use crate::interface::Member;
 use crate::raft::members::{Members, REPLICAS};
@@ -46,7 +47,7 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
 }
 
 /// Chooses the replicas of a group that this host founds. A majority are working hosts with room,
-/// and so is the last if such a host is left.
+/// and so is the last if such a host is left. A slow host is taken only for want of any other.
 ///
 /// `siblings` are the other groups whose home is this host. Their successors are spread evenly, so
 /// that this host's load spreads over the cell when it dies.
@@ -59,11 +60,11 @@ pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> 
         }
         let spare = spare(cell, now, rng, &voters, |host| taken.get(&host).copied());
         let has_majority = voters.len() > REPLICAS / 2;
-        let next = spare.or_else(|| absent(cell, now, &voters).filter(|_| has_majority))?;
-        if spare.is_none() {
+        let stand_in = if has_majority { absent } else { slow };
+        voters.push(spare.or_else(|| stand_in(cell, now, &voters))?);
+        if has_majority && spare.is_none() {
             cov_mark::hit!(founded_with_an_absent_voter);
         }
-        voters.push(next);
     }
     Some(Members::founders(voters.into_iter().map(|host| (host, cell.incarnation_of(host)))))
 }
@@ -102,12 +103,27 @@ pub fn spare_except<K: Ord>(
         .map(|(_, id)| id)
 }
 
+/// Chooses the quickest of the degraded hosts that have room, and still save what they are sent.
+fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
+    let able = cell.hosts().filter(|&(id, peer)| {
+        cell.is_merely_slow(now, id)
+            && !peer.status.full
+            && closeness(cell, beside, &peer.member).is_some()
+    });
+    able.map(|(id, _)| id).min_by_key(|&id| cell.response_time(id))
+}
+
 /// Chooses, among the hosts that cannot take a replica now, the one that is likeliest to take one
 /// later.
+///
+/// One that has never been heard comes last, since its invitation would name no incarnation. Its blank
+/// disk would then count as one that has forgotten the group, and a second such disk stops a group.
 fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
     let ranked = cell.hosts().filter_map(|(id, peer)| {
         let is_given_up = cell.health(now, id) == Health::GivenUp;
-        Some((is_given_up, closeness(cell, beside, &peer.member)?, peer.status.draining, id))
+        let is_unknown = cell.incarnation_of(id) == Incarnation::default();
+        let closeness = closeness(cell, beside, &peer.member)?;
+        Some((is_unknown, is_given_up, closeness, peer.status.draining, id))
     });
     ranked.min().map(|(.., id)| id)
 }
@@ -128,16 +144,19 @@ pub fn shares_a_zone(cell: &Cell, voters: &[NodeId], host: NodeId) -> bool {
 }
 
 /// The hosts that could add a zone to a group of which two voters share one. There are some once a zone
-/// is back whose replicas were replaced. A learner counts even if its copy has filled it.
+/// is back whose replicas were replaced. A learner counts while it is up, though its copy unsettles it and
+/// may fill it.
 pub fn in_other_zones(cell: &Cell, now: Time, members: &Members) -> Vec<NodeId> {
     let Members { voters, learners, .. } = members;
     if !voters.iter().any(|&host| shares_a_zone(cell, voters, host)) {
         return Vec::new();
     }
     let able = cell.hosts().filter(|&(id, peer)| {
-        closeness(cell, voters, &peer.member) == Some((false, false))
-            && cell.is_settled(now, id)
-            && (!peer.status.full || learners.contains(&id))
+        let is_fit = match learners.contains(&id) {
+            true => cell.health(now, id) == Health::Up,
+            false => cell.is_settled(now, id) && !peer.status.full,
+        };
+        is_fit && closeness(cell, voters, &peer.member) == Some((false, false))
     });
     able.map(|(id, _)| id).collect()
 }

@@ -5,10 +5,10 @@ use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_core_host::Call;
-use ironfield_protocol::{CellId, FoundingId, NodeId, NodeInfo};
+use ironfield_protocol::{CellId, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, ProbeAnswer, Summary,
-    Whereabouts,
+    Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, News, ProbeAnswer, Summary,
+    Versions, Whereabouts,
 };
 use serde::{Deserialize, Serialize};
 
@@ -66,8 +66,16 @@ impl Cell for Node {
         Ok(self.call(&self.keeper(host)?, &Locate(inquiry)).await?)
     }
 
+    async fn news(&self, host: NodeId) -> anyhow::Result<News> {
+        Ok(self.call(&self.keeper(host)?, &NewsFor(self.info.id)).await?)
+    }
+
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
         Ok(self.call(&self.keeper(host)?, &Compare(summary.clone())).await?)
+    }
+
+    async fn versions(&self, host: NodeId, ids: Vec<MatchId>) -> anyhow::Result<Versions> {
+        Ok(self.call(&self.keeper(host)?, &VersionsOf(ids)).await?)
     }
 
     async fn checksum_of(&self, host: NodeId, name: Name) -> anyhow::Result<Lookup<Checksum>> {
@@ -143,6 +151,18 @@ impl Rpc for Locate {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+pub struct NewsFor(NodeId);
+
+impl Rpc for NewsFor {
+    const NAME: &str = "archive-news";
+    type Response = News;
+
+    async fn handle(self, node: &Node) -> Result<News> {
+        Ok(node.host()?.archive.news_for(self.0))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Compare(Summary);
 
 impl Rpc for Compare {
@@ -151,6 +171,18 @@ impl Rpc for Compare {
 
     async fn handle(self, node: &Node) -> Result<Difference> {
         node.host()?.archive.store().compare(self.0).await.map_err(failed)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct VersionsOf(Vec<MatchId>);
+
+impl Rpc for VersionsOf {
+    const NAME: &str = "archive-versions";
+    type Response = Versions;
+
+    async fn handle(self, node: &Node) -> Result<Versions> {
+        node.host()?.archive.versions(self.0).await.map_err(failed)
     }
 }
 
