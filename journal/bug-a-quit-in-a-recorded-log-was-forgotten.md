@@ -13,6 +13,7 @@ Both referees forgot who had gone at each `Started`, and the room counts a seat 
 ## Fix
 
 They forget only the seats that were dropped, which may come again, and are no-shows if they do not.
+They also forget a seat that has no player's id. Its log may have been of version 1, which cannot say whether an official removed it.
 
 ## Test
 

@@ -7,13 +7,16 @@ import { Reader } from "../sdk/src/postcard.js";
 import type { Replay } from "../sdk/src/replay.js";
 import { readRemarks, type Remarks } from "../sdk/src/result.js";
 
-/** The forfeits of an undecided duel that has these items, one to a turn. */
+/** The forfeits of an undecided duel that has these items, one to a turn. Only seat 1 is named. */
 function forfeits(...items: object[]): number[] {
   const [started, ending] = [{ kind: "started", present: [0, 1] }, { kind: "ending" }];
   const all = [started, ...items, ending, { kind: "ended", hashes: [] }];
   const turns = all.map((item, number) => ({ number, items: [item] }));
   const seat = { noShow: false, removed: false, outcome: null };
-  const replay = { turns, result: { seats: [seat, seat] } } as unknown as Replay;
+  const replay = {
+    turns,
+    result: { seats: [seat, { ...seat, player: "bob" }] },
+  } as unknown as Replay;
   const game = { begin: () => null, step: () => {}, hash: () => 0n };
   return adjudicate(game, replay, () => null).forfeits;
 }
@@ -28,6 +31,8 @@ test("a seat that left in a recorded log is a quitter, and one that was dropped 
   const started = (...present: number[]) => ({ kind: "started", present });
   assert.deepEqual(forfeits({ kind: "left", seat: 1 }, started(0)), [1]);
   assert.deepEqual(forfeits({ kind: "dropped", seat: 1 }, started(0, 1)), []);
+  // A log with no result names no player, and does not say whom an official removed.
+  assert.deepEqual(forfeits({ kind: "left", seat: 0 }, started(1)), []);
 });
 
 /** The forfeits of an undecided duel whose turn 1 has these items, and in which every hash is 0. */

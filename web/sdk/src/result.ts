@@ -135,7 +135,7 @@ export function adjudicate<World>(
   if (ending && decidedAt > ending.number) outcome = null;
   const seats = [...spoke].sort();
   const [honest, dishonest] = [seats.filter((it) => !lied.has(it)), [...lied].sort()];
-  const quit = outcome === null ? quitters(turns) : [];
+  const quit = outcome === null ? quitters(turns, result) : [];
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
     lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
   );
@@ -146,15 +146,17 @@ export function adjudicate<World>(
  * The seats that left, or were dropped and did not come back, while the match went on without them.
  * The last to go had nobody left to play, and so is no quitter.
  */
-function quitters(turns: Turn[]): number[] {
+function quitters(turns: Turn[], result: MatchResult): number[] {
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const [droppedAt, left] = [new Map<number, number>(), new Set<number>()];
   for (const { number, items } of turns) {
     for (const item of items) {
       if (item.kind === "started") {
         playing = new Set(item.present);
-        // Of the seats that went in a recorded log, those that left can never come.
-        goneAt = new Map([...goneAt].filter(([seat]) => left.has(seat)));
+        // Of the seats that went in a recorded log, those that left can never come. But only a
+        // log that named its players has said whom an official removed.
+        const isQuitter = (seat: number) => left.has(seat) && result.seats[seat]?.player != null;
+        goneAt = new Map([...goneAt].filter(([seat]) => isQuitter(seat)));
       } else if (item.kind === "ending") ending = number;
       else if (item.kind === "joined") {
         playing.add(item.seat);

@@ -6,7 +6,7 @@
 use crate::Game;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Outcome, Seat, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber};
 use std::collections::BTreeMap;
 
 /// What really happened in a match, and which seats said so.
@@ -74,7 +74,7 @@ pub fn adjudicate<G: Game>(
     let is_ending = |event| matches!(event, Event::Ending { .. });
     let ending = replay.turns().find(|turn| turn.events().any(is_ending)).map(|it| it.number());
     let in_play = decided.clone().filter(|&(turn, _)| ending.is_none_or(|last| turn <= last));
-    let quitters = if in_play.is_none() { quitters(replay) } else { SeatSet::EMPTY };
+    let quitters = if in_play.is_none() { quitters(replay, result) } else { SeatSet::EMPTY };
     let mut absent = SeatSet::EMPTY;
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {
@@ -96,8 +96,10 @@ pub fn adjudicate<G: Game>(
 
 /// The seats that left, or were dropped and did not come back, while the match went on without
 /// them. The last to go had nobody left to play, and so is no quitter.
-fn quitters(replay: &Replay) -> SeatSet {
+fn quitters(replay: &Replay, result: &MatchResult) -> SeatSet {
     let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
+    let is_named =
+        |seat: Seat| result.seats.get(seat.index()).is_some_and(|it| it.player.is_some());
     let mut left = SeatSet::EMPTY;
     for turn in replay.turns() {
         for event in turn.events() {
@@ -105,10 +107,11 @@ fn quitters(replay: &Replay) -> SeatSet {
                 left.insert(seat);
             }
             match event {
-                // Of the seats that went in a recorded log, those that left can never come.
+                // Of the seats that went in a recorded log, those that left can never come. But only
+                // a log that named its players has said whom an official removed.
                 Event::Started { present } => {
                     playing = present;
-                    gone_at.retain(|&seat, _| left.contains(seat));
+                    gone_at.retain(|&seat, _| left.contains(seat) && is_named(seat));
                 }
                 Event::Joined { seat } => {
                     playing.insert(seat);

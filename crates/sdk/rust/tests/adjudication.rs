@@ -122,13 +122,19 @@ fn the_turns_after_ending_decide_nothing_and_make_no_liar_of_a_seat_that_plays_t
 
 #[test]
 fn a_seat_that_left_in_a_recorded_log_is_a_quitter_and_one_that_was_dropped_there_may_come() {
-    let forfeits = |exit, present| {
+    let forfeits = |exit, present, player: Option<&str>| {
         let started = |present| Event::Started { present: SeatSet(present) };
-        let replay = replay(played(4, &[started(0b11), exit, started(present)], &[]), [None; 2]);
+        let mut replay =
+            replay(played(4, &[started(0b11), exit, started(present)], &[]), [None; 2]);
+        let mut result = replay.result().unwrap().clone();
+        result.seats[1].player = player.map(String::from);
+        replay.set_result(Some(result));
         rule(&replay).unwrap().forfeits
     };
-    assert_eq!(forfeits(Event::Left { seat: Seat(1) }, 0b01), SeatSet(0b10));
-    assert_eq!(forfeits(Event::Dropped { seat: Seat(1) }, 0b11), SeatSet::EMPTY);
+    assert_eq!(forfeits(Event::Left { seat: Seat(1) }, 0b01, Some("bob")), SeatSet(0b10));
+    assert_eq!(forfeits(Event::Dropped { seat: Seat(1) }, 0b11, Some("bob")), SeatSet::EMPTY);
+    // A log with no result names no player, and does not say whom an official removed.
+    assert_eq!(forfeits(Event::Left { seat: Seat(1) }, 0b01, None), SeatSet::EMPTY);
 }
 
 #[test]
