@@ -18,7 +18,7 @@ A player can make [a whole scan slow](bug-a-slow-scan-makes-a-flag-late.md), but
 
 ## Test
 
-`followers_answer_for_a_leader_whose_scan_hangs_in_a_read`. The simulator's `--hangs` reports such a read to the core as the driver does.
+`followers_answer_for_a_leader_whose_scan_hangs_in_a_read`, and on real processes `a_leader_whose_read_hangs_flags_an_old_turn_before_its_disk_counts_as_hung`. The simulator's `--hangs` reports such a read to the core as the driver does.
 
 ## Cost
 

@@ -4,10 +4,14 @@ use crate::archive::{HASTY, end, follow, replay, result_of};
 use crate::archive_faults::{archive_a_match, folder};
 use crate::lab::{Lab, until};
 use crate::large_replays::recorded;
-use ironfield_protocol::api::{Cluster, Created};
+use ironfield_protocol::api::{Cluster, Created, Pass};
+use ironfield_protocol::client::{Action, ClientMessage, Start, VERSION};
 use ironfield_protocol::replay::Codec;
-use ironfield_protocol::{MatchId, NodeId};
+use ironfield_protocol::{MatchId, NodeId, frame};
+use serde_json::json;
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 
 const HANGS: i32 = 0;
 
@@ -83,6 +87,30 @@ fn a_leader_whose_temporary_file_hangs_leaves_the_archiving_to_another() {
     let api = lab.api(sick % 3 + 1);
     end(&api, id);
     follow(&api, &mut String::new(), result_of(id));
+}
+
+#[test]
+fn a_leader_whose_read_hangs_flags_an_old_turn_before_its_disk_counts_as_hung() {
+    let lab = cell("");
+    let spec = json!({ "seats": 2, "start_timeout_s": 1, "abandon_after_s": 600 });
+    let api = lab.api(1);
+    let created = api.create("old", json!({ "spec": spec }));
+    let id = created.status.id;
+    let leader = api.status_once(id, |status| status.room.turns > 120).leader.unwrap();
+    sicken(&lab, "read", &format!("data-{leader}/segments"), HANGS);
+    let report = |(pass, hash): (&Pass, u64)| {
+        let (ticket, start) = (&pass.ticket, Start::Turn(u32::MAX));
+        let mut bytes = Vec::new();
+        frame::put(&mut bytes, &ClientMessage::Hello { version: VERSION, ticket, start });
+        frame::put(&mut bytes, &ClientMessage::Act(Action::Report { turn: 0, hash: hash.into() }));
+        let mut stream = TcpStream::connect(pass.edges[0].tcp.as_ref().unwrap()).unwrap();
+        stream.write_all(&bytes).unwrap();
+        stream
+    };
+    let _players = Vec::from_iter(created.passes.iter().zip(1..).map(report));
+    api.status_once(id, |status| !status.room.divergences.is_empty());
+    let log = fs::read_to_string(lab.path(&format!("node-{leader}.log"))).unwrap();
+    assert!(!log.contains("has not returned"), "the flag waited until the disk counted as hung");
 }
 
 #[test]
