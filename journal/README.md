@@ -172,7 +172,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
-| [One key can use up the bookmarks that another needs to read the feed](bug-one-key-uses-up-the-bookmarks.md) | open | a tester |
+| [One key could use up the bookmarks that another needed to read the feed](bug-one-key-uses-up-the-bookmarks.md) | fixed | a tester |
 | [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | open | a tester |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | open | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
@@ -422,3 +422,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`remove` of a long-lost host accepted the loss of the only folder of a move](bug-an-old-order-covered-the-only-folder-of-a-move.md) | fixed | a tester |
 | [`retire-cell` trusted an heir that had changed](bug-retire-cell-trusted-an-heir-that-had-changed.md) | fixed | a tester |
 | [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |
+| [One cheat of three made both honest games `OutOfSync`](bug-a-second-hash-cost-the-honest-their-majority.md) | fixed | a tester |
+| [TypeScript's `adjudicate` made an honest winner forfeit](bug-the-typescript-referee-kept-the-games-buffer.md) | fixed | a tester |
+| [A seat that had quit forfeited nothing in the match that went on from the replay](bug-a-quitter-of-a-recorded-log-forfeited-nothing.md) | fixed | a tester |
+| [The TypeScript SDK sent `Loaded` apart from its `Hello`, and could keep a forged world](bug-typescript-sent-loaded-apart-from-hello.md) | fixed | a tester |
+| [A seat that was removed in the last pause had its seat back in the match that went on](bug-a-seat-removed-in-the-last-pause-came-back.md) | fixed | a tester |

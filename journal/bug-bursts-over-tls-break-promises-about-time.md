@@ -89,6 +89,16 @@ Every `burst-tls` and `burst-udp` run missed an aim of its workload.
 The checker sees only the sampled matches. The probes applied P10's rule to every bot, and in the run that waited 9 s they found 217 players of one node up to 297 ms behind.
 In most runs they also found bots up to 743 ms behind just as the crowd left. Bots that are leaving wait in a queue of their own, and we did not separate that wait from the edges'.
 
+One `cold-tls` run at d09cb098, on a machine with no steady share of its cores, had a failover of 6.9 s, and broke P7, P8, P10 and P12. To see whether a later fix was to blame, `cold-tls` was run
+in turn, old and new, on one quiet machine. **The new build was no worse, and that row still does not hold in three runs of three.**
+
+| Commit | Waited, s | Longest gap | Join p99 | Violations |
+|---|---|---|---|---|
+| 34e02f0f | 35; 9; 1 | 2,208; 1,829; 1,532 | 1,766; 1,811; 1,194 | **47:** P8, P10; none; none |
+| 6a5aa35d | 32; 2; 1 | 1,955; 1,808; 1,760 | 1,558; 1,600; 1,232 | **11:** P10, P12; none; **1:** P12 |
+
+The last of those waited less than any other run, so not every breach goes with waiting.
+
 ## Cause
 
 Over TLS the machine is nearly full before the fault, so little is left for a core that is taken away. The breaches that remain go with the waiting.

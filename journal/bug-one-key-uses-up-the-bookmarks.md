@@ -1,6 +1,6 @@
-# One key can use up the bookmarks that another needs to read the feed
+# One key could use up the bookmarks that another needed to read the feed
 
-**State:** open. **Found by:** an independent tester of the archive.
+**State:** fixed. **Found by:** an independent tester of the archive.
 
 ## How it showed
 
@@ -8,16 +8,16 @@ A feed had 5,000 streams. A read-only key sent 60 cursors with made-up positions
 
 ## Cause
 
-A host saves [only so many bookmarks](bug-the-feed-refuses-a-long-cursor.md), whoever asks. A reader needs one only beyond about 3,300 streams, each of which is one run of a host in the last 14 days.
+A host saved [only so many bookmarks](bug-the-feed-refuses-a-long-cursor.md), whoever asked. A reader needs one only beyond about 3,300 streams, each of which is one run of a host in the last 14 days.
 
 ## Fix
 
-None yet. Each key would need its own allowance, and the host that reads the feed is not told the key. Revoke the key that does it, and wait five minutes.
+The host that reads the feed is told the name of the key, and each key has an allowance of its own.
 
 ## Test
 
-`the_bookmarks_of_earlier_readers_do_not_shut_out_the_next` shows the cause, and is expected to fail.
+`the_bookmarks_of_earlier_readers_do_not_shut_out_the_next`. It was an expected failure, and now names each reader's key.
 
 ## Cost
 
-None.
+The call between nodes has one more field. The bound on what bookmarks store is now for each key.

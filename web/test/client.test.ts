@@ -261,6 +261,7 @@ test("a snapshot is named on each connection, and given up when it is withdrawn"
   // The edge may send the rest of the match with its welcome, and then no later word is in time.
   const second = newest().open();
   assert.deepEqual(second.heard(), framed(from(40), { kind: "loaded", turn: 10 }));
+  assert.equal(second.sends, 1, "they travel together");
   second.welcome({ seat: null, head: 40 });
   assert.deepEqual(second.heard(), framed());
   second.say(new Writer().u32(10).u32(10));
@@ -456,6 +457,27 @@ test("every player outside a majority is told, even if there is none or the flag
     assert.ok(told(1n, 2n) && told(1n, 2n, 3n) && told(1n, 1n, 2n, 2n) && told(1n, 2n, 2n));
     assert.ok(!told(1n, 1n, 2n));
   }
+});
+
+test("a seat that gave two hashes counts once, and backs neither", (t) => {
+  const { log, newest, play } = scripted(t);
+  const edge = newest().open().welcome().turns(log.add());
+  const told = (hashes: bigint[], seats: number[]) => {
+    edge.turns(log.add(items.diverged(0, hashes, seats)));
+    return play("out_of_sync").length === 1;
+  };
+  assert.ok(!told([1n, 1n, 2n, 3n], [0, 1, 2, 2]), "two seats of three are a majority");
+  assert.ok(told([1n, 1n, 2n], [0, 1, 1]), "a duel has none");
+});
+
+test("a rival's second hash does not make a player give up a snapshot that it backs", (t) => {
+  const { log, newest, play } = scripted(t);
+  const links = Array.from({ length: 40 }, () => (log.add(), log.link));
+  log.add(items.diverged(10, [11n, 11n, 99n], [0, 1, 1]));
+  const state = counting.save({ turns: 11n });
+  const edge = newest().open().welcome({ seat: 0, head: 40 });
+  edge.snapshot(claimOf(10, 11n, state), links[10]!, state).turns(...log.turns.slice(11));
+  assert.deepEqual(play("snapshot_rejected"), []);
 });
 
 test("a client that cannot get in says so, and why", (t) => {

@@ -69,3 +69,29 @@ test("the turns after `ending` decide nothing, and make no liar of a seat that p
   assert.deepEqual(rule(4), { outcome: null, honest: [0], dishonest: [], forfeits: [1] });
   assert.deepEqual(rule(3).outcome, Uint8Array.of(1));
 });
+
+test("a seat that left the recorded log is a quitter of the match that goes on from it", () => {
+  const [left, dropped] = [
+    { kind: "left", seat: 1 },
+    { kind: "dropped", seat: 1 },
+  ];
+  const started = (...present: number[]) => ({ kind: "started", seat: 0, present });
+  assert.deepEqual(forfeits(left, started(0)), [1]);
+  assert.deepEqual(forfeits(dropped, left, started(), started(0)), [1]);
+  assert.deepEqual(forfeits(dropped, started(0, 1)), []);
+});
+
+test("the true outcome is kept though the game writes its memory again", () => {
+  const all = [{ kind: "started", present: [0] }, { kind: "ending" }];
+  const turns = [...all, { kind: "ended", hashes: [] }].map((it, number) => {
+    return { number, items: [it] };
+  });
+  const seats = [{ noShow: false, removed: false, outcome: Uint8Array.of(1), turnsAtOutcome: 1 }];
+  const game = {
+    begin: () => Buffer.of(0),
+    step: (world: Buffer) => void world[0]!++,
+    hash: () => 0n,
+  };
+  const ruling = adjudicate(game, { turns, result: { seats } } as unknown as Replay, (it) => it);
+  assert.deepEqual(ruling, { outcome: Uint8Array.of(1), honest: [0], dishonest: [], forfeits: [] });
+});

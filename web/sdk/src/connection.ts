@@ -1,5 +1,6 @@
 // Turns one WebSocket to one edge into a stream of protocol messages.
 
+import { concatBytes } from "@noble/hashes/utils.js";
 import WebSocket from "#websocket";
 import { FrameSplitter } from "./frames.js";
 import { SERVER_FRAME_MAX } from "./limits.js";
@@ -71,8 +72,9 @@ export class Connection {
     );
   }
 
-  send(message: ClientMessage): void {
-    this.socket?.send(encode(message));
+  /** Sends these in one WebSocket message, so that the edge reads them together. */
+  send(...messages: ClientMessage[]): void {
+    this.socket?.send(concatBytes(...messages.map(encode)));
   }
 
   close(): void {

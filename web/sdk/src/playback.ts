@@ -181,14 +181,23 @@ export class Playback {
     // seat's own report, which came from this game if it played that turn live.
     const reported = votes.find((vote) => vote.seat === seat && turn >= this.goal);
     const own = (restored ?? remembered ?? reported)?.hash;
+    const seats = [...new Set(votes.map((vote) => vote.seat))];
+    const votesOf = (voter: number) => votes.filter((vote) => vote.seat === voter);
+    // A seat that has given two hashes counts once, and backs neither.
+    const backers = (hash: bigint) =>
+      seats.filter((voter) => votesOf(voter).every((vote) => vote.hash === hash));
     const hasMajority = (hash: bigint) => {
-      const backers = votes.filter((vote) => vote.hash === hash).length;
-      return backers >= 2 && 2 * backers > votes.length;
+      const count = backers(hash).length;
+      return count >= 2 && 2 * count > seats.length;
     };
     if (own === undefined || hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
     // If one turn has several `diverged` events, one with a majority is the most informative.
     const isOutvoted = votes.some(({ hash }) => hasMajority(hash));
-    const discreditsSnapshot = isOutvoted || restored !== null;
+    // A rival cannot take a player's own snapshot from it by changing its word.
+    const stands =
+      backers(own).some((backer) => backer === seat) &&
+      seats.every((voter) => votesOf(voter).some((vote) => vote.hash === own));
+    const discreditsSnapshot = isOutvoted || (restored !== null && !stands);
     if (discreditsSnapshot || !this.desync) this.desync = { turn, discreditsSnapshot };
   }
 }

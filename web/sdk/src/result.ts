@@ -117,8 +117,9 @@ export function adjudicate<World>(
   let decidedAt = Infinity;
   for (const turn of turns) {
     game.step(world, turn);
-    outcome ??= outcomeOf(world);
-    if (outcome !== null) decidedAt = Math.min(decidedAt, turn.number);
+    const answer: Uint8Array | null = outcome === null ? outcomeOf(world) : null;
+    // The answer may be a view of memory that the game writes again.
+    if (answer) [outcome, decidedAt] = [Uint8Array.from(answer), turn.number];
     for (const { seat, hash } of reported.get(turn.number) ?? []) {
       if (remarks?.reissuedAt.some((it) => it.seat === seat && turn.number < it.turns)) continue;
       spoke.add(seat);
@@ -144,21 +145,26 @@ export function adjudicate<World>(
 
 /**
  * The seats that left, or were dropped and did not come back, while the match went on without them.
- * The last to go had nobody left to play, and so is no quitter.
+ * The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log cannot
+ * come back, so the match that goes on from that log always goes on without it.
  */
 function quitters(turns: Turn[]): number[] {
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
+  const [left, leftBeforeStart] = [new Set<number>(), new Array<number>()];
   for (const { number, items } of turns) {
     for (const item of items) {
-      if (item.kind === "started") [playing, goneAt] = [new Set(item.present), new Map()];
-      else if (item.kind === "ending") ending = number;
+      if (item.kind === "started") {
+        leftBeforeStart.push(...[...goneAt.keys()].filter((seat) => left.has(seat)));
+        [playing, goneAt] = [new Set(item.present), new Map()];
+      } else if (item.kind === "ending") ending = number;
       else if (item.kind === "joined") {
         playing.add(item.seat);
         goneAt.delete(item.seat);
       } else if (item.kind === "left" || item.kind === "dropped") {
         if (playing.delete(item.seat)) goneAt.set(item.seat, number);
         if (item.kind === "dropped") droppedAt.set(item.seat, number);
+        else left.add(item.seat);
       }
     }
   }
@@ -166,7 +172,7 @@ function quitters(turns: Turn[]): number[] {
   // A drop may itself end the match, if the seats that stay have finished.
   const hasQuit = ([seat, turn]: [number, number]) =>
     turn < last || (playing.size > 0 && droppedAt.get(seat) === turn);
-  return [...goneAt].filter(hasQuit).map(([seat]) => seat);
+  return [...leftBeforeStart, ...[...goneAt].filter(hasQuit).map(([seat]) => seat)];
 }
 
 /** The hashes that the turns show for each turn: those of divergences, and the final ones. */

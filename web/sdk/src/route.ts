@@ -360,10 +360,12 @@ export class Route {
     conn.start = start;
     conn.helloSent = conn.heard = performance.now();
     conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS;
-    conn.connection.send({ kind: "hello", version: VERSION, ticket, start });
-    conn.connection.send({ kind: "want_advice" });
-    // After the welcome it could be too late, since the rest of the match may come with that.
-    if (loaded !== null) conn.connection.send({ kind: "loaded", turn: loaded });
+    // After the welcome `loaded` could be too late, since the rest of the match may come with that.
+    conn.connection.send(
+      { kind: "hello", version: VERSION, ticket, start },
+      { kind: "want_advice" },
+      ...(loaded === null ? [] : [{ kind: "loaded", turn: loaded } as const]),
+    );
   }
 
   private heard(conn: EdgeConnection): void {

@@ -29,9 +29,9 @@ export const items = {
   ending: Uint8Array.of(1, 10, 1),
   requestedEnding: Uint8Array.of(1, 10, 0),
   ended: Uint8Array.of(1, 11, 0),
-  diverged(turn: number, hashes: bigint[]) {
+  diverged(turn: number, hashes: bigint[], seats = [...hashes.keys()]) {
     const to = new Writer().u32(1).u32(9).u32(turn).u8(0).u32(hashes.length);
-    hashes.forEach((hash, seat) => to.u8(seat).hash(hash));
+    hashes.forEach((hash, at) => to.u8(seats[at]!).hash(hash));
     return to.finish();
   },
 };
@@ -54,14 +54,22 @@ export class Log {
 export class Edge extends EventTarget {
   binaryType = "";
   closed = false;
+  /** How many WebSocket messages the client has sent. */
+  sends = 0;
   private frames: Uint8Array[] = [];
 
   constructor(readonly url: string) {
     super();
   }
 
-  send(frame: Uint8Array): void {
-    this.frames.push(frame);
+  send(bytes: Uint8Array): void {
+    this.sends++;
+    while (bytes.length > 0) {
+      const from = new Reader(bytes);
+      from.fixed(from.u32());
+      this.frames.push(bytes.subarray(0, bytes.length - from.remaining));
+      bytes = from.fixed(from.remaining);
+    }
   }
 
   close(): void {

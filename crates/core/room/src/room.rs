@@ -147,9 +147,9 @@ impl Room {
     pub fn finish_loading(&mut self) {
         if self.state.phase == Phase::Loading {
             self.state.phase = Phase::Waiting;
-            // The others were removed after the last turn that is kept.
             let officials = &mut self.state.officials;
-            officials.removed = officials.removed & self.state.left;
+            // The first new turn says `Left` for a removed seat, if no recorded one does.
+            self.state.attendance.leaving = officials.removed - self.state.left;
             for seat in SeatSet::all(self.spec.seats).iter() {
                 let first = PassGeneration::first_after(self.state.last_seq[seat.index()]);
                 let revoked = u32::from(officials.removed.contains(seat));

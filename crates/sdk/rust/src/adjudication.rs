@@ -95,13 +95,21 @@ pub fn adjudicate<G: Game>(
 }
 
 /// The seats that left, or were dropped and did not come back, while the match went on without
-/// them. The last to go had nobody left to play, and so is no quitter.
+/// them. The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log
+/// cannot come back, so the match that goes on from that log always goes on without it.
 fn quitters(replay: &Replay) -> SeatSet {
     let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
+    let (mut left, mut left_before_start) = (SeatSet::EMPTY, SeatSet::EMPTY);
     for turn in replay.turns() {
         for event in turn.events() {
+            if let Event::Left { seat } = event {
+                left.insert(seat);
+            }
             match event {
-                Event::Started { present } => (playing, gone_at) = (present, BTreeMap::new()),
+                Event::Started { present } => {
+                    let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
+                    (playing, left_before_start) = (present, left_before_start | (gone & left));
+                }
                 Event::Joined { seat } => {
                     playing.insert(seat);
                     gone_at.remove(&seat);
@@ -121,7 +129,8 @@ fn quitters(replay: &Replay) -> SeatSet {
         true => Some(turn) < last,
         false => turn < ending || was_dropped,
     };
-    gone_at.into_iter().filter(|&(_, gone)| has_quit(gone)).map(|(seat, _)| seat).collect()
+    gone_at.retain(|_, &mut gone| has_quit(gone));
+    left_before_start | gone_at.into_keys().collect()
 }
 
 /// The hashes that a replay shows for each turn: those of its divergences, and the final ones. Those

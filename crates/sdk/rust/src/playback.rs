@@ -219,15 +219,23 @@ impl Playback {
         // seat's own report, which came from this game if it played that turn live.
         let reported = votes.iter().find(|vote| Some(vote.0) == seat && turn >= self.goal);
         let Some(own) = restored.or(remembered).or(reported.map(|vote| vote.1)) else { return };
+        let seats_of = |is_meant: &dyn Fn(StateHash) -> bool| -> SeatSet {
+            votes.iter().filter(|vote| is_meant(vote.1)).map(|vote| vote.0).collect()
+        };
+        // A seat that has given two hashes counts once, and backs neither.
+        let backers = |hash| seats_of(&|it| it == hash) - seats_of(&|it| it != hash);
         let has_majority = |hash| {
-            let backers = votes.iter().filter(|vote| vote.1 == hash).count();
-            backers >= 2 && 2 * backers > votes.len()
+            let count = backers(hash).len();
+            count >= 2 && 2 * count > seats_of(&|_| true).len()
         };
         if votes.iter().any(|vote| vote.1 != own) && !has_majority(own) {
             // If one turn has several `Diverged` events, one with a majority is the most
             // informative.
             let is_outvoted = votes.iter().any(|vote| has_majority(vote.1));
-            let discredits_snapshot = is_outvoted || restored.is_some();
+            // A rival cannot take a player's own snapshot from it by changing its word.
+            let stands = seat.is_some_and(|seat| backers(own).contains(seat))
+                && seats_of(&|it| it == own) == seats_of(&|_| true);
+            let discredits_snapshot = is_outvoted || (restored.is_some() && !stands);
             if discredits_snapshot || self.desync.is_none() {
                 self.desync = Some(Desync { turn, discredits_snapshot });
             }

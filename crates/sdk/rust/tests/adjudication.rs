@@ -138,3 +138,16 @@ fn a_replay_without_its_result_or_its_end_settles_nothing() {
     unfinished.set_result(None);
     assert_eq!(rule(&unfinished), Err(AdjudicationError::NoResult));
 }
+
+#[test]
+fn a_seat_that_left_the_recorded_log_is_a_quitter_of_the_match_that_goes_on_from_it() {
+    let (seat, started) = (Seat(1), |present| Event::Started { present: SeatSet(present) });
+    let forfeits = |events: &[Event]| {
+        let replay = replay(played(8, events, &[]), [None, None]);
+        adjudicate(&replay, |_: &Clock| None).unwrap().forfeits
+    };
+    let (left, dropped) = (|| Event::Left { seat }, || Event::Dropped { seat });
+    assert_eq!(forfeits(&[started(3), left(), started(1)]), SeatSet(0b10));
+    assert_eq!(forfeits(&[started(3), dropped(), left(), started(0), started(1)]), SeatSet(0b10));
+    assert_eq!(forfeits(&[started(3), dropped(), started(3)]), SeatSet::EMPTY);
+}

@@ -9,7 +9,7 @@ use ironfield_core_host::PRELOAD_BYTES_MAX;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::replay::stream::{self, StreamError, Turns};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Header, MATCH_BYTES_MAX, ReplayError};
-use ironfield_protocol::turn::Event;
+use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{InputSeq, Seat, SeatResult, SeatSet, TurnNumber, frame};
 use ironfield_server_archive::Blob;
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ pub struct Recorded {
     /// The last turns. The chain hash of the final one covers all earlier turns, so this identifies
     /// the whole recording.
     pub last_piece: Bytes,
-    /// The seats that an official removed, if the replay has a result to say so.
+    /// The seats that an official had removed by then, if the replay has a result to say so.
     pub removed: SeatSet,
     /// The number of each seat's last input in those turns.
     pub last_inputs: LastInputs,
@@ -63,7 +63,12 @@ impl Recorded {
             bytes += piece.turns.len();
             last = Some(piece);
         }
-        while pieces.turns.next_turn().map_err(refused)?.is_some() {}
+        // A seat that is removed as the match ends, or in its last pause, is `Left` only beside `Ending`.
+        let mut is_whole = true;
+        while let Some(turn) = pieces.turns.next_turn().map_err(refused)? {
+            pieces.has_met_end |= is_end(&turn);
+            is_whole &= pieces.has_met_end;
+        }
         let count = pieces.count;
         if let Some(wanted) = wanted.filter(|&wanted| wanted > count) {
             return Err(Error::bad_request(format_args!(
@@ -77,7 +82,8 @@ impl Recorded {
             return Err(Error::new(ProblemCode::TooLarge, message));
         }
         let seats = SeatSet::all(pieces.turns.header().spec.seats).iter().zip(seats_in(file)?);
-        let removed = seats.filter(|(_, result)| result.removed).map(|(seat, _)| seat).collect();
+        let removed = seats.filter(|(_, result)| result.removed).map(|(seat, _)| seat);
+        let removed = removed.filter(|&seat| is_whole || pieces.left.contains(seat)).collect();
         let recorded = last.map(|last| Recorded {
             file: file.clone(),
             turns: count,
@@ -101,13 +107,24 @@ pub struct Pieces {
     /// The piece that is being filled.
     piece: Vec<u8>,
     last_inputs: LastInputs,
+    /// The seats that have left in the turns so far.
+    left: SeatSet,
+    has_met_end: bool,
 }
 
 impl Pieces {
     fn new(file: &Blob, wanted: TurnNumber) -> Result<Pieces> {
         let body = stream::unpack(file.reader(), file.size()).map_err(refused)?;
         let turns = Turns::new(body, BODY_BYTES_MAX).map_err(refused)?;
-        Ok(Pieces { turns, wanted, count: 0, piece: Vec::new(), last_inputs: LastInputs::new() })
+        Ok(Pieces {
+            turns,
+            wanted,
+            count: 0,
+            piece: Vec::new(),
+            last_inputs: LastInputs::new(),
+            left: SeatSet::EMPTY,
+            has_met_end: false,
+        })
     }
 
     /// Reads the next piece on a blocking thread, and returns it with the reader for the rest.
@@ -118,17 +135,21 @@ impl Pieces {
     /// Cuts the next piece. It stops before the turn in which the match began to end, since there
     /// would be nothing to play after that.
     fn cut(&mut self) -> Result<Option<Piece>> {
-        let is_end = |event| matches!(event, Event::Ending { .. } | Event::Ended { .. });
         while self.count < self.wanted {
             let turn = self.turns.next_turn().map_err(refused)?;
-            let Some(turn) = turn.filter(|turn| !turn.events().any(is_end)) else {
-                self.wanted = self.count;
+            let Some(turn) = turn.filter(|turn| !is_end(turn)) else {
+                (self.wanted, self.has_met_end) = (self.count, true);
                 break;
             };
             let is_full = self.piece.len() + PREFIX_MAX + turn.bytes().len() > PRELOAD_BYTES_MAX;
             let full = if is_full { std::mem::take(&mut self.piece) } else { Vec::new() };
             frame::put_bytes(&mut self.piece, turn.bytes());
             self.last_inputs.extend(turn.inputs().map(|input| (input.seat, input.seq)));
+            for event in turn.events() {
+                if let Event::Left { seat } = event {
+                    self.left.insert(seat);
+                }
+            }
             self.count += 1;
             if !full.is_empty() {
                 return Ok(Some(Piece { turns: full.into(), end: self.count - 1, is_last: false }));
@@ -137,6 +158,10 @@ impl Pieces {
         let turns = Bytes::from(std::mem::take(&mut self.piece));
         Ok((!turns.is_empty()).then_some(Piece { turns, end: self.count, is_last: true }))
     }
+}
+
+fn is_end(turn: &Turn) -> bool {
+    turn.events().any(|event| matches!(event, Event::Ending { .. } | Event::Ended { .. }))
 }
 
 /// Runs `work` on a blocking thread, so that it does not hold up the API's own thread.

@@ -3,7 +3,7 @@
 //! A *bookmark* is stored as a batch of a stream that no reader lists, so it is copied and expires as the feed
 //! does. All that it has passed is older, and expires first. If it is lost sooner, events only come again.
 //!
-//! Any reader can cause one, so each is named by its contents, and a host saves few of them.
+//! Any reader can cause one, so each is named by its contents, and a host saves few of them for each key.
 
 use crate::{Archive, COPIES_NEEDED, Cell, Lookup, Name, Result, checksum, read_json};
 use anyhow::{bail, ensure};
@@ -17,23 +17,25 @@ use std::time::{Duration, Instant};
 /// The stream that holds them. Every other has a random number.
 pub const BOOKMARKS: u64 = 0;
 
-/// A host saves this many at once, and then one in each period. A reader needs one for every 3,000 streams.
+/// A host saves this many for a key at once, and then one in each period. A reader needs one for every
+/// 3,000 streams.
 const BURST: u32 = 20;
 const PERIOD: Duration = Duration::from_secs(300);
 
-/// When the whole burst is allowed again.
+/// For each key that has used some of its burst, when all of that is allowed again.
 #[derive(Default)]
-pub struct Allowance(Mutex<Option<Instant>>);
+pub struct Allowance(Mutex<BTreeMap<String, Instant>>);
 
 impl Allowance {
-    fn is_left(&self) -> bool {
-        let whole_at = *self.0.lock().expect("no holder panics");
-        whole_at.is_none_or(|it| it <= Instant::now() + PERIOD * (BURST - 1))
+    fn is_left(&self, key: &str) -> bool {
+        let whole_at = self.0.lock().expect("no holder panics");
+        whole_at.get(key).is_none_or(|&it| it <= Instant::now() + PERIOD * (BURST - 1))
     }
 
-    fn spend(&self) {
+    fn spend(&self, key: &str) {
         let (mut whole_at, now) = (self.0.lock().expect("no holder panics"), Instant::now());
-        *whole_at = Some(whole_at.map_or(now, |it| it.max(now)) + PERIOD);
+        whole_at.retain(|_, &mut it| it > now);
+        *whole_at.entry(key.into()).or_insert(now) += PERIOD;
     }
 }
 
@@ -55,7 +57,13 @@ struct File {
 }
 
 impl Archive {
-    pub async fn save_bookmark(&self, cell: &impl Cell, positions: Positions) -> Result<Bookmark> {
+    /// Saves it for a reader whose API key has this name.
+    pub async fn save_bookmark(
+        &self,
+        cell: &impl Cell,
+        key: &str,
+        positions: Positions,
+    ) -> Result<Bookmark> {
         let mut bytes = Vec::new();
         frame::put_value(&mut bytes, &positions);
         let hash = blake3::hash(&bytes);
@@ -65,8 +73,8 @@ impl Archive {
             Bookmark { cell: self.store.cell, number, saved_unix_s: self.latest_unix_s() };
         let is_new = !matches!(self.store.checksum_of(name).await, Ok(Lookup::Found(_)));
         ensure!(
-            !is_new || self.bookmarks.is_left(),
-            "too many long cursors have been saved lately"
+            !is_new || self.bookmarks.is_left(key),
+            "too many long cursors have been saved for this key lately"
         );
         let file = checksum::with_checksum(&serde_json::to_vec(&File { name, positions })?);
         let hosts = self.other_keepers(cell, |keeper| !keeper.is_suspect).chain([cell.me()]);
@@ -78,7 +86,7 @@ impl Archive {
         let puts = join_all(hosts.map(put)).await;
         let copies = puts.iter().flatten().count();
         if is_new && copies > 0 {
-            self.bookmarks.spend();
+            self.bookmarks.spend(key);
         }
         let needed = if self.store.is_folder() { COPIES_NEEDED } else { 1 };
         ensure!(copies >= needed, "cannot save the reader's place in the feed");
@@ -105,7 +113,8 @@ mod tests {
     #[test]
     fn a_host_saves_only_so_many_bookmarks_at_once() {
         let allowance = Allowance::default();
-        let saved = (0..100).take_while(|_| allowance.is_left()).map(|_| allowance.spend());
+        let saved =
+            (0..100).take_while(|_| allowance.is_left("key")).map(|_| allowance.spend("key"));
         assert_eq!(saved.count(), BURST as usize);
     }
 }

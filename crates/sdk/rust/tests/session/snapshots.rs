@@ -271,3 +271,18 @@ fn a_joiner_is_told_of_an_old_flag_unless_it_was_raised_before_the_match_started
         assert_eq!(rig.notices.contains(&Notice::OutOfSync { turn: 10 }), !is_resumed);
     }
 }
+
+#[test]
+fn a_seat_that_gave_two_hashes_counts_once_and_backs_neither() {
+    let is_told = |votes: &[(u8, u8)]| {
+        let mut rig = Rig::playing(11);
+        let own = rig.world_after(10).hash();
+        let hash = |vote| if vote == 1 { own } else { StateHash([vote; 8]) };
+        let hashes = votes.iter().map(|&(seat, vote)| (Seat(seat), hash(vote))).collect();
+        let flag = Divergence { turn: 10, minority: SeatSet::EMPTY, hashes };
+        rig.turn(0, &[], &[Event::Diverged(flag)]);
+        rig.notices.contains(&Notice::OutOfSync { turn: 10 })
+    };
+    assert!(!is_told(&[(0, 1), (1, 1), (2, 2), (2, 3)]), "two seats of three are a majority");
+    assert!(is_told(&[(0, 1), (0, 2), (1, 1)]), "a duel has none");
+}

@@ -279,10 +279,11 @@ struct ResultsQuery {
 
 async fn results(
     State(node): Shared,
+    Extension(key): Extension<KeyName>,
     Query(query): Query<ResultsQuery>,
 ) -> Result<impl IntoResponse> {
     let cell = query.cell.unwrap_or(node.info.cell);
-    let request = ReadResults::from_cursor(cell, &query.cursor)?;
+    let request = ReadResults::from_cursor(cell, &query.cursor, key.to_string())?;
     let mut page = node.call_cell(node.membership.view().heir_of(cell), &request).await?;
     if let Some(search) = query.search {
         page = crate::results::narrow(&page, &search)?;

@@ -59,7 +59,12 @@ pub struct Place {
 impl Place {
     /// If it is too long, it first drops the streams that are not `listed`, since they may be made up. One
     /// that a silent host has is then read again.
-    pub async fn into_text(mut self, node: &Node, listed: &BTreeSet<u64>) -> Result<String> {
+    pub async fn into_text(
+        mut self,
+        node: &Node,
+        key: &str,
+        listed: &BTreeSet<u64>,
+    ) -> Result<String> {
         if let Some(text) = self.short_text() {
             return Ok(text);
         }
@@ -68,7 +73,7 @@ impl Place {
             return Ok(text);
         }
         let bookmark =
-            node.host()?.archive.save_bookmark(node, self.positions).await.map_err(failed)?;
+            node.host()?.archive.save_bookmark(node, key, self.positions).await.map_err(failed)?;
         Ok(Cursor { bookmark: Some(bookmark), changes: Positions::new() }.text())
     }
 

@@ -31,11 +31,13 @@ pub struct ReadResults {
     /// The host's own cell, or a retired one of which that is the heir.
     cell: CellId,
     cursor: Cursor,
+    /// The name of the reader's key, which pays for any bookmark.
+    key: String,
 }
 
 impl ReadResults {
-    pub fn from_cursor(cell: CellId, text: &str) -> Result<ReadResults> {
-        Ok(ReadResults { cell, cursor: Cursor::parse(text)? })
+    pub fn from_cursor(cell: CellId, text: &str, key: String) -> Result<ReadResults> {
+        Ok(ReadResults { cell, cursor: Cursor::parse(text)?, key })
     }
 }
 
@@ -46,7 +48,7 @@ impl Rpc for ReadResults {
     async fn handle(self, node: &Node) -> Result<Bytes> {
         let _slot = node.limits.take(Resource::Survey).await?;
         let deadline = Instant::now() + PAGE_TIME;
-        let (ReadResults { cell, cursor }, own) = (self, node.info.cell);
+        let (ReadResults { cell, cursor, key }, own) = (self, node.info.cell);
         let mut place = cursor.open(node).await?;
         let cursor = &mut place.positions;
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.
@@ -85,7 +87,7 @@ impl Rpc for ReadResults {
             ensure_nothing_is_hidden(node, &silent).await?;
             ensure_others_are_current(node, &silent, &lists).await?;
         }
-        let page = FeedPage { events, cursor: place.into_text(node, &streams).await? };
+        let page = FeedPage { events, cursor: place.into_text(node, &key, &streams).await? };
         Ok(serde_json::to_vec(&page).expect("events serialise").into())
     }
 }

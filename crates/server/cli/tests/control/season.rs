@@ -11,7 +11,7 @@ use ironfield_protocol::api::ProblemCode::*;
 use ironfield_protocol::api::*;
 use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start, VERSION};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
-use ironfield_protocol::turn::{Input, TurnWriter};
+use ironfield_protocol::turn::{Event, Input, TurnWriter};
 use ironfield_protocol::{Agreement, MatchId, PassGeneration, Seat, frame};
 use referee::Referee;
 use referee::first_match::Tug;
@@ -289,6 +289,32 @@ fn a_seat_that_was_removed_is_no_no_show_in_a_match_that_goes_on_from_the_replay
             "after {turns} turns"
         );
         assert_eq!(seats[1].pass_generation.0 > 0, is_removed, "its passes are revoked");
+    }
+}
+
+#[test]
+fn a_seat_that_was_removed_in_the_last_pause_stays_out_of_the_match_that_goes_on() {
+    let lab = Lab::new(false).with_cell("");
+    let (api, spec) = (lab.api(1), json!({ "seats": 2, "turn_hz": 30, "start_timeout_s": 1 }));
+    let id = api.create("first", json!({ "spec": spec })).status.id;
+    api.status_once(id, |status| status.room.turns > 5);
+    api.post(&format!("/v1/matches/{id}/pause"), json!({})).bytes();
+    let turns = api.status_once(id, |status| status.room.paused_by.is_some()).room.turns;
+    api.post(&format!("/v1/matches/{id}/seats/1/remove"), json!({})).bytes();
+    api.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    let file = api.call(&format!("GET /v1/matches/{id}/replay?version=2")).bytes();
+    for (query, is_removed) in [("", true), (&format!("?turns={turns}"), true), ("?turns=5", false)]
+    {
+        let route = format!("POST /v1/matches/from-replay{query}");
+        let Created { status, .. } = api.send(&route, None, file.clone()).json();
+        let seat = &status.result.unwrap().seats[1];
+        assert_eq!((seat.removed, seat.pass_generation.0 > 0), (is_removed, is_removed), "{route}");
+        api.status_once(status.id, |now| now.room.turns > status.room.turns);
+        api.call(&format!("POST /v1/matches/{}/end", status.id)).bytes();
+        let file = api.call(&format!("GET /v1/matches/{}/replay", status.id)).bytes();
+        let (replay, left) =
+            (Replay::read(&file, BODY_BYTES_MAX).unwrap(), Event::Left { seat: Seat(1) });
+        assert_eq!(replay.turns().any(|turn| turn.events().any(|it| it == left)), is_removed);
     }
 }
 
