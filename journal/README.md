@@ -159,7 +159,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | What went wrong | State | Id |
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
-| [A cell that is founded again in other directories makes the first cell's disks seem old](bug-another-founding-makes-a-disk-seem-old.md) | open | bug-a-backup-in-a-new-directory-had-no-marker.md |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
 | [A host that knew its disk to be old vouched for its folder](bug-an-old-disk-vouched-for-its-folder.md) | fixed in part | a tester |
@@ -173,7 +172,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [One key could use up the bookmarks that another needed to read the feed](bug-one-key-uses-up-the-bookmarks.md) | fixed | a tester |
-| [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | open | a tester |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | open | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
@@ -216,6 +214,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A group went back to a host that an edge could not hear](bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md) | fixed | N5 |
 | [A group whose last copy was a learner's stood still after `accept-damage`](bug-learner-with-the-last-copy-stood-still.md) | fixed |  |
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
+| [A cell that is founded again in other directories makes the first cell's disks seem old](bug-another-founding-makes-a-disk-seem-old.md) | fixed | bug-a-backup-in-a-new-directory-had-no-marker.md |
 | [A host on a full disk could forget that its folder may be a backup](bug-a-full-disk-forgot-that-it-may-be-a-backup.md) | fixed | a tester |
 | [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
 | [A host that remembered an abandoned era unseated every later leader](bug-an-abandoned-era-unseated-every-leader.md) | fixed | bug-a-returning-host-reuses-an-era.md |
@@ -225,6 +224,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A host was taken to have the last copies from its own loss](bug-a-host-was-blamed-for-its-own-loss.md) | fixed |  |
 | [A host whose data disk hung could not be stopped](bug-a-hung-disk-kept-a-host-from-exiting.md) | fixed | S3 |
 | [A hung watch of etcd hid a new cell for 25 minutes](bug-a-hung-watch-hid-a-new-cell.md) | fixed | U3 |
+| [A joiner was told that turns were lost, while a host that had got them since was down](bug-an-old-answer-let-a-segment-pass-for-gone.md) | fixed | by reading |
 | [A joiner who needed a lost segment was never told why it got no turns](bug-joiner-is-not-told-of-a-lost-segment.md) | fixed |  |
 | [A key that hung up on its requests closed the links between hosts](bug-cancelled-calls-closed-the-links-between-hosts.md) | fixed | V4 |
 | [A lagging replica gave up the only entries that could make a lost segment](bug-lagging-replica-gives-up-a-segments-last-entries.md) | fixed |  |
@@ -268,6 +268,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A replay was called lost while the host that had it was down](bug-replay-was-called-lost-while-its-holder-was-down.md) | fixed |  |
 | [A request beyond its key's share was cut off after 20 s, and a stalled download never was](bug-two-limits-on-connections-were-not-as-documented.md) | fixed | a tester |
 | [A request to resume was lost in a failover](bug-a-request-to-resume-was-lost-in-a-failover.md) | fixed | a tester |
+| [A restart's rejection named the same address twice](bug-a-rejection-named-one-address-twice.md) | fixed | a tester |
 | [A restarted replica waited for a dead host to bring a segment that was given up](bug-a-restart-waited-for-a-segment-that-was-given-up.md) | fixed | a tester |
 | [A retired API key kept its connections, and strangers could then shut the API](bug-a-retired-key-kept-its-connections.md) | fixed | G4 |
 | [A retried create missed its match once the group was disbanded](bug-a-retry-missed-its-match-in-a-disbanded-group.md) | fixed |  |
@@ -394,6 +395,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [The simulator did not end a match again whose end had been given up](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) | fixed |  |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
 | [Two `admin init` at once wedged a new cell](bug-two-inits-wedged-a-new-cell.md) | fixed | L16 |
+| [The last file of a segment's number may be of the lost history](bug-the-last-file-of-a-number-may-be-of-the-lost-history.md) | fixed | a tester |
 | [Two accepted losses could begin the same era](bug-two-losses-began-one-era.md) | fixed | T2 |
 | [Two backups forked a match after a reboot, though the third host had heard both later](bug-backups-passed-after-a-reboot.md) | fixed | R5 |
 | [Two cells could use the same node ids, and their edges then could not serve each other](bug-cells-with-the-same-ids.md) | fixed | L15 |
