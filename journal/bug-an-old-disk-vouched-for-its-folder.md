@@ -1,6 +1,6 @@
 # A host that knew its disk to be old vouched for its folder
 
-**State:** fixed in part. **Found by:** an independent tester of the runbook.
+**State:** fixed wherever a disk is known to be old. **Found by:** an independent tester of the runbook.
 
 ## How it showed
 
@@ -24,22 +24,45 @@ A second tester found three more ways, of which two are mended:
 
 ## What was tried and undone
 
-Two old disks do not wait for each other, since neither folder is seen to lack anything. And a host that may have the last copies, after another's loss or a move, vouches for its folder though it knows it to be old.
+Two old disks did not wait for each other, since neither folder is seen to lack anything. And a host that might have the last copies, after another's loss or a move, vouched for its folder though it knew it to be old.
 We had an old host refuse its own folder in both cases, and ran that on real nodes.
 
 - After the runbook's own restore of two hosts, beside a third that had every match, `accept-damage` was no longer enough. Both hosts asked for `accept-archive`, and the feed answered 503, though nothing was lost.
 - After an accepted loss, the 404s did become 503s. But the trial left moves out, since `accept-archive` is itself a move, and so would set the condition that it is to end.
-  Nor did it tell a loss that was accepted before the restore from one accepted after it, which needs no second order. A sound fix must record which order covered the old disk. We have not written that.
+  Nor did it tell a loss that was accepted before the restore from one accepted after it, which needs no second order. A sound fix must record which order covered the old disk.
+
+## The second fix
+
+A host draws a number for each *restore* that it learns of, and keeps it until every host that is not lost has compared folders with it. Meanwhile it denies nothing while one of those is silent.
+It asks for `accept-archive` if it may have had last copies, or if a host on another machine is old too and neither had filled the other before its own restore.
+The roster records the numbers that orders have covered, which mends both faults of the trial:
+
+- `accept-archive` covers the restores of all hosts, and `accept-damage` or `init` those of a group in which two disks have forgotten. So the runbook's restore takes no further order.
+- `accept-loss` covers the restores that it finds, unless they needed an order already. A later restore has another number.
+- A host whose own loss was accepted, and which returns on a backup, is covered by that order.
+
+A witness may speak after the folders have been compared. So a host listens for as long as it runs, has the comparison repeated, and remembers its restore for 2 s after it.
+
+A blank host that was started before its volume was mounted took the mount point for proof that it was new, and then believed whatever came. It now counts as old as soon as it finds its own stamp in a folder and has no count to judge that by.
+
+## What is left
+
+A reboot on a backup that no witness shows cannot be told from a power cut, and a power cut that breaks one disk must need no order. Nor can two blank hosts tell earlier copies of their folders from whole ones.
+A host denies what it lacks until a witness has spoken.
 
 ## Test
 
 `an_empty_folder_waits_for_its_volume_beside_a_disk_that_is_known_to_be_old`, `accepting_the_damage_of_an_old_disk_and_a_wiped_one_covers_the_wiped_folder`,
 `an_empty_folder_beside_an_earlier_copy_on_a_blank_host_waits_for_an_order`, `a_blank_host_beside_whole_folders_needs_no_order`,
 `a_disk_that_a_witness_shows_to_be_old_saves_that_without_waiting_for_other_hosts`.
-These are expected to fail: `two_disks_that_are_known_to_be_old_deny_no_replay`, `an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay`,
-`an_old_disk_that_had_the_last_copy_denies_no_replay`. The second also shows what follows once a host has forgotten that it is old.
+For the second fix: `two_disks_that_are_known_to_be_old_deny_no_replay`, `an_old_disk_that_had_the_last_copy_denies_no_replay`, `two_disks_that_a_late_witness_shows_to_be_old_deny_no_replay_from_then_on`,
+`an_earlier_copy_that_is_mounted_under_a_blank_host_denies_no_replay`, `two_old_disks_deny_nothing_until_their_damage_is_accepted`, `a_loss_that_was_accepted_before_a_restore_does_not_cover_it`.
+These hold that no needless order is asked for: `disks_that_are_restored_one_at_a_time_need_no_order`, `a_loss_that_is_accepted_after_a_restore_covers_it`,
+`a_host_that_returns_from_its_accepted_loss_on_a_backup_needs_no_further_order`.
+`an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay` is expected to fail. It also shows what follows once a host has forgotten that it is old.
 
 ## Cost
 
 The order is needed even if the two shared nothing. So it is if one host loses its data directory and another its folder, though the first one's folder is whole.
 The record, and the calls by which hosts compare it, have new members.
+A restored host passes `health` 2 s later, and lists nothing of the feed while a host that is not lost is silent. Two old hosts that share no group take `accept-archive`, even if a third has every match.

@@ -13,9 +13,11 @@ mod absence;
 mod acceptance;
 mod backups;
 mod news;
+mod restores;
 mod roster;
 mod verdict;
 
+pub use acceptance::OldDisk;
 pub use backups::Comparers;
 pub use news::News;
 pub use roster::{Stage, Tenure};
@@ -28,6 +30,7 @@ use absence::Absence;
 use anyhow::bail;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
+use restores::Restore;
 use roster::{History, Roster};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -35,7 +38,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use verdict::{Record, Setting, Verdict, judge};
@@ -93,6 +96,7 @@ struct Saved {
     #[serde(default)]
     feed_expired_before: u64,
     comparers: Comparers,
+    restore: Option<Restore>,
 }
 
 struct State {
@@ -110,6 +114,12 @@ struct State {
     /// The id of a folder that held no object at that stage.
     empty_at: Option<(u64, Stage)>,
     comparers: Comparers,
+    began_with_record: bool,
+    is_restored_in_this_run: bool,
+    /// Since when the other hosts have made up for the restore.
+    made_up_at: Option<Instant>,
+    /// Whether this run has come upon a folder that the host used before it lost its count.
+    has_met_used_folder: bool,
 }
 
 impl Identity {
@@ -140,6 +150,9 @@ impl Identity {
             is_beside_lost_host: false,
             is_beside_old_disk: false,
             comparers: Comparers::All,
+            restore: backups::recall_restore(&home.data, saved.as_ref().and_then(|it| it.restore))
+                .filter(|_| store.is_folder()),
+            awaits_order: false,
             roster: roster.clone(),
         };
         let problem = Some("is checking that its archive is the cell's".into());
@@ -147,6 +160,10 @@ impl Identity {
         let comparers = saved.as_ref().map_or(Comparers::unrecorded(), |it| it.comparers.clone());
         let state = State {
             comparers: backups::recall(&home.data, comparers),
+            began_with_record: saved.is_some(),
+            is_restored_in_this_run: false,
+            made_up_at: None,
+            has_met_used_folder: false,
             own,
             saved,
             roster,
@@ -270,11 +287,16 @@ impl Archive {
             anyhow::Ok((mark, id, volume, is_new_here))
         };
         let found = timeout(MARK_TIMEOUT, look).await;
-        let State { own, roster, absence, comparers, .. } = &mut *self.identity.state();
+        let State { own, roster, absence, comparers, has_met_used_folder, .. } =
+            &mut *self.identity.state();
         let Ok(Ok((mark, id, volume, is_new_here))) = found else {
             return own.mark = Lookup::Unreadable;
         };
-        if is_new_here {
+        if self.store.has_inherited_stamp() && !std::mem::replace(has_met_used_folder, true) {
+            // Its volume may have been mounted late, after the empty mount point had passed for new.
+            *comparers = Comparers::unrecorded();
+            self.monitor.renew_epoch();
+        } else if is_new_here && !*has_met_used_folder {
             *comparers = Comparers::All;
         }
         if let Some(volume) = volume {
@@ -285,7 +307,10 @@ impl Archive {
             self.monitor.renew_epoch();
         }
         (own.mark, own.folder) = (mark.map_or(Lookup::Absent, Lookup::Found), id);
-        if self.store.is_folder() && roster.note(self.store.host, id) {
+        // A backup goes by the number of its restore, which shows whether the host had a folder before it.
+        let known_as =
+            if own.mark == Lookup::Absent { id } else { own.restore.map(|it| it.number) };
+        if self.store.is_folder() && roster.note(self.store.host, known_as) {
             self.identity.wake.notify_one();
         }
         if matches!(own.history, History::New(_)) && roster.only_folder(self.store.host).is_none() {
@@ -297,7 +322,8 @@ impl Archive {
         let mut gap = DOUBT_GAP_MIN;
         loop {
             self.identify(cell).await;
-            if !matches!(*self.store.standing(), Standing::Confirmed(_)) {
+            let is_restored = self.identity.state().own.restore.is_some();
+            if is_restored || !matches!(*self.store.standing(), Standing::Confirmed(_)) {
                 tokio::time::sleep(gap).await;
                 gap = DOUBT_GAP_MAX.min(gap * 5 / 4);
             } else {
@@ -355,7 +381,8 @@ impl Archive {
         let (_, mut hosts) = tokio::join!(self.look_at_store(), self.inquire(cell));
         self.confirm_others_reach_bucket(cell, &mut hosts).await;
         let is_empty = self.identity.state().own.mark == Lookup::Absent;
-        let lost = if is_empty { cell.lost().await } else { Vec::new() };
+        let is_restored = self.identity.state().own.restore.is_some();
+        let lost = if is_empty || is_restored { cell.lost().await } else { Vec::new() };
         hosts
             .values()
             .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
@@ -389,6 +416,10 @@ impl Archive {
             }
             state.roster.begin_move(record.as_ref().map_or(0, |record| record.moves));
             state.own.record = record;
+            if verdict == Verdict::Right {
+                verdict = state.judge_restore(cell.me(), &members, &hosts, &lost);
+            }
+            state.own.awaits_order = verdict == Verdict::Restored;
             self.heed(&mut state, &verdict, &all);
             verdict
         };
@@ -474,7 +505,14 @@ impl Archive {
         let is_any_in_reach = all.iter().any(|host| host.mark != Lookup::Unreadable);
         let mut standing = self.store.standing();
         let recorded = state.own.record.as_ref().map(|it| Standing::Confirmed(it.mark.clone()));
-        let is_let_in = matches!(verdict, Verdict::Right | Verdict::Unfilled | Verdict::Wiped);
+        let is_let_in = matches!(
+            verdict,
+            Verdict::Right
+                | Verdict::Unfilled
+                | Verdict::Wiped
+                | Verdict::Restored
+                | Verdict::Unheard
+        );
         if is_let_in && *standing == Standing::Doubted && self.store.is_folder() {
             // The folder has been compared with no other meanwhile.
             self.monitor.renew_epoch();
@@ -502,6 +540,18 @@ impl Archive {
                                `ironfield admin accept-archive`";
                 (*standing, state.problem) =
                     (Standing::Filling { only_id: None }, Some(problem.into()));
+                return;
+            }
+            Verdict::Restored => {
+                let problem = "is on a backup, beside another old disk, or after a loss or a move. The only \
+                               copies of some archived matches may be gone. Bring a newer disk back, or run \
+                               `ironfield admin accept-archive`";
+                (*standing, state.problem) =
+                    (Standing::Filling { only_id: None }, Some(problem.into()));
+                return;
+            }
+            Verdict::Unheard => {
+                (*standing, state.problem) = (Standing::Filling { only_id: None }, None);
                 return;
             }
             // An outage changes nothing of what was known.
@@ -554,6 +604,7 @@ impl Archive {
                 roster: state.roster.clone(),
                 feed_expired_before: state.own.feed_expired_before,
                 comparers: state.comparers.clone(),
+                restore: state.own.restore,
             };
             state.own.record.clone().map(saved).filter(|it| Some(it) != state.saved.as_ref())
         };

@@ -48,7 +48,7 @@ mod watchdog;
 pub use bookmarks::{Bookmark, Positions};
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
-pub use identity::{Comparers, Home, Inquiry, News, Whereabouts};
+pub use identity::{Comparers, Home, Inquiry, News, OldDisk, Whereabouts};
 pub use inventory::{Difference, Summary};
 pub use ironfield_core_archive::{Batch, COPIES_NEEDED, Keeper, Name, with_failure_domains};
 pub use ironfield_server_storage::Blob;

@@ -299,7 +299,8 @@ impl Archive {
         let unmarked = unmarked.then(|| "has yet to mark its archive as the cell's, and waits for any silent host whose loss is not accepted".into());
         let damaged = self.store.damaged().clone();
         let Some(&first) = damaged.first() else {
-            let problem = self.monitor.state().problem(&hosts, &inherited).or(unmarked);
+            let problem = self.monitor.state().problem(&hosts, &inherited);
+            let problem = problem.or_else(|| self.restore_problem()).or(unmarked);
             let comparers = self.comparers();
             let owing = hosts
                 .iter()

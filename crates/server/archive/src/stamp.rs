@@ -11,7 +11,7 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 /// A folder is ahead of its host's data directory if that is a backup, but never by this many writes.
 const LEAD_MAX: u64 = 1 << 32;
@@ -24,6 +24,8 @@ pub struct Stamp {
     /// How often the count has been asked to rise, and how many of those requests it has risen for.
     asked: AtomicU64,
     answered: Mutex<u64>,
+    /// Whether a folder had a count while the data directory had none to judge it by.
+    is_inherited: AtomicBool,
 }
 
 impl Stamp {
@@ -31,18 +33,34 @@ impl Stamp {
     pub fn new(in_folder: PathBuf, data: &Path) -> Stamp {
         let in_data = data.join("archive-stamp");
         let count = File::open(&in_data).ok().and_then(|file| read(&file).ok()?).unwrap_or(0);
-        Stamp { in_folder, in_data, count: count.into(), asked: 0.into(), answered: 0.into() }
+        Stamp {
+            in_folder,
+            in_data,
+            count: count.into(),
+            asked: 0.into(),
+            answered: 0.into(),
+            is_inherited: false.into(),
+        }
     }
 
     pub fn is_unused(&self) -> bool {
         self.count.load(SeqCst) == 0
     }
 
+    pub fn is_inherited(&self) -> bool {
+        self.is_inherited.load(SeqCst)
+    }
+
     /// Whether the folder has the last count. One that is damaged or unreadable is no evidence against it.
     pub fn is_current(&self) -> io::Result<bool> {
+        // The host's own first count must not be taken for an earlier one.
+        let _alone = self.is_unused().then(|| self.answered.lock().expect("no holder panics"));
         let count = self.count.load(SeqCst);
         match unless_missing(File::open(&self.in_folder).and_then(|file| read(&file))) {
-            Ok(Some(found)) => Ok(found.is_none_or(|found| covers(found, count))),
+            Ok(Some(found)) => {
+                self.is_inherited.fetch_or(count == 0 && found.is_some(), SeqCst);
+                Ok(found.is_none_or(|found| covers(found, count)))
+            }
             Ok(None) => Ok(count == 0),
             Err(error) if is_shortage(&error) => Err(error),
             Err(_) => Ok(true),
@@ -81,6 +99,7 @@ impl Stamp {
     }
 
     fn raise(&self, in_folder: Option<&File>, found: Option<u64>) -> io::Result<()> {
+        self.is_inherited.fetch_or(self.is_unused() && found.is_some(), SeqCst);
         let count = match (found, self.count.load(SeqCst)) {
             (Some(found), count) if covers(found, count) => found.saturating_add(1),
             (_, 0) => crate::random() / 2 + 1,

@@ -74,6 +74,7 @@ impl Node {
 
     /// Tells the archive if an operator has accepted the loss of this host's disk. An order that `is_new` also covers what
     /// it shared with the one other host that is known to be wiped, unless a move may have left objects with that one alone.
+    /// So it does with each host that is on a backup, unless that needs an order in any case.
     pub(crate) async fn accept_lost_folder(&self, host: NodeId, is_new: bool) -> Result<()> {
         let version_if_lost = |(_, core): (_, &Overview)| {
             core.hosts.iter().find(|it| it.id == host && it.lost)?;
@@ -86,12 +87,15 @@ impl Node {
         let (archive, mut others) = (&self.host()?.archive, self.own_hosts());
         others.retain(|other| other.id != host);
         let others = Vec::from_iter(others.iter().map(|other| other.id));
-        let (mut hosts, mut doubted) = tokio::join!(
+        let (mut hosts, mut doubted, mut old) = tokio::join!(
             archive.wiped_among(self, &others),
-            archive.doubted_among(self, &others, host)
+            archive.doubted_among(self, &others, host),
+            archive.old_among(self, &others)
         );
         // A repeated order comes too late to tell how things stood.
         doubted.retain(|_| is_new);
+        old.retain(|it| is_new && !it.awaits_order);
+        archive.excuse(&old);
         if !is_new || hosts.len() >= COPIES_NEEDED {
             hosts.clear();
         }
@@ -104,15 +108,18 @@ impl Node {
     }
 
     /// An operator has had these hosts go on without what their disks have lost. If two of them have lost
-    /// their folders with those disks, or one has and another is on a backup, that need not be accepted a second time.
+    /// their folders with those disks, or are on backups, or one of each, that need not be accepted a second time.
     pub(crate) async fn accept_wiped_folders(&self, hosts: &[NodeId]) -> Result<()> {
         let archive = &self.host()?.archive;
         let wiped = archive.wiped_among(self, hosts).await;
         let others = Vec::from_iter(hosts.iter().copied().filter(|it| !wiped.contains(it)));
-        if wiped.len() >= COPIES_NEEDED
-            || !wiped.is_empty() && archive.has_old_disk_among(self, &others).await
-        {
-            archive.write_off(&wiped, &[], fastrand::u64(..)).await.map_err(failed)?;
+        let old = archive.old_among(self, &others).await;
+        if wiped.len() + old.len() < COPIES_NEEDED {
+            return Ok(());
+        }
+        let restored = archive.excuse(&old);
+        if !wiped.is_empty() || !restored.is_empty() {
+            archive.write_off(&wiped, &restored, fastrand::u64(..)).await.map_err(failed)?;
         }
         Ok(())
     }

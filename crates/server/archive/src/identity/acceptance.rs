@@ -9,6 +9,15 @@ use futures_util::future::join_all;
 use ironfield_protocol::{NodeId, frame};
 use tokio::time::timeout;
 
+/// A host whose folder may be an earlier copy, which the other hosts have yet to make up for.
+pub struct OldDisk {
+    pub host: NodeId,
+    /// The number of its restore, if that is known, its folder is in place, and no order has covered it.
+    restore: Option<u64>,
+    /// Whether it may have lost last copies already, whatever becomes of the other hosts.
+    pub awaits_order: bool,
+}
+
 impl Archive {
     /// Takes an operator's word that the folders which these hosts have lost are gone for good.
     /// `loss` names the order, so that it counts once however often it is given. The `doubted` hosts may lack
@@ -59,22 +68,47 @@ impl Archive {
         join_all(hosts.iter().map(if_doubted)).await.into_iter().flatten().collect()
     }
 
-    /// Whether one of `hosts` is on a backup of its whole disk, and has yet to get all that its folder lacks.
-    pub async fn has_old_disk_among(&self, cell: &impl Cell, hosts: &[NodeId]) -> bool {
-        let is_old = async |&host| {
+    /// Those of `hosts` that are on a backup, or have lost their data directories and kept their folders.
+    pub async fn old_among(&self, cell: &impl Cell, hosts: &[NodeId]) -> Vec<OldDisk> {
+        let if_old = async |&host| {
             let answer = timeout(ANSWER_TIMEOUT, cell.whereabouts(host, Inquiry::default()));
-            matches!(answer.await, Ok(Ok(it)) if it.comparers.is_old())
+            let answer = answer.await.ok()?.ok()?;
+            let roster = &self.identity.state().roster;
+            let is_marked = matches!(answer.mark, Lookup::Found(_));
+            (answer.comparers.is_old() || answer.restore.is_some()).then(|| OldDisk {
+                host,
+                restore: answer
+                    .restore
+                    .map(|it| it.number)
+                    .filter(|&it| is_marked && !roster.is_excused(host, it)),
+                awaits_order: answer.awaits_order || roster.may_have_last_copies(host),
+            })
         };
-        join_all(hosts.iter().map(is_old)).await.contains(&true)
+        join_all(hosts.iter().map(if_old)).await.into_iter().flatten().collect()
+    }
+
+    /// Takes an operator's word to go on without what these disks have lost, and returns the hosts for which
+    /// that is news. The [`write_off`](Self::write_off) that must follow saves it.
+    pub fn excuse(&self, disks: &[OldDisk]) -> Vec<NodeId> {
+        let roster = &mut self.identity.state().roster;
+        let excuse = |disk: &OldDisk| {
+            roster.excuse(disk.restore?);
+            // The disk that it had before must give way if it turns up, and this one must still be missed.
+            roster.begin_life(disk.host);
+            roster.note(disk.host, None);
+            Some(disk.host)
+        };
+        disks.iter().filter_map(excuse).collect()
     }
 
     /// If some of `hosts` wait for an operator to accept a move, a digest of how things stand.
     pub async fn pending_move(&self, cell: &impl Cell, hosts: &[NodeId]) -> Result<Option<u64>> {
         let all = self.survey(cell, hosts, None).await?;
         let setting = self.setting(cell, &self.identity.state());
-        let awaits_order = |host| {
+        let awaits_order = |host: &Whereabouts| {
             let (_, verdict) = judge(host, &Vec::from_iter(&all), &setting);
-            matches!(verdict, Verdict::Wrong(_) | Verdict::Wiped | Verdict::Unproven)
+            host.awaits_order
+                || matches!(verdict, Verdict::Wrong(_) | Verdict::Wiped | Verdict::Unproven)
         };
         Ok(all.iter().any(awaits_order).then(|| digest(&all)))
     }
@@ -105,6 +139,7 @@ impl Archive {
             // Any of them may have the only copies, and be wiped before it hears of this order.
             for (&host, found) in hosts.iter().zip(&all).filter(|_| self.store.is_folder()) {
                 state.roster.note(host, found.folder);
+                found.restore.into_iter().for_each(|it| state.roster.excuse(it.number));
             }
             if is_shared {
                 state.own.right_at = Some(moves);
@@ -144,7 +179,8 @@ impl Archive {
 
 fn digest(all: &[Whereabouts]) -> u64 {
     let moves = all.iter().filter_map(|host| Some(host.record.as_ref()?.moves)).max();
-    let (found, mut bytes) = (all.iter().map(|host| (host.episode, &host.mark)), Vec::new());
+    let (found, mut bytes) =
+        (all.iter().map(|host| (host.episode, &host.mark, host.restore)), Vec::new());
     frame::put_value(&mut bytes, &(moves, Vec::from_iter(found)));
     u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("it has 32"))
 }

@@ -3,6 +3,7 @@
 //! Such a folder has the right stamp, and lacks what was stored after the backup. Each of those objects is on
 //! some other host, which sends it when it next compares folders. Until then, that host may have the only copy.
 
+use super::restores::Restore;
 use super::{RECORD_FILE, State, save};
 use crate::{Archive, Cell, Keeper};
 use ironfield_protocol::NodeId;
@@ -15,6 +16,8 @@ use std::time::Duration;
 
 /// How often a host whose folder is in doubt asks whether a witness has shown its disk to be old.
 const OLD_DISK_GAP: Duration = Duration::from_millis(20);
+/// And how often once every host has compared folders with it, since a witness may reach its core later.
+const LATE_WITNESS_GAP: Duration = Duration::from_millis(500);
 
 /// The hosts that have compared their folders with this one since it may have been restored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,6 +73,11 @@ pub(super) fn recall(data: &Path, saved: Comparers) -> Comparers {
     }
 }
 
+/// Likewise for a restore.
+pub(super) fn recall_restore(data: &Path, saved: Option<Restore>) -> Option<Restore> {
+    reminder(data, true).exists().then(|| Restore::new(true)).or(saved)
+}
+
 /// Call it once the record has been saved. A reminder that stays only causes another comparison.
 pub(super) fn clear_reminders(data: &Path) {
     [true, false].into_iter().for_each(|is_old| drop(fs::remove_file(reminder(data, is_old))));
@@ -81,9 +89,12 @@ impl Archive {
     pub fn doubt_folder(&self, is_old: bool) -> io::Result<()> {
         let state = &mut *self.identity.state();
         let Some(mut saved) = state.saved.clone() else { return Ok(()) };
+        if is_old && self.store.is_folder() {
+            state.begin_restore(Restore::new(false));
+        }
         let is_old = is_old || state.comparers.is_old();
         state.comparers = Comparers::Only { hosts: BTreeSet::new(), is_old };
-        saved.comparers = state.comparers.clone();
+        (saved.comparers, saved.restore) = (state.comparers.clone(), state.own.restore);
         // A host must start on a full disk too. Each round of asking tries again.
         let data = &self.identity.home.data;
         if save(data, &saved).is_err() {
@@ -99,17 +110,14 @@ impl Archive {
 
     /// Saves a witness's word that the disk is old as soon as it comes, since no later run would hear it again.
     pub(crate) async fn watch_for_old_disk(&self, cell: &impl Cell) {
-        loop {
-            match &mut self.identity.state().comparers {
-                Comparers::All => return,
-                Comparers::Only { is_old, .. } if cell.has_old_disk() => {
-                    *is_old = true;
-                    break;
-                }
-                Comparers::Only { .. } => {}
-            }
-            tokio::time::sleep(OLD_DISK_GAP).await;
+        if self.comparers() == Comparers::All {
+            return;
         }
+        while !cell.has_old_disk() {
+            let is_compared = self.comparers() == Comparers::All;
+            tokio::time::sleep(if is_compared { LATE_WITNESS_GAP } else { OLD_DISK_GAP }).await;
+        }
+        self.own_up();
         // If this fails, each round of asking tries again.
         self.save_record().await.ok();
     }

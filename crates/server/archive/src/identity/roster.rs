@@ -30,6 +30,8 @@ pub struct Roster {
     losses: BTreeMap<u64, BTreeSet<NodeId>>,
     /// The latest [`Stage`] at which each host found all of its objects on other hosts too.
     copied_at: BTreeMap<NodeId, Stage>,
+    /// The restores that an operator's order has covered.
+    excused: BTreeSet<u64>,
 }
 
 /// How many moves there have been, and how many losses of other hosts' folders since the last. Either may leave
@@ -111,6 +113,16 @@ impl Roster {
         self.losses.entry(loss).and_modify(|covered| covered.extend(hosts));
     }
 
+    pub fn excuse(&mut self, restore: u64) {
+        self.excused.insert(restore);
+    }
+
+    /// Whether an order covers this restore of `host`. One that came before it does if it gave up the host's
+    /// folders, and the host has had no other since.
+    pub fn is_excused(&self, host: NodeId, restore: u64) -> bool {
+        self.excused.contains(&restore) || self.only_folder(host) == Some(restore)
+    }
+
     pub fn stage(&self, host: NodeId) -> Stage {
         let of_others = self.losses.values().filter(|lost| lost.iter().any(|&it| it != host));
         Stage { moves: self.moves, losses: of_others.count() as u64 }
@@ -162,6 +174,7 @@ impl Roster {
         let before = self.clone();
         self.begin_move(other.moves);
         if other.moves == self.moves {
+            self.excused.extend(&other.excused);
             for (&loss, hosts) in &other.losses {
                 self.losses.entry(loss).or_default().extend(hosts);
             }

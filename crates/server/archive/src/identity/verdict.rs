@@ -1,6 +1,7 @@
 //! Whether a host's store is its cell's archive, given what every host that answers has found.
 
 use super::Comparers;
+use super::restores::Restore;
 use super::roster::{History, Roster};
 use crate::store::{FOLDERS, FOREIGN_FOLDER};
 use crate::{COPIES_NEEDED, Lookup};
@@ -42,6 +43,10 @@ pub struct Whereabouts {
     /// Whether a host is on a backup of its whole disk, and has not been sent what this one had.
     pub(super) is_beside_old_disk: bool,
     pub(super) comparers: Comparers,
+    /// Its disk's last restore, until the other hosts have made up for that.
+    pub(super) restore: Option<Restore>,
+    /// Whether they cannot.
+    pub(super) awaits_order: bool,
     /// The roster that it has on its disk.
     pub(super) roster: Roster,
 }
@@ -76,6 +81,11 @@ pub enum Verdict {
     /// The host has lost its folder with its data directory, and may have had the last copy of an object.
     /// It is filled, but not marked until an operator accepts what may have been lost.
     Wiped,
+    /// It is a backup, and may have lost the last copy of an object. It is filled, but denies nothing until an
+    /// operator accepts that.
+    Restored,
+    /// It is a backup, and a host that could show it to be [`Restored`](Self::Restored) is silent.
+    Unheard,
     /// It is an empty folder, and takes nothing until other hosts have recorded it.
     Unwitnessed,
     /// It has the mark, but may be a copy of the bucket.
@@ -218,6 +228,8 @@ mod tests {
             is_beside_lost_host: false,
             is_beside_old_disk: false,
             comparers: Comparers::All,
+            restore: None,
+            awaits_order: false,
             roster,
         }
     }

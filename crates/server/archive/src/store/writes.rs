@@ -104,6 +104,11 @@ impl Store {
         }
     }
 
+    /// Whether this run has found a folder with this host's stamp, and had no count to judge that by.
+    pub(crate) fn has_inherited_stamp(&self) -> bool {
+        matches!(&self.place, Place::Folder(it, _) if it.stamp().is_some_and(Stamp::is_inherited))
+    }
+
     /// Stores a small object in the place of one that a bucket has lost, and whose name it still holds.
     pub(crate) async fn overwrite_lost(&self, name: Name, blob: Blob) -> Result<()> {
         let (Place::Bucket(bucket), Blob::Memory(bytes)) = (&self.place, blob) else {

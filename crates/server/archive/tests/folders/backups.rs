@@ -7,6 +7,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 /// Returns only once the hosts' last writes have ended too.
 fn finish<T>(run: impl Future<Output = T>) -> T {
@@ -89,7 +90,17 @@ fn assert_no_replay_is_denied(harm: Harm) {
         assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
     });
     // Hosts that wait for an order never begin the story.
-    finish(async { tokio::time::timeout(std::time::Duration::from_secs(60), story).await.ok() });
+    finish(async { tokio::time::timeout(Duration::from_secs(60), story).await.ok() });
+}
+
+async fn accept_archive(cell: &Cell) {
+    let host = cell.host(0);
+    let hosts = [0, 1, 2].map(NodeId);
+    // The order is refused if another host ends a doubt meanwhile.
+    while let Some(as_of) = host.archive().pending_move(&host, &hosts).await.unwrap()
+        && host.archive().accept_move(&host, &hosts, as_of).await.is_err()
+    {}
+    until("the order has ended the wait", async || cell.is_well()).await;
 }
 
 #[test]
@@ -102,16 +113,10 @@ fn an_empty_folder_beside_an_earlier_copy_on_a_blank_host_waits_for_an_order() {
             || emptied.archive().problem(&emptied).is_some_and(|it| it.contains("so does another"));
         until("it is judged", async || waits() || cell.is_well()).await;
         // The wait must outlast the hosts' next round of asking each other.
-        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        tokio::time::sleep(Duration::from_secs(6)).await;
         let found = host.archive().find(&host, Name::Replay(ID)).await;
         assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
-
-        let hosts = [0, 1, 2].map(NodeId);
-        // The order is refused if another host ends a doubt meanwhile.
-        while let Some(as_of) = host.archive().pending_move(&host, &hosts).await.unwrap()
-            && host.archive().accept_move(&host, &hosts, as_of).await.is_err()
-        {}
-        until("the order has ended the wait", async || cell.is_well()).await;
+        accept_archive(cell).await;
     }));
 }
 
@@ -139,18 +144,119 @@ fn a_disk_that_a_witness_shows_to_be_old_saves_that_without_waiting_for_other_ho
     }));
 }
 
-// These are known bugs: see `journal/bug-an-old-disk-vouched-for-its-folder.md`.
-
-#[test]
-#[should_panic(expected = "a replay is denied with no order")]
-fn two_disks_that_are_known_to_be_old_deny_no_replay() {
-    assert_no_replay_is_denied(Harm {
-        restored: &["1", "data-1", "2", "data-2"],
-        is_old: true,
-        ..Harm::default()
-    });
+/// Host 1 must ask for an order and deny nothing, until `accept-archive` ends that.
+async fn assert_it_takes_an_order(cell: &Cell) {
+    let (host, old) = (cell.host(0), cell.host(1));
+    let is_denied =
+        async || matches!(host.archive().find(&host, Name::Replay(ID)).await, Lookup::Absent);
+    let waits = || old.archive().problem(&old).is_some_and(|it| it.contains("accept-archive"));
+    until("it asks for an order", async || {
+        assert!(!is_denied().await, "a replay is denied with no order");
+        waits()
+    })
+    .await;
+    // The wait must outlast the comparison of the folders, and the time for which a restore lingers.
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(4) {
+        assert!(!is_denied().await && waits(), "a replay is denied with no order");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    accept_archive(cell).await;
+    assert!(is_denied().await);
 }
 
+const TWO_OLD_DISKS: Harm = Harm {
+    restored: &["1", "data-1", "2", "data-2"],
+    emptied: &[],
+    is_old: true,
+    is_after_loss: false,
+};
+
+#[test]
+fn two_disks_that_are_known_to_be_old_deny_no_replay() {
+    let root = tempfile::tempdir().unwrap();
+    let archives = suffer(root.path(), TWO_OLD_DISKS);
+    finish(Cell::run_at_once(root.path(), archives, assert_it_takes_an_order));
+
+    // That order does not cover the next restore.
+    let archives = [0, 1, 2].map(|index| open_archive(root.path(), index, 0));
+    archives[1..].iter().for_each(|it| it.doubt_folder(true).unwrap());
+    drop(archives);
+    // Nor does a restart end the wait.
+    let archives = [0, 1, 2].map(|index| open_archive(root.path(), index, 0));
+    finish(Cell::run_at_once(root.path(), archives, assert_it_takes_an_order));
+}
+
+#[test]
+fn two_disks_that_a_late_witness_shows_to_be_old_deny_no_replay_from_then_on() {
+    let root = tempfile::tempdir().unwrap();
+    let archives = suffer(root.path(), Harm { is_old: false, ..TWO_OLD_DISKS });
+    finish(Cell::run_with(root.path(), archives, async |cell| {
+        cell.old.lock().unwrap().extend([1, 2]);
+        let old = cell.host(1);
+        let waits = || old.archive().problem(&old).is_some_and(|it| it.contains("accept-archive"));
+        until("it asks for an order", async || waits()).await;
+        assert_it_takes_an_order(cell).await;
+    }));
+}
+
+#[test]
+fn an_old_disk_that_had_the_last_copy_denies_no_replay() {
+    let root = tempfile::tempdir().unwrap();
+    let harm = Harm {
+        restored: &["1", "data-1"],
+        emptied: &["2", "data-2"],
+        is_old: true,
+        is_after_loss: true,
+    };
+    finish(Cell::run_at_once(root.path(), suffer(root.path(), harm), assert_it_takes_an_order));
+}
+
+#[test]
+fn disks_that_are_restored_one_at_a_time_need_no_order() {
+    let root = tempfile::tempdir().unwrap();
+    settle(root.path());
+    for restored in [1, 2] {
+        let archives = [0, 1, 2].map(|index| open_archive(root.path(), index, 0));
+        archives[restored].doubt_folder(true).unwrap();
+        // The first has been filled, and still remembers its restore, when the second begins.
+        let record = root.path().join(format!("data-{restored}/archive-id"));
+        let is_filled =
+            async || fs::read_to_string(&record).unwrap().contains(r#""comparers":"All""#);
+        finish(Cell::run_at_once(root.path(), archives, async |cell| {
+            until("it is filled", is_filled).await;
+            until("all is well", async || restored == 1 || cell.is_well()).await;
+        }));
+    }
+}
+
+#[test]
+fn an_earlier_copy_that_is_mounted_under_a_blank_host_denies_no_replay() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    let harm = Harm { restored: &["1"], emptied: &["data-1", "2"], ..Harm::default() };
+    drop(suffer(root, harm));
+    let mount = |directory: &str| {
+        fs::create_dir_all(root.join(directory)).unwrap();
+        std::os::unix::fs::symlink(directory, root.join("link")).unwrap();
+        fs::rename(root.join("link"), root.join("1")).unwrap();
+    };
+    fs::rename(root.join("1"), root.join("volume")).unwrap();
+    mount("bare");
+    let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
+    finish(Cell::run_at_once(root, archives, async |cell| {
+        let is_saved = async || root.join("data-1/archive-id").exists();
+        until("the blank host has a record", is_saved).await;
+        mount("volume");
+        // The wait must outlast the hosts' next round of asking each other.
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        let found = cell.host(0).archive().find(&cell.host(0), Name::Replay(ID)).await;
+        assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
+        accept_archive(cell).await;
+    }));
+}
+
+/// A known bug: see `journal/bug-an-old-disk-vouched-for-its-folder.md`.
 #[test]
 #[should_panic(expected = "a replay is denied with no order")]
 fn an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay() {
@@ -158,16 +264,5 @@ fn an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay(
         restored: &["1", "data-1"],
         emptied: &["2"],
         ..Harm::default()
-    });
-}
-
-#[test]
-#[should_panic(expected = "a replay is denied with no order")]
-fn an_old_disk_that_had_the_last_copy_denies_no_replay() {
-    assert_no_replay_is_denied(Harm {
-        restored: &["1", "data-1"],
-        emptied: &["2", "data-2"],
-        is_old: true,
-        is_after_loss: true,
     });
 }

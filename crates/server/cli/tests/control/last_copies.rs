@@ -343,16 +343,26 @@ fn orders_about_a_host_that_was_lost_before_a_move_do_not_cover_the_one_folder_o
     assert_its_loss_takes_an_order(lab, 3, 2);
 }
 
-/// Hosts 2 and 3 archive a match, and host 3's whole disk is then put back as it was before. All are left stopped.
 fn restore_one_holder_from_a_backup() -> (Lab, MatchId) {
+    restore_from_backups(&[3])
+}
+
+/// Hosts 2 and 3 archive a match, and these hosts' whole disks are then put back as they were before. All are left stopped.
+fn restore_from_backups(hosts: &[u32]) -> (Lab, MatchId) {
     let mut lab = Lab::new(false).with_cell(HASTY);
     archive_a_match(&lab, "older");
     lab.await_members(1, 3);
-    lab.kill(3);
-    let parts = [(lab.path("data-3"), lab.path("old-data")), (folder(&lab, 3), lab.path("old"))];
-    parts.iter().for_each(|(part, backup)| disk::copy(part, backup).unwrap());
-    lab.start(3);
-    lab.await_members(1, 3);
+    let mut parts = Vec::new();
+    for &host in hosts {
+        lab.kill(host);
+        for part in [lab.path(&format!("data-{host}")), folder(&lab, host)] {
+            let backup = lab.path(&format!("old-{}", parts.len()));
+            disk::copy(&part, &backup).unwrap();
+            parts.push((part, backup));
+        }
+        lab.start(host);
+        lab.await_members(1, 3);
+    }
     let id = archive_without_host_1(&mut lab);
     [2, 3].into_iter().for_each(|host| lab.kill(host));
     parts.iter().for_each(|(part, backup)| disk::copy(backup, part).unwrap());
@@ -476,6 +486,54 @@ fn accepting_the_damage_of_an_old_disk_and_a_wiped_one_covers_the_wiped_folder()
         cell.groups.iter().for_each(|it| _ = lab.run(1, &format!("admin accept-damage {}", it.id)));
         catch_up(&lab, String::new())
     });
+}
+
+#[test]
+fn two_old_disks_deny_nothing_until_their_damage_is_accepted() {
+    let (mut lab, id) = restore_from_backups(&[2, 3]);
+    (1..=3).for_each(|host| lab.start(host));
+    for host in [2, 3] {
+        lab.await_problem(1, &format!("Host {host} is on a backup, beside another old disk"));
+    }
+    assert_nothing_is_denied(&lab, id);
+    until("the feed answers", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        cell.groups.iter().for_each(|it| _ = lab.run(1, &format!("admin accept-damage {}", it.id)));
+        catch_up(&lab, String::new())
+    });
+    lab.await_members(1, 3);
+}
+
+#[test]
+fn a_loss_that_is_accepted_after_a_restore_covers_it() {
+    let (lab, _) = start_an_old_disk_beside_a_silent_holder();
+    until("it is accepted", || lab.run(1, "admin accept-loss 2").status.success().then_some(()));
+    until("the feed answers", || catch_up(&lab, String::new()));
+}
+
+#[test]
+fn a_loss_that_was_accepted_before_a_restore_does_not_cover_it() {
+    let (mut lab, _) = restore_one_holder_from_a_backup();
+    lab.start(1);
+    accept_loss(&lab, 2);
+    lab.start(3);
+    lab.await_problem(1, "Host 3 is on a backup, beside another old disk, or after a loss");
+    assert_eq!(catch_up(&lab, String::new()), None, "nobody has accepted that loss");
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    until("the feed answers", || catch_up(&lab, String::new()));
+}
+
+#[test]
+fn a_host_that_returns_from_its_accepted_loss_on_a_backup_needs_no_further_order() {
+    let (mut lab, _) = restore_one_holder_from_a_backup();
+    lab.start(1);
+    [2, 3].into_iter().for_each(|host| accept_loss(&lab, host));
+    lab.start(3);
+    until("the restore is over", || {
+        let record = std::fs::read_to_string(lab.path("data-3/archive-id")).ok()?;
+        (record.contains(r#""3":[1,"Used"]"#) && record.contains(r#""restore":null"#)).then_some(())
+    });
+    until("the feed answers", || catch_up(&lab, String::new()));
 }
 
 fn await_caught_up(lab: &Lab, hosts: usize) {

@@ -1,0 +1,114 @@
+//! Keeps a folder that is known to be a backup from denying what no other folder can give back.
+//!
+//! Each time that a host learns that its disk is a backup, it draws a number for that *restore*. The other
+//! folders make up for one restore. They may not if a second overlaps it, or if the host had last copies. The
+//! host then denies nothing until an operator's order has named the number. So an order covers only a restore
+//! that came before it.
+
+use super::verdict::Verdict;
+use super::{State, Whereabouts};
+use crate::store::Standing;
+use crate::{Archive, Comparers, Keeper, with_failure_domains};
+use ironfield_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+/// A restore is remembered for this long after every host has compared folders with this one. The last of them
+/// may be the witness that shows another disk to be old.
+const LINGER: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restore {
+    pub number: u64,
+    /// Whether the host may have passed for whole on this backup, since it learnt of it only after its start.
+    is_late: bool,
+}
+
+impl Restore {
+    pub fn new(is_late: bool) -> Restore {
+        Restore { number: crate::random(), is_late }
+    }
+}
+
+impl State {
+    pub(super) fn begin_restore(&mut self, restore: Restore) {
+        self.comparers = Comparers::unrecorded();
+        (self.own.restore, self.is_restored_in_this_run) = (Some(restore), true);
+        self.made_up_at = None;
+    }
+
+    /// The verdict on a folder that has the right mark. `heard` has the answers of this round, its own among them.
+    pub(super) fn judge_restore(
+        &mut self,
+        me: NodeId,
+        members: &[Keeper],
+        heard: &BTreeMap<NodeId, Whereabouts>,
+        lost: &[NodeId],
+    ) -> Verdict {
+        let Some(restore) = self.own.restore else { return Verdict::Right };
+        let members = with_failure_domains(members.into());
+        let mut awaited = members.iter().filter(|it| it.id != me && !lost.contains(&it.id));
+        if !self.roster.is_excused(me, restore.number) {
+            // Two hosts on one machine never have the only copies.
+            let machine = members.iter().find(|it| it.id == me).map(|it| &it.machine);
+            let mut elsewhere = members.iter().filter(|it| Some(&it.machine) != machine);
+            // Two restores do not overlap if one host had filled the other before its own.
+            let overlaps = |host, other: &Whereabouts| {
+                let has_filled_it = other.comparers.include(me);
+                let Some(theirs) = other.restore else {
+                    return other.comparers.is_old() && !has_filled_it;
+                };
+                (restore.is_late || !has_filled_it)
+                    && (theirs.is_late || !self.comparers.include(host))
+            };
+            if self.roster.may_have_last_copies(me)
+                || elsewhere.any(|it| heard.get(&it.id).is_some_and(|other| overlaps(it.id, other)))
+            {
+                self.made_up_at = None;
+                return Verdict::Restored;
+            }
+            if awaited.clone().any(|it| !heard.contains_key(&it.id)) {
+                self.made_up_at = None;
+                return Verdict::Unheard;
+            }
+        }
+        let is_made_up = awaited.all(|it| self.comparers.include(it.id));
+        self.made_up_at = is_made_up.then(|| self.made_up_at.unwrap_or_else(Instant::now));
+        if self.made_up_at.is_some_and(|at| at.elapsed() >= LINGER) {
+            self.own.restore = None;
+        }
+        Verdict::Right
+    }
+}
+
+impl Archive {
+    /// Acts on a witness's word that the disk is old. What was compared before that proves nothing.
+    pub(super) fn own_up(&self) {
+        let mut state = self.identity.state();
+        if state.is_restored_in_this_run {
+            return;
+        }
+        if !self.store.is_folder() || !state.began_with_record {
+            // A blank disk is no backup, though it may stand beside an earlier copy of its folder.
+            if let Comparers::Only { is_old, .. } = &mut state.comparers {
+                *is_old = true;
+            }
+            return;
+        }
+        state.begin_restore(Restore::new(true));
+        let mut standing = self.store.standing();
+        if matches!(*standing, Standing::Confirmed(_)) {
+            *standing = Standing::Filling { only_id: None };
+        }
+        drop((standing, state));
+        self.monitor.renew_epoch();
+        self.identity.wake.notify_one();
+    }
+
+    /// The end of a sentence that begins "Host 1", while the others have yet to make up for a restore.
+    pub(crate) fn restore_problem(&self) -> Option<String> {
+        let waits = "is on a backup, and waits for every host whose loss is not accepted to compare folders with it";
+        self.identity.state().own.restore.map(|_| waits.into())
+    }
+}
