@@ -249,7 +249,7 @@ fn a_match_that_has_lost_its_end_and_a_segment_is_released_once_it_is_ended_agai
     cell.run_ms(1000);
     cell.stop_watching();
     for (host, backup) in backups {
-        cell.disks.insert(host, Disk { marker: cell.disks[&host].marker, ..backup });
+        cell.disks.insert(host, Disk { marker: cell.disks[&host].marker.clone(), ..backup });
         cell.restart(host);
     }
     for _the_log_and_then_the_segment in 0..2 {
