@@ -13,7 +13,7 @@ Clients look for a majority among a flag's hashes, and a flag showed one seat's 
 
 ## Fix
 
-A flag leaves out the second hash of a seat whose first is outvoted already. That mends every client, and the lie still shows.
+A flag leaves out the second hash of a seat whose first is outvoted already. That mends clients that have shipped, and the lie still shows. The SDKs also [count each seat once](bug-a-second-hash-cost-the-honest-their-majority.md).
 A backer that takes its word back still has a snapshot withdrawn if too few backers are left, as P15 (only attested snapshots) requires.
 
 ## Test

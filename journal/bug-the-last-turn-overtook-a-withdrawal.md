@@ -17,7 +17,8 @@ A client reads nothing after the last turn, and that turn could get ahead of `Wi
 
 ## Fix
 
-`Loaded` may now go ahead of the `Hello`, so no delay can part them, and a joiner may name whichever snapshot it will be sent. Both SDKs and the Python example do that.
+A joiner's `Loaded` may name whichever snapshot it will be sent. Both SDKs and the Python example send `Loaded` [in one write with the `Hello`](bug-typescript-sent-loaded-apart-from-hello.md), and an edge
+handles all that it has read before it writes. We tried it ahead of the `Hello`, and took that back, since proxies and older servers rely on what comes first.
 A standby is not sent the last turn of a match that has had a withdrawal. A follower relays withdrawals, as it does revocations.
 
 For a client that sends `Loaded` later, the last turn of such a match waits for 0.5 s after the `Welcome`, if the match had ended by then. It cannot wait for much longer, or in a live match: a client with no snapshot
@@ -25,10 +26,10 @@ looks the same, and is promised P8 (failover within 2 s) and P10 (keeps the rate
 
 ## Test
 
-`a_snapshot_that_is_named_ahead_of_the_hello_is_withdrawn_ahead_of_the_last_turn` and the others in `crates/core/edge/tests/edge/withdrawals.rs`,
-`a_follower_tells_of_a_withdrawal_once_and_ahead_of_the_later_turns_that_it_relays`, `a_snapshot_is_named_before_the_hello` and its twins in `web/test/client.test.ts`.
+`a_snapshot_that_is_named_with_the_hello_is_withdrawn_ahead_of_the_last_turn` and the others in `crates/core/edge/tests/edge/withdrawals.rs`,
+`a_follower_tells_of_a_withdrawal_once_and_ahead_of_the_later_turns_that_it_relays`, `a_joiner_asks_at_once_to_be_told_if_its_snapshot_is_withdrawn` and its twin in `web/test/client.test.ts`.
 
 ## Cost
 
-Seven bytes in each first join. The new SDKs need the new server. In a match that has had a withdrawal, the last turn is 0.5 s late for a client with no snapshot that resumes after the end,
+Seven bytes in each first join. In a match that has had a withdrawal, the last turn is 0.5 s late for a client with no snapshot that resumes after the end,
 and a player whose primary fails at that turn must move to get it.

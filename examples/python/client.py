@@ -77,11 +77,11 @@ class Client:
                 time.sleep(0.05)
 
     def run_connection(self):
-        # Loaded goes first, so that a Withdrawn comes before the last turn. The largest turn is any snapshot's.
+        # Loaded goes in the same write, so that a Withdrawn comes before the last turn. The largest turn is any snapshot's.
         if self.game:
-            self.send(self.loaded + wire.hello(self.ticket, 0, self.next))
+            self.send(wire.hello(self.ticket, 0, self.next) + self.loaded)
         else:
-            self.send(wire.loaded(2**32 - 1) + wire.hello(self.ticket, 1, self.before))
+            self.send(wire.hello(self.ticket, 1, self.before) + wire.loaded(2**32 - 1))
         stream = b""
         while not self.over:
             if taken := wire.take_message(stream):

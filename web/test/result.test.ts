@@ -8,7 +8,7 @@ import type { Replay } from "../sdk/src/replay.js";
 import { readRemarks, type Remarks } from "../sdk/src/result.js";
 
 /** The forfeits of an undecided duel that has these items, one to a turn. Only seat 1 is named. */
-function forfeits(...items: object[]): number[] {
+function forfeits(...items: { kind: string; seat: number }[]): number[] {
   const [started, ending] = [{ kind: "started", present: [0, 1] }, { kind: "ending" }];
   const all = [started, ...items, ending, { kind: "ended", hashes: [] }];
   const turns = all.map((item, number) => ({ number, items: [item] }));
@@ -25,14 +25,6 @@ test("a seat that quits forfeits, unless it comes back or is the last to go", ()
   assert.deepEqual(forfeits({ kind: "left", seat: 1 }), [1]);
   assert.deepEqual(forfeits({ kind: "dropped", seat: 1 }, { kind: "left", seat: 0 }), [1]);
   assert.deepEqual(forfeits({ kind: "dropped", seat: 1 }, { kind: "joined", seat: 1 }), []);
-});
-
-test("a seat that left in a recorded log is a quitter, and one that was dropped there may come", () => {
-  const started = (...present: number[]) => ({ kind: "started", present });
-  assert.deepEqual(forfeits({ kind: "left", seat: 1 }, started(0)), [1]);
-  assert.deepEqual(forfeits({ kind: "dropped", seat: 1 }, started(0, 1)), []);
-  // A log with no result names no player, and does not say whom an official removed.
-  assert.deepEqual(forfeits({ kind: "left", seat: 0 }, started(1)), []);
 });
 
 /** The forfeits of an undecided duel whose turn 1 has these items, and in which every hash is 0. */
@@ -79,4 +71,32 @@ test("the turns after `ending` decide nothing, and make no liar of a seat that p
   };
   assert.deepEqual(rule(4), { outcome: null, honest: [0], dishonest: [], forfeits: [1] });
   assert.deepEqual(rule(3).outcome, Uint8Array.of(1));
+});
+
+test("a seat that left the recorded log is a quitter of the match that goes on from it", () => {
+  const [left, dropped] = [
+    { kind: "left", seat: 1 },
+    { kind: "dropped", seat: 1 },
+  ];
+  const started = (...present: number[]) => ({ kind: "started", seat: 0, present });
+  assert.deepEqual(forfeits(left, started(0)), [1]);
+  assert.deepEqual(forfeits(dropped, left, started(), started(0)), [1]);
+  assert.deepEqual(forfeits(dropped, started(0, 1)), []);
+  // A log with no result names no player, and does not say whom an official removed.
+  assert.deepEqual(forfeits({ kind: "left", seat: 0 }, started(1)), []);
+});
+
+test("the true outcome is kept though the game writes its memory again", () => {
+  const all = [{ kind: "started", present: [0] }, { kind: "ending" }];
+  const turns = [...all, { kind: "ended", hashes: [] }].map((it, number) => {
+    return { number, items: [it] };
+  });
+  const seats = [{ noShow: false, removed: false, outcome: Uint8Array.of(1), turnsAtOutcome: 1 }];
+  const game = {
+    begin: () => Buffer.of(0),
+    step: (world: Buffer) => void world[0]!++,
+    hash: () => 0n,
+  };
+  const ruling = adjudicate(game, { turns, result: { seats } } as unknown as Replay, (it) => it);
+  assert.deepEqual(ruling, { outcome: Uint8Array.of(1), honest: [0], dishonest: [], forfeits: [] });
 });

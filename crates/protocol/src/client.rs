@@ -61,7 +61,7 @@ pub enum ClientMessage<'a> {
         ticket: &'a str,
     },
     /// Says that the client's world came from a snapshot, and asks for `Withdrawn` if that snapshot
-    /// loses its backing, or has lost it. It may come ahead of the `Hello`.
+    /// loses its backing, or has lost it.
     Loaded {
         /// The snapshot's turn, or [`ANY_SNAPSHOT`].
         turn: TurnNumber,

@@ -362,11 +362,13 @@ export class Route {
     conn.start = start;
     conn.helloSent = conn.heard = performance.now();
     conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS;
-    // After the hello it could be too late, since that may be answered with the rest of the match.
     const turn = start.kind === "snapshot" ? ANY_SNAPSHOT : loaded;
-    if (turn !== null) conn.connection.send({ kind: "loaded", turn });
-    conn.connection.send({ kind: "hello", version: VERSION, ticket, start });
-    conn.connection.send({ kind: "want_advice" });
+    // After the welcome `loaded` could be too late, since the rest of the match may come with that.
+    conn.connection.send(
+      { kind: "hello", version: VERSION, ticket, start },
+      { kind: "want_advice" },
+      ...(turn === null ? [] : [{ kind: "loaded", turn } as const]),
+    );
   }
 
   private heard(conn: EdgeConnection): void {

@@ -22,8 +22,6 @@ pub struct Conn {
     pub partial: Vec<u8>,
     /// Encoded messages other than turns and snapshots. They go at the front of the next write.
     pub notices: Vec<u8>,
-    /// What a `Loaded` ahead of its `Hello` has named.
-    pub loaded: Option<TurnNumber>,
     pub meter: Meter,
     /// The seat that is left with the meter's charges when this connection goes.
     pub account: Option<Account>,
@@ -143,7 +141,6 @@ impl Conn {
             state: ConnState::Unauthenticated { since: now },
             partial: Vec::new(),
             notices: Vec::new(),
-            loaded: None,
             meter: Meter::default(),
             account: None,
             is_readable: false,

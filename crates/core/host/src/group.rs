@@ -232,6 +232,7 @@ impl Group {
                     self.consensus.apply_change(at, change, cx);
                     Outcome::Nothing
                 }
+                Body::LossAccepted((losses, _)) if losses.is_empty() => Outcome::Nothing,
                 Body::LossAccepted(_) => {
                     // The log's lineage counts the order only if that is known to be committed.
                     self.consensus.save_commit(cx);
@@ -271,7 +272,7 @@ impl Group {
     }
 
     fn run(&mut self, command: Command, cx: &mut Context) -> Result<Outcome, Malformed> {
-        self.state.skip_to_segment(self.applied.first_segment_of_era());
+        self.state.enter_term(self.applied.term);
         self.relays.tell_of_revocations(&self.state, cx);
         self.state.apply(command, |slot, turn: SavedTurn| {
             if let Some(leader) = &self.leader {

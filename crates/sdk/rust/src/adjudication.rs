@@ -95,23 +95,20 @@ pub fn adjudicate<G: Game>(
 }
 
 /// The seats that left, or were dropped and did not come back, while the match went on without
-/// them. The last to go had nobody left to play, and so is no quitter.
+/// them. The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log
+/// cannot come back, so the match that goes on from that log always goes on without it.
 fn quitters(replay: &Replay, result: &MatchResult) -> SeatSet {
     let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
-    let is_named =
-        |seat: Seat| result.seats.get(seat.index()).is_some_and(|it| it.player.is_some());
-    let mut left = SeatSet::EMPTY;
+    let (mut left, mut left_before_start) = (SeatSet::EMPTY, SeatSet::EMPTY);
     for turn in replay.turns() {
         for event in turn.events() {
             if let Event::Left { seat } = event {
                 left.insert(seat);
             }
             match event {
-                // Of the seats that went in a recorded log, those that left can never come. But only
-                // a log that named its players has said whom an official removed.
                 Event::Started { present } => {
-                    playing = present;
-                    gone_at.retain(|&seat, _| left.contains(seat) && is_named(seat));
+                    let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
+                    (playing, left_before_start) = (present, left_before_start | (gone & left));
                 }
                 Event::Joined { seat } => {
                     playing.insert(seat);
@@ -132,7 +129,11 @@ fn quitters(replay: &Replay, result: &MatchResult) -> SeatSet {
         true => Some(turn) < last,
         false => turn < ending || was_dropped,
     };
-    gone_at.into_iter().filter(|&(_, gone)| has_quit(gone)).map(|(seat, _)| seat).collect()
+    gone_at.retain(|_, &mut gone| has_quit(gone));
+    // Only a log that named its players has said whom an official removed.
+    let is_named =
+        |seat: &Seat| result.seats.get(seat.index()).is_some_and(|it| it.player.is_some());
+    left_before_start.iter().filter(is_named).chain(gone_at.into_keys()).collect()
 }
 
 /// The hashes that a replay shows for each turn: those of its divergences, and the final ones. Those

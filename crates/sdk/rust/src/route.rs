@@ -611,7 +611,13 @@ impl Route {
 
     fn begin(&mut self, now: Time, attempt: Conn, ticket: &str, out: &mut Output) {
         out.trace(now, || Trace::Dialed { node: attempt.node });
-        // After the `Hello` it could be too late, since that may be answered with the rest of the match.
+        out.send(
+            now,
+            attempt.id,
+            ClientMessage::Hello { version: VERSION, ticket, start: attempt.start },
+        );
+        out.send(now, attempt.id, ClientMessage::WantAdvice);
+        // After the `Welcome` it could be too late, since the rest of the match may come with that.
         let loaded = match attempt.start {
             Start::Turn(_) => self.loaded,
             Start::Snapshot { .. } => Some(ANY_SNAPSHOT),
@@ -619,12 +625,6 @@ impl Route {
         if let Some(turn) = loaded {
             out.send(now, attempt.id, ClientMessage::Loaded { turn });
         }
-        out.send(
-            now,
-            attempt.id,
-            ClientMessage::Hello { version: VERSION, ticket, start: attempt.start },
-        );
-        out.send(now, attempt.id, ClientMessage::WantAdvice);
         self.has_tried_one = true;
         self.attempts.push(attempt);
         if now >= std::mem::replace(&mut self.abandoned_hellos_until, now + ABANDONED_HELLO_LIFE) {

@@ -121,23 +121,6 @@ fn the_turns_after_ending_decide_nothing_and_make_no_liar_of_a_seat_that_plays_t
 }
 
 #[test]
-fn a_seat_that_left_in_a_recorded_log_is_a_quitter_and_one_that_was_dropped_there_may_come() {
-    let forfeits = |exit, present, player: Option<&str>| {
-        let started = |present| Event::Started { present: SeatSet(present) };
-        let mut replay =
-            replay(played(4, &[started(0b11), exit, started(present)], &[]), [None; 2]);
-        let mut result = replay.result().unwrap().clone();
-        result.seats[1].player = player.map(String::from);
-        replay.set_result(Some(result));
-        rule(&replay).unwrap().forfeits
-    };
-    assert_eq!(forfeits(Event::Left { seat: Seat(1) }, 0b01, Some("bob")), SeatSet(0b10));
-    assert_eq!(forfeits(Event::Dropped { seat: Seat(1) }, 0b11, Some("bob")), SeatSet::EMPTY);
-    // A log with no result names no player, and does not say whom an official removed.
-    assert_eq!(forfeits(Event::Left { seat: Seat(1) }, 0b01, None), SeatSet::EMPTY);
-}
-
-#[test]
 fn a_substitute_answers_only_for_the_hashes_of_its_own_turns() {
     let lie = Divergence { turn: 1, minority: SeatSet::EMPTY, hashes: hashes(&[9, 2]) };
     let events = played(8, &[Event::SnapshotDue, Event::Diverged(lie)], &[8, 8]);
@@ -154,4 +137,23 @@ fn a_replay_without_its_result_or_its_end_settles_nothing() {
     assert_eq!(rule(&unfinished), Err(AdjudicationError::Incomplete));
     unfinished.set_result(None);
     assert_eq!(rule(&unfinished), Err(AdjudicationError::NoResult));
+}
+
+#[test]
+fn a_seat_that_left_the_recorded_log_is_a_quitter_of_the_match_that_goes_on_from_it() {
+    let (seat, started) = (Seat(1), |present| Event::Started { present: SeatSet(present) });
+    let forfeits_of = |player: Option<&str>, events: &[Event]| {
+        let mut replay = replay(played(8, events, &[]), [None, None]);
+        let mut result = replay.result().unwrap().clone();
+        result.seats[1].player = player.map(String::from);
+        replay.set_result(Some(result));
+        adjudicate(&replay, |_: &Clock| None).unwrap().forfeits
+    };
+    let forfeits = |events: &[Event]| forfeits_of(Some("bob"), events);
+    let (left, dropped) = (|| Event::Left { seat }, || Event::Dropped { seat });
+    assert_eq!(forfeits(&[started(3), left(), started(1)]), SeatSet(0b10));
+    assert_eq!(forfeits(&[started(3), dropped(), left(), started(0), started(1)]), SeatSet(0b10));
+    assert_eq!(forfeits(&[started(3), dropped(), started(3)]), SeatSet::EMPTY);
+    // A log with no result names no player, and does not say whom an official removed.
+    assert_eq!(forfeits_of(None, &[started(3), left(), started(1)]), SeatSet::EMPTY);
 }

@@ -31,10 +31,12 @@ fn ticket(grant: Grant) -> String {
     keys().sign(&Ticket { match_id, grant, expires_unix_s: 1000, generation })
 }
 
-fn hello_after(rig: &mut Rig, client: usize, first: ClientMessage, start: Start) {
-    let ticket = &ticket(Grant::Seat(Seat(0)));
-    rig.says(client, &first);
-    rig.says(client, &ClientMessage::Hello { version: VERSION, ticket, start });
+/// Sends `Hello` and `loaded` in one write.
+fn hello_with(rig: &mut Rig, client: usize, loaded: ClientMessage, start: Start) {
+    let (ticket, mut bytes) = (&ticket(Grant::Seat(Seat(0))), Vec::new());
+    frame::put(&mut bytes, &ClientMessage::Hello { version: VERSION, ticket, start });
+    frame::put(&mut bytes, &loaded);
+    rig.edge.receive(rig.now, ConnId(client), bytes.len(), &bytes);
 }
 
 fn standby(rig: &mut Rig) -> usize {
@@ -54,13 +56,13 @@ fn assert_told(rig: &Rig, client: usize) {
 }
 
 #[test]
-fn a_snapshot_that_is_named_ahead_of_the_hello_is_withdrawn_ahead_of_the_last_turn() {
+fn a_snapshot_that_is_named_with_the_hello_is_withdrawn_ahead_of_the_last_turn() {
     for open in [Rig::connect, standby] {
         let mut rig = watched();
         let client = open(&mut rig);
         withdraw_through(&mut rig, 0);
         end(&mut rig);
-        hello_after(&mut rig, client, LOADED, Start::Turn(95));
+        hello_with(&mut rig, client, LOADED, Start::Turn(95));
         rig.wait_ms(100);
         assert_told(&rig, client);
     }
@@ -71,7 +73,7 @@ fn a_joiner_that_has_asked_beforehand_is_told_though_it_has_yet_to_read_its_snap
     let mut rig = watched();
     rig.hosts[0].snapshot = Some((SNAPSHOT, vec![1; 1000]));
     let (client, any) = (rig.connect(), ClientMessage::Loaded { turn: ANY_SNAPSHOT });
-    hello_after(&mut rig, client, any, Start::Snapshot { before: TurnNumber::MAX });
+    hello_with(&mut rig, client, any, Start::Snapshot { before: TurnNumber::MAX });
     rig.wait_ms(200);
     withdraw_through(&mut rig, 0);
     end(&mut rig);

@@ -25,16 +25,14 @@ pub struct Conn {
 /// What follows every `Hello`.
 pub const AFTER_HELLO: [ClientMessage; 1] = [ClientMessage::WantAdvice];
 
-impl Conn {
-    /// What the client has sent, but for `AFTER_HELLO` and the `Loaded` of every first join.
-    pub fn messages(&self) -> Vec<ClientMessage<'_>> {
-        let any = ClientMessage::Loaded { turn: ANY_SNAPSHOT };
-        let is_routine = |it: &ClientMessage| AFTER_HELLO.contains(it) || *it == any;
-        self.all_messages().into_iter().filter(|it| !is_routine(it)).collect()
-    }
+/// What follows that, if the `Hello` asks for a snapshot.
+pub const WITH_JOIN: ClientMessage = ClientMessage::Loaded { turn: ANY_SNAPSHOT };
 
-    pub fn hello_at(&self) -> usize {
-        usize::from(matches!(self.all_messages()[0], ClientMessage::Loaded { .. }))
+impl Conn {
+    /// What the client has sent, but for `AFTER_HELLO` and `WITH_JOIN`.
+    pub fn messages(&self) -> Vec<ClientMessage<'_>> {
+        let is_routine = |it: &ClientMessage| AFTER_HELLO.contains(it) || *it == WITH_JOIN;
+        self.all_messages().into_iter().filter(|it| !is_routine(it)).collect()
     }
 
     pub fn all_messages(&self) -> Vec<ClientMessage<'_>> {
@@ -59,9 +57,7 @@ impl Conn {
     }
 
     pub fn start(&self) -> Start {
-        let ClientMessage::Hello { start, .. } = self.all_messages()[self.hello_at()] else {
-            panic!("no Hello")
-        };
+        let ClientMessage::Hello { start, .. } = self.messages()[0] else { panic!("no Hello") };
         start
     }
 }

@@ -277,7 +277,7 @@ fn a_log_is_proven_current_only_if_it_is_whole_and_reaches_the_marker() {
     let is_current = |lost: &[usize], batch| {
         let mut restored = disk.without(lost);
         let newest = crate::Stamp { run: 0, batch };
-        restored.marker(Some(Marker { newest, required: newest }));
+        restored.marker(Some(Marker { newest, required: newest, by_founding: Vec::new() }));
         restored.notes.is_proven()
     };
     assert!(is_current(&[], 4));
@@ -294,7 +294,8 @@ fn a_checkpoint_says_how_far_its_group_had_come() {
 
 #[test]
 fn segments_are_noted_and_a_format_that_is_too_new_is_refused() {
-    let (mut restored, id) = (Restored::default(), SegmentId { group: GROUP, number: 3 });
+    let (mut restored, id) =
+        (Restored::default(), SegmentId { group: GROUP, number: Default::default() });
     restored.segment(id);
     assert!(restored.segments.contains(&id) && restored.check(Format::FIRST).is_ok());
     restored.adopted(Format::REHEARSAL);
