@@ -189,6 +189,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [An honest outcome that arrives behind its final hash confirms nothing](bug-an-outcome-behind-its-final-hash-confirms-nothing.md) | no fix is possible | a tester |
 | [A client that came back heard of its snapshot's withdrawal only after the turns that it had missed](bug-a-returning-client-heard-late-of-a-withdrawal.md) | fixed |  |
 | [A client got the last turn, and was never told that its snapshot was withdrawn](bug-the-last-turn-overtook-a-withdrawal.md) | fixed | a tester |
+| [A seat whose vouch was revoked after a withdrawal was never told of it](bug-a-revoked-backer-was-not-told-of-a-withdrawal.md) | fixed | a tester |
 | [One seat of three could make the others give up a true snapshot, by lying twice](bug-a-second-lie-took-the-majority-away.md) | fixed | a tester |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |

@@ -111,8 +111,10 @@ impl SnapshotLookups {
 
     pub fn withdraw(&mut self, withdrawal: Withdrawal) {
         self.forget(|it| it.header.claim.turn == withdrawal.turn);
-        // Each new leader or relay tells of them all again.
-        self.withdrawn.retain(|it| *it != withdrawal);
+        // It is told again when it loses a backer, and by each new leader or relay, in any order.
+        if let Some(known) = self.withdrawn.iter_mut().find(|it| it.turn == withdrawal.turn) {
+            return known.backers = known.backers & withdrawal.backers;
+        }
         if self.withdrawn.len() == WITHDRAWALS_KEPT {
             self.withdrawn.pop_front();
         }

@@ -57,7 +57,7 @@ impl Standing {
 pub(crate) struct Withdrawals {
     /// The wins that are withdrawn or whose vote is forgotten, in the order of turns.
     old_wins: Vec<Win>,
-    /// The last withdrawals, which a client that was away must be told of, and how many there ever were.
+    /// The last withdrawals, which a client that was away must be told of, and how many were ever added.
     recent: VecDeque<Withdrawal>,
     pub count: usize,
 }
@@ -103,8 +103,16 @@ impl Withdrawals {
         }
     }
 
-    /// Takes the backing of `seat` out of the old wins.
+    /// Takes the backing of `seat` out of the old wins, and out of the withdrawals. Those that it had
+    /// still backed count as new, so that its player is told of them too.
     pub fn bar(&mut self, seat: Seat) {
+        let is_backed = |it: &Withdrawal| it.backers.contains(seat);
+        let (backed, others) = self.recent.drain(..).partition::<VecDeque<_>, _>(is_backed);
+        self.recent = others;
+        for mut withdrawal in backed {
+            withdrawal.backers.remove(seat);
+            self.add(withdrawal);
+        }
         for win in &mut self.old_wins {
             win.barred.insert(seat);
             if let Standing::Backed(backing) = &mut win.standing {

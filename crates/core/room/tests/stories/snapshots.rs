@@ -186,6 +186,7 @@ fn a_snapshot_whose_vote_is_forgotten_is_still_withdrawn() {
     table.order(Order::Remove(Seat(1), PassGeneration(0))).unwrap();
     table.run(1);
     table.withdrawn.sort();
+    table.withdrawn.dedup();
     assert!(table.withdrawn.iter().copied().eq((600..=6000).step_by(600)));
 }
 
@@ -259,6 +260,21 @@ fn a_revoked_pass_backs_no_snapshot() {
         table.fail_over();
         assert_eq!(winners(&table), []);
     }
+}
+
+#[test]
+fn a_seat_that_is_revoked_after_a_withdrawal_no_longer_counts_as_its_backer() {
+    let mut table = voting(2);
+    vouch(&mut table, &[0, 1], TRUE, b"forged");
+    table.run(1);
+    for (seat, player) in [(1, "max"), (0, "ann")] {
+        table.order(reissue(seat, player)).unwrap();
+        table.run(1);
+    }
+    assert_eq!(table.withdrawn, [600, 600], "open feeds are told again");
+    table.fail_over();
+    let told = Vec::from_iter(table.sequencer.withdrawn_snapshots());
+    assert_eq!(told, [Withdrawal { turn: 600, backers: seats(&[]) }]);
 }
 
 #[test]
