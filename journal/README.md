@@ -432,6 +432,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |
 | [One cheat of three made both honest games `OutOfSync`](bug-a-second-hash-cost-the-honest-their-majority.md) | fixed | a tester |
 | [TypeScript's `adjudicate` made an honest winner forfeit](bug-the-typescript-referee-kept-the-games-buffer.md) | fixed | a tester |
+| [The example referee stalled for good on a replay that was gone](bug-the-example-referee-stalled-on-a-missing-replay.md) | fixed | a tester |
 | [A seat that had quit forfeited nothing in the match that went on from the replay](bug-a-quitter-of-a-recorded-log-forfeited-nothing.md) | fixed | a tester |
 | [The TypeScript SDK sent `Loaded` apart from its `Hello`, and could keep a forged world](bug-typescript-sent-loaded-apart-from-hello.md) | fixed | a tester |
 | [A seat that was removed in the last pause had its seat back in the match that went on](bug-a-seat-removed-in-the-last-pause-came-back.md) | fixed | a tester |

@@ -72,7 +72,13 @@ impl Referee {
             _ if turns_lost => "void, since the replay is lost".into(),
             // The seats disagree, or too few have spoken. Only the game itself can say who won.
             _ => {
-                let file = self.get(&format!("/v1/matches/{id}/replay?version=2"))?.bytes()?;
+                let file = match self.get(&format!("/v1/matches/{id}/replay?version=2")) {
+                    // A 404 is certain, so to ask again would only hold up the rest of the feed.
+                    Err(error) if error.status() == Some(reqwest::StatusCode::NOT_FOUND) => {
+                        return Ok("void, since the replay is gone".into());
+                    }
+                    answer => answer?.bytes()?,
+                };
                 let ruling = adjudicate(&Replay::read(&file, BODY_BYTES_MAX)?, Tug::outcome)?;
                 let [honest, dishonest, forfeits] =
                     [ruling.honest, ruling.dishonest, ruling.forfeits]

@@ -16,8 +16,8 @@ use ironfield_protocol::{Agreement, MatchId, PassGeneration, Seat, frame};
 use referee::Referee;
 use referee::first_match::Tug;
 use serde_json::{Value, json};
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
@@ -357,4 +357,23 @@ fn a_seat_whose_numbers_a_thief_had_used_up_plays_on_in_a_match_from_its_replay(
     let played = Replay::read(&file, BODY_BYTES_MAX).unwrap();
     let has_pulled = played.turns().skip(1).any(|it| it.inputs().any(|it| it.seat == Seat(1)));
     assert!(has_pulled, "every input of the seat was refused");
+}
+
+#[test]
+fn the_referee_reads_on_past_a_match_whose_replay_is_gone() {
+    let (listener, id) = (TcpListener::bind("127.0.0.1:0").unwrap(), MatchId([1; 16]));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let result = json!({ "agreement": "unconfirmed", "seats": [{ "player": "ann" }] });
+    let page = json!({ "events": [{ "status": { "id": id, "result": result } }], "cursor": "1" });
+    std::thread::spawn(move || {
+        for (status, body) in [(200, page.to_string()), (404, String::new())] {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let head = format!("Connection: close\r\nContent-Length: {}", body.len());
+            write!(stream, "HTTP/1.1 {status} \r\n{head}\r\n\r\n{body}").unwrap();
+        }
+    });
+    let mut referee = Referee::new(&url, "key", &Default::default()).unwrap();
+    referee.read_feed().unwrap();
+    assert!(referee.rulings[&id].starts_with("void"));
 }
