@@ -429,3 +429,5 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A seat that had quit forfeited nothing in the match that went on from the replay](bug-a-quitter-of-a-recorded-log-forfeited-nothing.md) | fixed | a tester |
 | [The TypeScript SDK sent `Loaded` apart from its `Hello`, and could keep a forged world](bug-typescript-sent-loaded-apart-from-hello.md) | fixed | a tester |
 | [A seat that was removed in the last pause had its seat back in the match that went on](bug-a-seat-removed-in-the-last-pause-came-back.md) | fixed | a tester |
+| [`admin remove` took the host that had the last copy of a live match](bug-remove-took-the-last-log-of-a-group.md) | fixed | a tester |
+| [A match whose three disks were gone got a 503 for ever, whatever was accepted](bug-a-match-with-no-disk-left-got-503-for-ever.md) | fixed | a tester |

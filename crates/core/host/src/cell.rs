@@ -316,6 +316,13 @@ impl Cell {
         self.leaders.get(&group).map(|known| known.1)
     }
 
+    /// The same, unless that host cannot have the group any more: its loss has been accepted, or it is
+    /// `asking` for the group after disks have forgotten together.
+    pub fn possible_holder(&self, group: GroupId, asking: NodeId) -> Option<NodeId> {
+        let has_forgotten = |host| host == asking && !self.register.untraced.losses.is_empty();
+        self.last_leader(group).filter(|&host| !self.is_lost(host) && !has_forgotten(host))
+    }
+
     /// Whether the cell has been founded, and its key group has got as far as electing a leader.
     pub fn has_seen_its_key_group_led(&self) -> bool {
         self.register.key_group_id().is_some_and(|id| self.last_leader(id).is_some())
@@ -453,6 +460,7 @@ impl Cell {
                 lost,
                 has_run,
                 vacated,
+                partners_given_up: peer.status.partners_given_up,
                 rooms_led,
                 rooms_held,
                 groups_recovering,

@@ -88,21 +88,31 @@ impl Case {
         words.filter(|reliance| !reliance.hosts.is_empty())
     }
 
-    /// A host that has restarted since this one stopped may have done so with an empty disk.
+    /// A group is in nobody's report if its other two hosts cannot tell of it. One that has restarted since this
+    /// host stopped may have done so with an empty disk, and one that is lost or removed says nothing.
     fn no_group_is_forgotten(&self) -> Result<(), String> {
-        let has_restarted = |&(host, &epoch): &(&NodeId, &u64)| {
-            self.testimonies.get(host).is_some_and(|now| now.epoch != epoch)
-        };
-        let restarts = self.last_words().map(|it| it.hosts.iter().filter(has_restarted).count());
-        if self.is_seen(self.id, |it| it.vacated)
-            || restarts.min().is_some_and(|it| it <= FORGETFUL_MAX)
-        {
+        let id = self.id;
+        if self.is_seen(id, |it| it.vacated) {
             return Ok(());
         }
-        Err(format!(
-            "host {} may hold a group that hosts which have restarted have forgotten",
-            self.id
-        ))
+        let may_have_forgotten = |&(host, &epoch): &(&NodeId, &u64)| {
+            self.testimonies.get(host).is_none_or(|now| now.epoch != epoch)
+                || self.evidence.cores().any(|(it, core)| it == *host && core.is_in_doubt)
+        };
+        let since = self.last_words().map(|it| it.hosts.iter().filter(may_have_forgotten).count());
+        // Its last word leaves out the hosts that it had given up on by then.
+        let views = self.evidence.cores().flat_map(|(_, core)| &core.hosts);
+        let before = views.filter(|it| it.id == id).map(|it| it.partners_given_up as usize).max();
+        if since.min().is_none_or(|since| since + before.unwrap_or(0) > FORGETFUL_MAX) {
+            return Err(format!(
+                "host {id} may hold a group that its other hosts have forgotten, or that was lost with them"
+            ));
+        }
+        // Hosts that have forgotten a group may know its name, and no longer who is in it.
+        match self.evidence.groups().iter().find(|it| it.replicas.is_empty()) {
+            Some(group) => Err(format!("host {id} may have the only log of group {}", group.id)),
+            None => Ok(()),
+        }
     }
 
     fn its_objects_are_elsewhere(&self) -> Result<(), String> {

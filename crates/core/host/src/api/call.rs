@@ -230,6 +230,8 @@ pub struct HostView {
     pub has_run: bool,
     /// Whether an operator has given it up, and it held no replica when it was last heard.
     pub vacated: bool,
+    /// The most hosts that it shared one group with and had given up on, when it was last heard.
+    pub partners_given_up: u32,
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,

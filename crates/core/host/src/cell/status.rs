@@ -29,6 +29,8 @@ pub struct Status {
     pub rooms_held: u32,
     pub groups_recovering: u32,
     pub groups_leaderless: u32,
+    /// The most hosts that it shares one group with, and that it has given up on.
+    pub partners_given_up: u32,
     /// It has no replica of any group.
     pub holds_nothing: bool,
     /// It is the preferred leader of some group that it does not lead at present.

@@ -73,7 +73,7 @@ impl Host {
             call,
             Call::Inspect(_) | Call::End(_) | Call::Recording(_) | Call::Officiate(..)
         );
-        if may_be_bogus && !is_held && hint.is_none() {
+        if may_be_bogus && !is_held && cx.cell.possible_holder(group, cx.me()).is_none() {
             if !cx.cell.is_connected(cx.now) {
                 cov_mark::hit!(isolated_host_asked_about_an_unknown_group);
             }

@@ -33,7 +33,7 @@ impl Host {
     pub(super) fn on_locate(&mut self, from: NodeId, nonce: u64, group: GroupId) {
         let cx = &mut self.cx;
         let holder = self.replicas.get(group).map(|_| cx.me());
-        let location = match cx.cell.last_leader(group).or(holder) {
+        let location = match cx.cell.possible_holder(group, from).or(holder) {
             Some(host) => Location::At(host),
             None => Location::Unknown {
                 hosts: cx.cell.hosts().map(|(id, _)| id).collect(),

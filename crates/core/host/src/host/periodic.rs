@@ -1,5 +1,6 @@
 //! A host's periodic tasks: telling the cell its status, and trimming its log.
 
+use crate::api::call::Health;
 use crate::cell::STATUS_EVERY;
 use crate::cell::status::Status;
 use crate::host::replicas::Replica;
@@ -10,6 +11,7 @@ use crate::leader::state::Leader;
 use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
 use ironfield_core_room::Sequencer;
+use ironfield_protocol::NodeId;
 use ironfield_protocol::Time;
 use std::time::Duration;
 
@@ -125,6 +127,7 @@ impl Host {
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
             groups_recovering: stats.groups_recovering as u32,
             groups_leaderless,
+            partners_given_up: self.partners_given_up(),
             holds_nothing: self.replicas.iter().next().is_none(),
             tombstones: self.cx.cell.tombstones().digest(),
             awaits_a_group: self.awaits_a_group(),
@@ -137,6 +140,19 @@ impl Host {
         cx.cell.on_status(cx.now, cx.config.id, status);
         cx.cell.broadcast_status(cx.now, &mut cx.out);
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Formats(cx.formats.support()));
+    }
+
+    fn partners_given_up(&self) -> u32 {
+        let cx = &self.cx;
+        let is_gone =
+            |&&host: &&NodeId| host != cx.me() && cx.cell.health(cx.now, host) == Health::GivenUp;
+        let in_group = |(_, replica): (_, &Replica)| match replica {
+            Replica::Active(group) => group.consensus.members.voters.iter().filter(is_gone).count(),
+            Replica::Recovering(recovery) => recovery
+                .log()
+                .map_or(0, |log| log.possible_members().voters.iter().filter(is_gone).count()),
+        };
+        self.replicas.iter().map(in_group).max().unwrap_or(0) as u32
     }
 
     fn tidy_disk(&mut self) {

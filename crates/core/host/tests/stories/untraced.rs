@@ -79,6 +79,34 @@ fn two_hosts_that_joined_idle_do_not_pass_for_new_ones_when_they_are_wiped() {
 }
 
 #[test]
+fn a_match_whose_three_disks_are_gone_is_denied_once_that_is_accepted() {
+    for is_wiped in [false, true] {
+        let mut cell = Cell::new(6);
+        let (id, hosts) = cell.play();
+        let other = cell.disks.keys().copied().find(|it| !hosts.contains(it)).unwrap();
+        cell.run_ms(3000);
+        hosts.into_iter().for_each(|host| cell.stop(host));
+        cell.run_ms(3000);
+        for host in hosts {
+            match is_wiped {
+                true => wipe(&mut cell, host),
+                false => _ = cell.call(other, Call::AcceptLoss(host)).unwrap(),
+            }
+        }
+        let asked = if is_wiped { hosts[0] } else { other };
+        if is_wiped {
+            for host in cell.disks.keys().copied().collect::<Vec<_>>() {
+                accept_all_that_health_names(&mut cell, host);
+            }
+            assert_eq!(cell.call(asked, Call::Inspect(id)), Err(Refusal::NoTrace(id.group())));
+            assert_eq!(cell.call(asked, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+        }
+        cell.run_ms(5000);
+        assert_eq!(cell.call(asked, Call::Inspect(id)), Err(Refusal::NoSuchMatch));
+    }
+}
+
+#[test]
 fn disks_that_are_replaced_one_after_another_leave_no_doubt() {
     let mut cell = Cell::new(3);
     cell.play();

@@ -20,6 +20,7 @@ fn sound_cell() -> Evidence {
         lost: false,
         has_run: true,
         vacated: false,
+        partners_given_up: 0,
         rooms_led: 0,
         rooms_held: 5,
         groups_recovering: 0,

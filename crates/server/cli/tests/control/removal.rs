@@ -80,3 +80,57 @@ fn a_host_that_may_have_the_last_copy_of_a_replay_is_removed_only_once_its_loss_
     lab.run_ok(4, "admin accept-loss 3");
     until("it is removed", || lab.run(4, "admin remove 3").status.success().then_some(()));
 }
+
+/// Hosts 1 to 3 have a live match, and hosts 4 and 5 have joined them.
+fn a_grown_cell_with_a_live_match() -> Lab {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    lab.api(1).create_running("live");
+    grow(&mut lab, &[4, 5]);
+    lab
+}
+
+fn accept_loss(lab: &Lab, host: u32) {
+    let line = format!("admin accept-loss {host}");
+    until("its loss is accepted", || lab.run(4, &line).status.success().then_some(()));
+}
+
+/// Waits until every host that runs has compared its archive with those of the others.
+fn await_checks_of_copies(lab: &Lab, host: u32) {
+    until("the archive is checked", || {
+        let cell: Cluster = lab.api(host).try_get("/v1/cluster")?;
+        cell.nodes.iter().all(|node| !node.repairing_archive).then_some(())
+    });
+}
+
+#[test]
+fn a_host_is_not_removed_once_the_other_hosts_of_its_groups_are_lost() {
+    for has_outlived_them in [false, true] {
+        let mut lab = a_grown_cell_with_a_live_match();
+        (1..=if has_outlived_them { 2 } else { 3 }).for_each(|host| lab.kill(host));
+        if has_outlived_them {
+            (1..=2).for_each(|host| drop(lab.run_ok(4, &format!("admin give-up {host}"))));
+            await_checks_of_copies(&lab, 3);
+            lab.kill(3);
+        }
+        (1..=2).for_each(|host| accept_loss(&lab, host));
+        await_refusal(&lab, 3, "may hold a group that");
+        accept_loss(&lab, 3);
+        until("it is removed", || lab.run(4, "admin remove 3").status.success().then_some(()));
+    }
+}
+
+#[test]
+fn a_host_is_not_removed_while_the_other_hosts_of_its_groups_are_blank() {
+    let mut lab = a_grown_cell_with_a_live_match();
+    for host in [1, 2] {
+        lab.kill(host);
+    }
+    for host in [1, 2] {
+        std::fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap();
+        lab.start(host);
+    }
+    lab.await_problem(4, "accept-damage");
+    await_checks_of_copies(&lab, 3);
+    lab.kill(3);
+    await_refusal(&lab, 3, "host 3 may");
+}
