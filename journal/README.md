@@ -163,7 +163,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
 | [A host that knew its disk to be old vouched for its folder](bug-an-old-disk-vouched-for-its-folder.md) | fixed in part | a tester |
-| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed | a tester |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |
@@ -211,6 +210,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A few colluding matches took all of a host's room for uploads](bug-colluders-took-all-room-for-uploads.md) | fixed | M8 |
 | [A flood of headers from the read-only key slowed another key's upload](bug-a-flood-of-headers-slowed-an-upload.md) | fixed | G3 |
 | [A folder that came back after its accepted loss was not missed if it went again at once](bug-a-folder-that-returned-was-not-missed.md) | fixed | a tester |
+| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed | a tester |
+| [A host that missed a move of the archive took the old bucket for the cell's](bug-a-host-that-missed-a-move-used-the-old-bucket.md) | fixed | a tester |
 | [A gateway could take a dead host's id](bug-a-gateway-took-a-dead-hosts-id.md) | fixed | a tester |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
 | [A group went back to a host that an edge could not hear](bug-a-group-goes-back-to-a-host-that-an-edge-cannot-hear.md) | fixed | N5 |

@@ -45,6 +45,8 @@ use verdict::{Record, Setting, Verdict, judge};
 
 const RECORD_FILE: &str = "archive-id";
 
+const IS_CHECKING: &str = "is checking that its archive is the cell's";
+
 /// While a host is in doubt, the gap between its rounds of asking grows from the first to the second.
 const DOUBT_GAP_MIN: Duration = Duration::from_millis(20);
 const DOUBT_GAP_MAX: Duration = Duration::from_secs(1);
@@ -69,6 +71,7 @@ pub struct Inquiry {
     afresh: bool,
     /// The asker has just left this in its bucket.
     token: Option<u64>,
+    record: Option<Record>,
     roster: Roster,
 }
 
@@ -115,6 +118,8 @@ struct State {
     empty_at: Option<(u64, Stage)>,
     comparers: Comparers,
     began_with_record: bool,
+    /// When this run began, until other hosts have had their say on the record that it began with.
+    unconfirmed_since: Option<Instant>,
     is_restored_in_this_run: bool,
     /// Since when the other hosts have made up for the restore.
     made_up_at: Option<Instant>,
@@ -155,12 +160,13 @@ impl Identity {
             awaits_order: false,
             roster: roster.clone(),
         };
-        let problem = Some("is checking that its archive is the cell's".into());
+        let problem = Some(IS_CHECKING.into());
         // Without a record, nothing shows that the folder is not an earlier copy. So it counts as old, unless it proves new here.
         let comparers = saved.as_ref().map_or(Comparers::unrecorded(), |it| it.comparers.clone());
         let state = State {
             comparers: backups::recall(&home.data, comparers),
             began_with_record: saved.is_some(),
+            unconfirmed_since: (saved.is_some() && !store.is_folder()).then(Instant::now),
             is_restored_in_this_run: false,
             made_up_at: None,
             has_met_used_folder: false,
@@ -260,10 +266,11 @@ impl Archive {
     }
 
     /// Where this host keeps the archive.
-    pub async fn whereabouts(&self, Inquiry { afresh, token, roster }: Inquiry) -> Whereabouts {
-        if self.identity.state().roster.merge(&roster) {
-            self.identity.wake.notify_one();
-        }
+    pub async fn whereabouts(
+        &self,
+        Inquiry { afresh, token, record, roster }: Inquiry,
+    ) -> Whereabouts {
+        self.take_in(record, &roster);
         if afresh || self.store.is_folder() {
             self.look_at_store().await;
         }
@@ -342,8 +349,15 @@ impl Archive {
             }
             false => None,
         };
-        let roster = self.identity.state().roster.clone();
-        let inquiry = Inquiry { afresh: false, token, roster };
+        let inquiry = {
+            let state = self.identity.state();
+            Inquiry {
+                afresh: false,
+                token,
+                record: state.own.record.clone(),
+                roster: state.roster.clone(),
+            }
+        };
         let patience = if token.is_some() { MARK_TIMEOUT } else { ANSWER_TIMEOUT };
         let ask = async |host| {
             Some((
@@ -418,6 +432,10 @@ impl Archive {
             state.own.record = record;
             if verdict == Verdict::Right {
                 verdict = state.judge_restore(cell.me(), &members, &hosts, &lost);
+            }
+            if !state.is_record_confirmed(cell.me(), &members, &hosts) && verdict == Verdict::Right
+            {
+                verdict = Verdict::Unconfirmed;
             }
             state.own.awaits_order = verdict == Verdict::Restored;
             self.heed(&mut state, &verdict, &all);
@@ -564,6 +582,9 @@ impl Archive {
             Verdict::Unknown if !is_any_in_reach && !self.store.is_folder() => None,
             Verdict::Unknown => Some("cannot read its archive".into()),
             Verdict::Unwitnessed => Some("waits for other hosts to record its empty folder".into()),
+            Verdict::Unconfirmed => {
+                Some("waits for another host to confirm that its bucket is still the cell's".into())
+            }
             Verdict::Unproven => Some(
                 "cannot show that its bucket is the cell's, and not a copy, since no host that is known \
                  to use the cell's sees what it writes. Until `AWS_ENDPOINT` is right and such a host \

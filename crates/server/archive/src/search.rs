@@ -31,8 +31,8 @@ impl Archive {
     pub async fn find(&self, cell: &impl Cell, name: Name) -> Lookup<Blob> {
         let mut outcome = match self.get_own(cell, name).await {
             Ok(Lookup::Found(blob)) => return Lookup::Found(blob),
-            Ok(Lookup::Absent) => Lookup::Absent,
-            Ok(Lookup::Unreadable) | Err(_) => Lookup::Unreadable,
+            Ok(Lookup::Absent) if !self.may_have_left_bucket(cell).await => Lookup::Absent,
+            Ok(_) | Err(_) => Lookup::Unreadable,
         };
         let ask = |host| async move { (host, cell.checksum_of(host, name).await) };
         let mut answers: FuturesUnordered<_> =

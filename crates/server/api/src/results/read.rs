@@ -80,6 +80,9 @@ impl Rpc for ReadResults {
         // An empty page would tell the caller that it has caught up.
         if events.is_empty() {
             held_up?;
+            if archive.may_have_left_bucket(node).await {
+                return Err(Error::unavailable("the archive may have moved"));
+            }
             let silent = keepers.iter().zip(&lists).filter(|(_, list)| list.is_err());
             let silent = Vec::from_iter(silent.map(|(host, _)| host.id));
             ensure_nothing_is_hidden(node, &silent).await?;

@@ -1,13 +1,17 @@
-//! Lets a host hear of its own accepted loss before it serves a match from its folder.
+//! Lets a host hear of the orders that it has missed: its own accepted loss, and a move of the archive.
 //!
-//! A host that was only frozen or cut off runs on as before. So it asks the others what they have recorded,
-//! unless it did that so lately that no loss can have been accepted since.
+//! A host that was only frozen or cut off runs on as before. So before it serves a match from its folder, or
+//! denies what its bucket lacks, it asks the others what they have recorded. It need not if it did that so lately
+//! that no loss can have been accepted since. A host that has just started uses its bucket only once it has asked.
 
-use super::Roster;
+use super::{Record, Roster, State, Whereabouts};
+use crate::store::Standing;
 use crate::{Archive, Cell, Keeper};
+use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
@@ -18,9 +22,13 @@ const FRESH_FOR: Duration = Duration::from_millis(400);
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_WITH_SUSPECT: Duration = Duration::from_millis(100);
 
+/// After a start, a host's calls may be refused for this long, until the others have met its new process.
+const MET_WITHIN: Duration = Duration::from_secs(3);
+
 /// What one host has recorded, as it tells another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct News {
+    record: Option<Record>,
     roster: Roster,
     /// Whether it has yet to hear of the asker's folder, which may have last copies.
     lacks_folder: bool,
@@ -33,10 +41,53 @@ pub(super) struct Asked {
     is_recorded: bool,
 }
 
+impl State {
+    /// Whether this run has heard every host that counts, or has had the time to and has heard one with a record.
+    pub(super) fn is_record_confirmed(
+        &mut self,
+        me: NodeId,
+        members: &[Keeper],
+        heard: &BTreeMap<NodeId, Whereabouts>,
+    ) -> bool {
+        let are_all_heard = members.iter().all(|it| it.is_leaving || heard.contains_key(&it.id));
+        let is_one_heard = heard.iter().any(|(&host, it)| host != me && it.record.is_some());
+        // A host that knows of no other has yet to learn who is in its cell.
+        self.unconfirmed_since.take_if(|since| {
+            are_all_heard && members.len() > 1 || is_one_heard && since.elapsed() >= MET_WITHIN
+        });
+        self.unconfirmed_since.is_none()
+    }
+}
+
 impl Archive {
     pub fn news_for(&self, host: NodeId) -> News {
         let lacks_folder = self.store.is_folder() && self.identity.lacks_folder_of(host);
-        News { roster: self.identity.state().roster.clone(), lacks_folder }
+        let state = self.identity.state();
+        News { record: state.own.record.clone(), roster: state.roster.clone(), lacks_folder }
+    }
+
+    /// Takes in what another host has recorded. It may be able to call this one, though this one cannot call it.
+    pub(super) fn take_in(&self, record: Option<Record>, roster: &Roster) {
+        let mut state = self.identity.state();
+        let has_moved =
+            matches!((&state.own.record, &record), (Some(own), Some(it)) if it.moves > own.moves);
+        // A folder has others beside it, which are asked too. A bucket is believed by itself.
+        if has_moved && !self.store.is_folder() {
+            (state.own.record, *self.store.standing()) = (record, Standing::Doubted);
+            state.problem = Some(super::IS_CHECKING.into());
+        }
+        if state.roster.merge(roster) || has_moved {
+            self.identity.wake.notify_one();
+        }
+    }
+
+    /// Whether the archive may have moved out of this host's bucket, so that what it lacks may be elsewhere.
+    pub async fn may_have_left_bucket(&self, cell: &impl Cell) -> bool {
+        if self.store.is_folder() {
+            return false;
+        }
+        self.hear_news(cell).await;
+        *self.store.standing() == Standing::Doubted
     }
 
     /// Brings the roster up to date, and returns whether each host that answered would miss this one's folder.
@@ -53,14 +104,14 @@ impl Archive {
         let ask = async |host: &Keeper| {
             let is_hasty = host.is_suspect && !was_away;
             let patience = if is_hasty { PATIENCE_WITH_SUSPECT } else { PATIENCE };
-            timeout(patience, cell.news(host.id)).await.ok()?.ok()
+            // The first call may find that its connection has died in a freeze.
+            let call = || cell.news(host.id);
+            timeout(patience, call().or_else(|_| call())).await.ok()?.ok()
         };
         let mut is_recorded = true;
         for news in join_all(others.iter().map(ask)).await.into_iter().flatten() {
             is_recorded &= !news.lacks_folder;
-            if self.identity.state().roster.merge(&news.roster) {
-                self.identity.wake.notify_one();
-            }
+            self.take_in(news.record, &news.roster);
         }
         *last = Some(Asked { at, is_recorded });
         is_recorded

@@ -90,6 +90,8 @@ pub enum Verdict {
     Unwitnessed,
     /// It has the mark, but may be a copy of the bucket.
     Unproven,
+    /// It is the recorded bucket, but the archive may have moved while the host was away.
+    Unconfirmed,
     /// Its mark cannot be read.
     Unknown,
     /// The reason is the end of a sentence that begins "Host 1".

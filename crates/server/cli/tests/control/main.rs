@@ -21,6 +21,7 @@ mod large_replays;
 mod last_copies;
 mod late_commands;
 mod matchmaker;
+mod moves;
 mod openapi;
 mod operator;
 mod other_folders;
