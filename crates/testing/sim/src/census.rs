@@ -55,6 +55,13 @@ impl<'a> Census<'a> {
         disks.any(|(disk, _)| disk.register.key_group.is_some())
     }
 
+    /// Whether no disk has a log of the cell's latest key group.
+    pub fn lacks_its_key_group(&self) -> bool {
+        let named = self.disks.iter().filter_map(|disk| disk.register.key_group.as_ref());
+        let latest = named.max_by_key(|it| it.generation);
+        latest.is_some_and(|it| self.disks.iter().all(|d| !d.intact_logs.contains_key(&it.id)))
+    }
+
     /// Whether a host has saved a proposal for a key group, which any host may have taken up.
     pub fn has_a_proposal(&self) -> bool {
         self.disks.iter().any(|disk| disk.has_proposal)

@@ -80,6 +80,7 @@ fn no_second_disk_forgets_beside_one_that_is_blank_or_has_yet_to_be_heard() {
 #[test]
 fn keys_are_given_up_by_an_init_that_comes_during_the_faults() {
     play("restarts,forget,losses", [340_010_875, 340_011_218]);
+    play("churn,forget", [1_060_022_882]);
 }
 
 #[test]
