@@ -59,9 +59,8 @@ impl Rpc for AdminCommand {
                     ensure_host(node, id)?;
                 }
                 // Logs count whole seconds. If the host has stopped playing, the order's date must show that.
-                let next_second = tokio::time::sleep(Duration::from_secs(1));
+                tokio::time::sleep(Duration::from_secs(1)).await;
                 ensure_stopped(node, id).await?;
-                next_second.await;
                 // An order that fails may have reached some hosts, and then counts.
                 let outcome = node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await;
                 node.accept_lost_folder(id, outcome.is_ok()).await?;
