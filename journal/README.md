@@ -187,6 +187,9 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Honest matches were `unconfirmed` if an outcome came after `Ending`](bug-late-outcomes-confirmed-nothing.md) | fixed | a tester |
 | [An honest outcome that arrives behind its final hash confirms nothing](bug-an-outcome-behind-its-final-hash-confirms-nothing.md) | no fix is possible | a tester |
 | [A client that came back heard of its snapshot's withdrawal only after the turns that it had missed](bug-a-returning-client-heard-late-of-a-withdrawal.md) | fixed |  |
+| [A client got the last turn, and was never told that its snapshot was withdrawn](bug-the-last-turn-overtook-a-withdrawal.md) | fixed | a tester |
+| [A seat whose vouch was revoked after a withdrawal was never told of it](bug-a-revoked-backer-was-not-told-of-a-withdrawal.md) | fixed | a tester |
+| [One seat of three could make the others give up a true snapshot, by lying twice](bug-a-second-lie-took-the-majority-away.md) | fixed | a tester |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
 | [A client was told that turns were lost, though a replica that nobody had asked had them](bug-turns-were-called-lost-though-a-new-replica-had-them.md) | fixed |  |
@@ -200,8 +203,10 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A deleted lock file let a second process into a data directory](bug-a-deleted-lock-file-let-two-processes-in.md) | fixed | a tester |
 | [A displaced connection could give up its seat at the next leader](bug-a-displaced-connection-came-back-at-the-next-leader.md) | fixed | a tester |
 | [A divergence was flagged late while its leader was out of descriptors](bug-a-scan-that-waits-makes-a-flag-late.md) | fixed |  |
+| [A divergence was flagged late while a read of its leader hung](bug-a-hung-read-made-a-flag-late.md) | fixed | a tester |
 | [A download that its caller had abandoned was still read to its end](bug-abandoned-downloads-were-still-checked.md) | fixed | X7 |
 | [A dropped seat was `Joined` before its game had loaded](bug-a-dropped-seat-joined-before-it-had-loaded.md) | fixed | a tester |
+| [A pause for a disconnection ended before the returning game had loaded](bug-a-pause-ended-before-its-seat-had-loaded.md) | fixed | a tester |
 | [A failed write to a client lost the client's last words](bug-a-failed-write-lost-a-clients-last-words.md) | fixed | a tester |
 | [A failover let a dropped seat in ahead of its rival's answer](bug-a-failover-let-a-quitter-back-early.md) | fixed | a tester |
 | [A failover took over 2 s if several edges had died earlier](bug-many-dead-edges-make-a-failover-late.md) | fixed | the simulator |
@@ -260,6 +265,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A promotion that was not known to be committed hid a lost majority](bug-a-pending-promotion-hid-a-lost-majority.md) | fixed | seed 90078758 of `--mix plain,losses,forget` |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
 | [A quitter got back in if its rival's edge failed just after the drop](bug-a-failed-edge-let-a-quitter-back.md) | fixed | a tester |
+| [A quitter got back in if its rival's answer met a frozen edge of another cell](bug-a-frozen-edge-of-another-cell-let-a-quitter-back.md) | fixed | a tester |
 | [A read error at the end of the log was taken for a torn write](bug-unreadable-end-was-taken-for-a-torn-write.md) | fixed | S2 |
 | [A reader that had fallen behind got no page from a slow bucket](bug-a-slow-bucket-gave-no-page-of-the-feed.md) | fixed | a tester |
 | [A refusal closed its connection without saying so](bug-a-refusal-closed-its-connection-unannounced.md) | fixed |  |
@@ -428,6 +434,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |
 | [One cheat of three made both honest games `OutOfSync`](bug-a-second-hash-cost-the-honest-their-majority.md) | fixed | a tester |
 | [TypeScript's `adjudicate` made an honest winner forfeit](bug-the-typescript-referee-kept-the-games-buffer.md) | fixed | a tester |
+| [The example referee stalled for good on a replay that was gone](bug-the-example-referee-stalled-on-a-missing-replay.md) | fixed | a tester |
 | [A seat that had quit forfeited nothing in the match that went on from the replay](bug-a-quitter-of-a-recorded-log-forfeited-nothing.md) | fixed | a tester |
 | [The TypeScript SDK sent `Loaded` apart from its `Hello`, and could keep a forged world](bug-typescript-sent-loaded-apart-from-hello.md) | fixed | a tester |
 | [A seat that was removed in the last pause had its seat back in the match that went on](bug-a-seat-removed-in-the-last-pause-came-back.md) | fixed | a tester |

@@ -12,7 +12,7 @@ They forgot every departure at `Started`, and left those seats to `no_show`. But
 
 ## Fix
 
-A seat that played in a recorded log and left it is a quitter, unless the result says that it was removed.
+A seat that played in a recorded log and left it is a quitter, unless the result says that it was removed, or names no player for it.
 
 ## Test
 
@@ -20,4 +20,4 @@ A seat that played in a recorded log and left it is a quitter, unless the result
 
 ## Cost
 
-A replay of version 1 cannot say that a seat was removed, so in a match that goes on from one, such a seat counts as a quitter.
+A replay of version 1 cannot say that a seat was removed, and names no players. So in a match that goes on from one, no seat forfeits for having left it.

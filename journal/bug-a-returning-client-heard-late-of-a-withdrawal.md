@@ -15,7 +15,7 @@ If the match's last turn was among them, it never came.
 ## Fix
 
 Both SDKs send `Loaded` together with the `Hello`. The edge holds `Withdrawn` back until it has sent the `Welcome`, since a client takes none before that.
-A client that sends `Loaded` after the `Welcome` is served as before. So is one whose network holds its `Loaded` back until the edge has answered its `Hello`.
+The last turn could still [overtake a withdrawal](bug-the-last-turn-overtook-a-withdrawal.md) in other ways.
 
 ## Test
 

@@ -13,6 +13,7 @@ The flag lists such a seat twice, and the SDKs counted entries, so two of three 
 ## Fix
 
 They count seats, and a seat with two hashes backs neither. A player keeps a snapshot that its own seat backs if the only dissent is a rival's second hash.
+For clients that count hashes, the room also [leaves out an outvoted seat's second one](bug-a-second-lie-took-the-majority-away.md).
 
 ## Test
 

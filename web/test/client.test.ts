@@ -15,6 +15,7 @@ import {
   Log,
   scripted,
   SILENCE_MS,
+  WITH_JOIN,
 } from "./support/script.js";
 
 const [DISPLACED, BAD_TICKET] = [4, 7];
@@ -546,8 +547,8 @@ for (const hasOne of [false, true]) {
   });
 }
 
-test("every hello is followed by a request for advice", (t) => {
-  assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), AFTER_HELLO);
+test("every hello is followed by a request for advice, and a joiner's by one for withdrawals", (t) => {
+  assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), [...AFTER_HELLO, ...WITH_JOIN]);
 });
 
 test("an edge that advises that it is congested is given longer, until it takes that back", (t) => {

@@ -136,7 +136,7 @@ export function adjudicate<World>(
   if (ending && decidedAt > ending.number) outcome = null;
   const seats = [...spoke].sort();
   const [honest, dishonest] = [seats.filter((it) => !lied.has(it)), [...lied].sort()];
-  const quit = outcome === null ? quitters(turns) : [];
+  const quit = outcome === null ? quitters(turns, result) : [];
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
     lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
   );
@@ -148,7 +148,7 @@ export function adjudicate<World>(
  * The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log cannot
  * come back, so the match that goes on from that log always goes on without it.
  */
-function quitters(turns: Turn[]): number[] {
+function quitters(turns: Turn[], result: MatchResult): number[] {
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
   const [left, leftBeforeStart] = [new Set<number>(), new Array<number>()];
@@ -172,7 +172,9 @@ function quitters(turns: Turn[]): number[] {
   // A drop may itself end the match, if the seats that stay have finished.
   const hasQuit = ([seat, turn]: [number, number]) =>
     turn < last || (playing.size > 0 && droppedAt.get(seat) === turn);
-  return [...leftBeforeStart, ...[...goneAt].filter(hasQuit).map(([seat]) => seat)];
+  // Only a log that named its players has said whom an official removed.
+  const named = leftBeforeStart.filter((seat) => result.seats[seat]?.player != null);
+  return [...named, ...[...goneAt].filter(hasQuit).map(([seat]) => seat)];
 }
 
 /** The hashes that the turns show for each turn: those of divergences, and the final ones. */

@@ -81,9 +81,9 @@ export class Edge extends EventTarget {
     return this.frames.splice(0).map(bytesToHex);
   }
 
-  /** The same, but for `AFTER_HELLO`. */
+  /** The same, but for `AFTER_HELLO` and `WITH_JOIN`. */
   heard(): string[] {
-    return this.heardAll().filter((frame) => !AFTER_HELLO.includes(frame));
+    return this.heardAll().filter((frame) => ![...AFTER_HELLO, ...WITH_JOIN].includes(frame));
   }
 
   open(): this {
@@ -139,6 +139,9 @@ export function framed(...messages: ClientMessage[]): string[] {
 
 /** What follows every `hello`. */
 export const AFTER_HELLO = framed({ kind: "want_advice" });
+
+/** What follows that, if the `hello` asks for a snapshot. */
+export const WITH_JOIN = framed({ kind: "loaded", turn: 2 ** 32 - 1 });
 
 /** Its world is how many turns it has played, which is also its hash. */
 export const counting: Game<{ turns: bigint }> = {

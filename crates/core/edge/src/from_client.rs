@@ -38,7 +38,8 @@ pub type Disconnect = (CloseReason, &'static str);
 
 impl Edge {
     /// Takes the next bytes of a client's stream, which may be cut anywhere. `raw_len` is how many
-    /// bytes were read from the socket to get them, before TLS and WebSocket were taken off.
+    /// bytes were read from the socket to get them, before TLS and WebSocket were taken off. All
+    /// their frames are handled before anything is written, so a `Loaded` that comes with its `Hello` is in time.
     pub fn receive(&mut self, now: Time, id: ConnId, raw_len: usize, bytes: &[u8]) {
         let Some(conn) = self.conns.get_mut(id) else { return };
         conn.meter.charge_bytes(now, conn.rates(), raw_len);
@@ -153,7 +154,7 @@ impl Edge {
                 ConnState::Admitted(Client { role: Role::Player(_), .. }),
             ) => self.on_outcome(id, outcome, matches!(message, ClientMessage::EarlyOutcome(_))),
             (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
-                client.loaded = Some(turn);
+                (client.loaded, client.loaded_due) = (Some(turn), Time::ZERO);
                 Ok(())
             }
             (Ok(ClientMessage::WantAdvice), ConnState::Admitted(client)) => {
@@ -293,6 +294,7 @@ impl Edge {
             role,
             cursor: Cursor::Welcome(start),
             loaded: None,
+            loaded_due: Time::ZERO,
             advice_heard: None,
             catching_up_since: Some(arrived),
             waiting_since: None,

@@ -6,7 +6,7 @@
 use crate::Game;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Outcome, Seat, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber};
 use std::collections::BTreeMap;
 
 /// What really happened in a match, and which seats said so.
@@ -74,7 +74,7 @@ pub fn adjudicate<G: Game>(
     let is_ending = |event| matches!(event, Event::Ending { .. });
     let ending = replay.turns().find(|turn| turn.events().any(is_ending)).map(|it| it.number());
     let in_play = decided.clone().filter(|&(turn, _)| ending.is_none_or(|last| turn <= last));
-    let quitters = if in_play.is_none() { quitters(replay) } else { SeatSet::EMPTY };
+    let quitters = if in_play.is_none() { quitters(replay, result) } else { SeatSet::EMPTY };
     let mut absent = SeatSet::EMPTY;
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {
@@ -97,7 +97,7 @@ pub fn adjudicate<G: Game>(
 /// The seats that left, or were dropped and did not come back, while the match went on without
 /// them. The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log
 /// cannot come back, so the match that goes on from that log always goes on without it.
-fn quitters(replay: &Replay) -> SeatSet {
+fn quitters(replay: &Replay, result: &MatchResult) -> SeatSet {
     let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
     let (mut left, mut left_before_start) = (SeatSet::EMPTY, SeatSet::EMPTY);
     for turn in replay.turns() {
@@ -130,7 +130,10 @@ fn quitters(replay: &Replay) -> SeatSet {
         false => turn < ending || was_dropped,
     };
     gone_at.retain(|_, &mut gone| has_quit(gone));
-    left_before_start | gone_at.into_keys().collect()
+    // Only a log that named its players has said whom an official removed.
+    let is_named =
+        |seat: &Seat| result.seats.get(seat.index()).is_some_and(|it| it.player.is_some());
+    left_before_start.iter().filter(is_named).chain(gone_at.into_keys()).collect()
 }
 
 /// The hashes that a replay shows for each turn: those of its divergences, and the final ones. Those

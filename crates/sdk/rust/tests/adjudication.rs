@@ -142,12 +142,18 @@ fn a_replay_without_its_result_or_its_end_settles_nothing() {
 #[test]
 fn a_seat_that_left_the_recorded_log_is_a_quitter_of_the_match_that_goes_on_from_it() {
     let (seat, started) = (Seat(1), |present| Event::Started { present: SeatSet(present) });
-    let forfeits = |events: &[Event]| {
-        let replay = replay(played(8, events, &[]), [None, None]);
+    let forfeits_of = |player: Option<&str>, events: &[Event]| {
+        let mut replay = replay(played(8, events, &[]), [None, None]);
+        let mut result = replay.result().unwrap().clone();
+        result.seats[1].player = player.map(String::from);
+        replay.set_result(Some(result));
         adjudicate(&replay, |_: &Clock| None).unwrap().forfeits
     };
+    let forfeits = |events: &[Event]| forfeits_of(Some("bob"), events);
     let (left, dropped) = (|| Event::Left { seat }, || Event::Dropped { seat });
     assert_eq!(forfeits(&[started(3), left(), started(1)]), SeatSet(0b10));
     assert_eq!(forfeits(&[started(3), dropped(), left(), started(0), started(1)]), SeatSet(0b10));
     assert_eq!(forfeits(&[started(3), dropped(), started(3)]), SeatSet::EMPTY);
+    // A log with no result names no player, and does not say whom an official removed.
+    assert_eq!(forfeits_of(None, &[started(3), left(), started(1)]), SeatSet::EMPTY);
 }

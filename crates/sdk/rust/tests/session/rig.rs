@@ -4,7 +4,7 @@ use ironfield_client::{Config, ConnId, Effect, Notice, Request, Session, Trace};
 use ironfield_demo_game::{World, setup};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{
-    Action, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
+    ANY_SNAPSHOT, Action, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
 };
 use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
@@ -25,10 +25,14 @@ pub struct Conn {
 /// What follows every `Hello`.
 pub const AFTER_HELLO: [ClientMessage; 1] = [ClientMessage::WantAdvice];
 
+/// What follows that, if the `Hello` asks for a snapshot.
+pub const WITH_JOIN: ClientMessage = ClientMessage::Loaded { turn: ANY_SNAPSHOT };
+
 impl Conn {
-    /// What the client has sent, but for `AFTER_HELLO`.
+    /// What the client has sent, but for `AFTER_HELLO` and `WITH_JOIN`.
     pub fn messages(&self) -> Vec<ClientMessage<'_>> {
-        self.all_messages().into_iter().filter(|it| !AFTER_HELLO.contains(it)).collect()
+        let is_routine = |it: &ClientMessage| AFTER_HELLO.contains(it) || *it == WITH_JOIN;
+        self.all_messages().into_iter().filter(|it| !is_routine(it)).collect()
     }
 
     pub fn all_messages(&self) -> Vec<ClientMessage<'_>> {

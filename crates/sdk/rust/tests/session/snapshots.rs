@@ -1,4 +1,4 @@
-use crate::rig::{AFTER_HELLO, Rig, SEAT};
+use crate::rig::{AFTER_HELLO, Rig, SEAT, WITH_JOIN};
 use ironfield_client::{Failure, Notice, SendError, Trace, claim};
 use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Start};
 use ironfield_protocol::turn::{Divergence, Event};
@@ -119,6 +119,11 @@ fn a_snapshot_is_named_before_the_welcome() {
     serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
     rig.hang_up(0);
     assert_eq!(rig.conns[1].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
+}
+
+#[test]
+fn a_joiner_asks_at_once_to_be_told_if_its_snapshot_is_withdrawn() {
+    assert_eq!(Rig::new(None).conns[0].all_messages().last(), Some(&WITH_JOIN));
 }
 
 #[test]
