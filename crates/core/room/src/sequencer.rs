@@ -309,8 +309,9 @@ impl Sequencer {
         self.close_snapshot_votes();
         let phase = self.record.state.phase;
         let took_inputs = phase != Phase::Ending;
+        let (sending, is_compared) = (self.inputs.waiting(), || self.detector.has_compared_all());
         let has_turn =
-            self.lifecycle.review(now, &self.spec, self.inputs.waiting(), &mut self.record);
+            self.lifecycle.review(now, &self.spec, sending, is_compared, &mut self.record);
         if self.record.state.phase != phase {
             self.note_times(phase, unix_s);
         }

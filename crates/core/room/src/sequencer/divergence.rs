@@ -184,6 +184,14 @@ impl DivergenceDetector {
         self.reporters[seat.index()].queued.iter().map(|&(turn, _)| turn).max()
     }
 
+    /// Whether every report so far has been compared, and one turn can hold the flags that are owed.
+    pub fn has_compared_all(&self) -> bool {
+        self.reporters.iter().all(|reporter| reporter.queued.is_empty())
+            && self.uncompared.first().is_none()
+            && self.scans.is_idle()
+            && self.owed.len() <= FLAGS_PER_TURN_MAX
+    }
+
     /// Saves and compares the reports received since the last tick.
     pub fn record_reports(&mut self, record: &mut RecordBuilder) {
         let turns = record.state.turns;
@@ -192,6 +200,7 @@ impl DivergenceDetector {
         let share = FLAGS_PER_TURN_MAX / 2 / self.reporting.len().max(1);
         for seat in self.reporting.iter() {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
+            early.retain(|&(turn, _)| !record.state.had_left_before(seat, turn));
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
             // A repeat takes no space in the record, so it is not counted.
             let before = self.appended;
@@ -337,9 +346,11 @@ impl DivergenceDetector {
             expired.uncompared.iter().for_each(|span| self.uncompared.insert(span));
             self.prune(self.pruned_at.max(room.turns()));
         }
-        // The allowance of late reports limits how often a seat can cause a scan in this way.
+        // The allowance of late reports limits how often a seat can cause a scan in this way, and an
+        // ending is short.
         let is_piling_up = self.unjudged.len() >= FLAGS_AHEAD_MAX / 2;
-        if self.scans.may_begin(now) || (is_piling_up && self.scans.is_idle()) {
+        let is_urgent = is_piling_up || room.phase() == Phase::Ending;
+        if self.scans.may_begin(now) || (is_urgent && self.scans.is_idle()) {
             let request = self.next_request(room);
             self.scans.begin(now, request);
         }

@@ -25,7 +25,7 @@ pub(super) const RECONNECT_GRACE: Duration = Duration::from_secs(3);
 /// is abandoned in that time.
 const RECOVERY_GRACE: Duration = Duration::from_secs(30);
 
-/// How long the last turn waits for final hashes.
+/// How long the last turn waits for final hashes, and for the comparison of late reports.
 const FINAL_HASH_WAIT: Duration = Duration::from_secs(2);
 
 /// The longest that a match spends ending, measured in turns. It bounds the wait for final hashes,
@@ -88,7 +88,8 @@ fn seconds(count: u32) -> Duration {
 
 impl Lifecycle {
     pub fn new(state: &MatchState, now: Time) -> Lifecycle {
-        let grace = |span| if state.attendance.connected.is_empty() { now } else { now + span };
+        let is_new = state.phase == Phase::Waiting && state.attendance.seen.is_empty();
+        let was_anyone_connected = !state.attendance.connected.is_empty();
         Lifecycle {
             attendance: state.attendance,
             attached: SeatSet::EMPTY,
@@ -97,8 +98,8 @@ impl Lifecycle {
             cut_off: SeatSet::EMPTY,
             cut_off_until: now,
             unanswerable_turns: [0; SEATS],
-            settled_at: grace(RECONNECT_GRACE),
-            abandoned_from: grace(RECOVERY_GRACE),
+            settled_at: if was_anyone_connected { now + RECONNECT_GRACE } else { now },
+            abandoned_from: if is_new { now } else { now + RECOVERY_GRACE },
             since: now,
             lag_from: state.turns,
             next_review: now,
@@ -212,7 +213,8 @@ impl Lifecycle {
         self.attendance.want_pause.remove(seat);
         self.attendance.finished.remove(seat);
         self.attendance.owing_inputs.remove(seat);
-        if !state.playing.contains(seat) {
+        // Until the match starts, `playing` is as a recorded log has left it.
+        if state.phase == Phase::Waiting || !state.playing.contains(seat) {
             self.attendance.ready.remove(seat);
         }
     }
@@ -232,12 +234,14 @@ impl Lifecycle {
     }
 
     /// Adds this tick's events to `record`, and returns whether the tick has a turn. `sending`
-    /// holds the seats that have inputs waiting.
+    /// holds the seats that have inputs waiting. The match does not end at once unless `is_compared`,
+    /// which says that this turn can flag whatever the reports so far call for.
     pub fn review(
         &mut self,
         now: Time,
         spec: &MatchSpec,
         sending: SeatSet,
+        is_compared: impl Fn() -> bool,
         record: &mut RecordBuilder,
     ) -> bool {
         self.discount_stall(now, spec);
@@ -260,7 +264,7 @@ impl Lifecycle {
                 self.update_seats(now, spec, sending, may_join, record);
                 self.play(now, spec, record);
             }
-            Phase::Ending => self.conclude(now, spec, record),
+            Phase::Ending => self.conclude(now, spec, is_compared(), record),
             _ => {}
         }
         self.save_attendance(record);
@@ -537,13 +541,19 @@ impl Lifecycle {
         self.standing(now, spec, state).rules().find(is_due).map(|rule| rule.reason)
     }
 
-    /// Writes the last turn once the final hashes are in, or are overdue.
-    fn conclude(&mut self, now: Time, spec: &MatchSpec, record: &mut RecordBuilder) {
+    /// Writes the last turn once the final hashes are in and every report is compared, or that is overdue.
+    fn conclude(
+        &mut self,
+        now: Time,
+        spec: &MatchSpec,
+        is_compared: bool,
+        record: &mut RecordBuilder,
+    ) {
         let hashes = &record.state.final_hashes;
         let heard: SeatSet = hashes.iter().map(|&(seat, _)| seat).collect();
         let turns = record.state.ending.map_or(0, |(last, _)| record.state.turns - last);
         let is_overdue = now - self.since >= FINAL_HASH_WAIT || spec.period() * turns >= ENDING_MAX;
-        if heard.covers(self.active(&record.state)) || is_overdue {
+        if (is_compared && heard.covers(self.active(&record.state))) || is_overdue {
             record.event(Event::Ended { hashes: hashes.clone() });
         }
     }

@@ -292,6 +292,16 @@ fn a_seat_that_has_left_is_heard_only_about_the_turns_that_it_played() {
 }
 
 #[test]
+fn a_seat_that_leaves_takes_its_guesses_about_later_turns_with_it() {
+    let mut table = all_but_the_last_report(3);
+    table.run_through(15);
+    table.report(2, 40, WRONG);
+    table.act(2, Action::Leave);
+    table.run_through(80);
+    assert_eq!(table.flagged(), []);
+}
+
+#[test]
 fn late_reports_give_the_sequencer_no_more_to_do_in_an_old_match_than_in_a_young_one() {
     let answer_size = |age| {
         let mut table = all_but_the_last_report(3);
@@ -534,4 +544,43 @@ fn lies_in_a_pause_do_not_keep_a_seat_with_over_a_window_of_reports_from_ending_
         }
     }
     panic!("it has sent {sent} reports, and has a receipt for {receipted}");
+}
+
+#[test]
+fn a_late_report_that_comes_with_the_final_hash_is_flagged_before_the_match_ends() {
+    // Earlier scans may have used up the allowance, and a new leader may be left with the comparison.
+    for (earlier_scans, fails_over) in [(0, false), (6, false), (0, true)] {
+        let mut table = all_but_the_last_report(2);
+        table.run_through(20_000);
+        for n in (1..=earlier_scans).rev() {
+            table.report(1, n * 3000, TRUE);
+            table.run(1);
+        }
+        table.sequencer.request_end();
+        table.run(1);
+        let last = table.room.turns() - 1;
+        table.disk_answers = !fails_over;
+        table.report(1, 20, WRONG);
+        (0..2).for_each(|seat| table.report(seat, last, TRUE));
+        table.run(1);
+        if fails_over {
+            table.fail_over();
+            table.disk_answers = true;
+        }
+        table.run(3);
+        assert_eq!((table.flagged(), table.room.is_ended()), (vec![20], true));
+    }
+}
+
+#[test]
+fn a_scan_that_never_ends_holds_the_last_turn_no_longer_than_a_missing_final_hash() {
+    let mut table = all_but_the_last_report(2);
+    table.run_through(200);
+    table.disk_answers = false;
+    table.report(1, 20, WRONG);
+    table.sequencer.request_end();
+    table.run(1);
+    (0..2).for_each(|seat| table.report(seat, 201, TRUE));
+    table.run(20);
+    assert!(table.room.is_ended());
 }

@@ -510,6 +510,18 @@ fn the_game_is_over_when_every_seat_says_so() {
 }
 
 #[test]
+fn a_failover_puts_abandonment_off_though_everyone_had_been_away_for_a_while() {
+    let mut table = prompt(MatchSpec { abandon_after_s: 10, ..spec(2) });
+    (0..2).for_each(|seat| table.vanish(seat));
+    table.run(45);
+    table.fail_over();
+    table.run(300);
+    assert_eq!(table.room.phase(), Phase::Playing);
+    table.run(110);
+    assert_eq!(table.room.status().end_reason, Some(EndReason::Abandoned));
+}
+
+#[test]
 fn an_abandoned_match_ends_by_itself_but_later_after_a_failover() {
     for (fails_over, ticks) in [(false, 50), (true, 350)] {
         let mut table = prompt(MatchSpec { abandon_after_s: 5, ..spec(2) });

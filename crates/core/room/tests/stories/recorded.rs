@@ -1,9 +1,9 @@
 use crate::table::{TRUE, Table, claim, spec};
-use ironfield_core_room::{PreloadError, Room, UploadPolicy};
+use ironfield_core_room::{Order, PreloadError, Room, UploadPolicy};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::turn::{Divergence, Event, Input, TurnWriter};
-use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet};
+use ironfield_protocol::{Link, MatchSpec, PassGeneration, Seat, SeatSet};
 
 /// The turns of a match that had one input and was ended after turn 1,300.
 fn log() -> Vec<Vec<u8>> {
@@ -30,6 +30,23 @@ fn a_recorded_match_plays_on_with_its_input_numbers() {
     (5000..=5001).for_each(|seq| table.act(0, Action::Input { seq, payload: b"new" }));
     table.run(1);
     assert_eq!(table.inputs(), [(1301, 0, 5001)]);
+}
+
+#[test]
+fn a_substitute_is_not_ready_because_the_player_before_it_was() {
+    let mut table = resumed();
+    table.join(1);
+    table.run(1);
+    let (seat, token) = (Seat(1), Default::default());
+    let generation = PassGeneration(table.room.pass_generation(seat).0 + 1);
+    table.order(Order::Reissue { seat, generation, player: None, token }).unwrap();
+    [0, 2].into_iter().for_each(|seat| table.join(seat));
+    table.sequencer.attach(table.now, seat);
+    table.run(10);
+    assert_eq!(table.room.phase(), Phase::Waiting);
+    table.act(1, Action::Ready);
+    table.run(1);
+    assert_eq!(table.room.phase(), Phase::Playing);
 }
 
 #[test]
