@@ -170,6 +170,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
+| [A client that was still reading an ended match was cut off with `NoSuchMatch`](bug-a-slow-reader-was-cut-off-after-the-end.md) | fixed | a tester |
 | [A late report that came with the final hash was never compared](bug-a-late-report-at-the-end-was-never-compared.md) | fixed | a tester |
 | [A match was abandoned within 30 s of a change of leader](bug-abandoned-soon-after-a-failover.md) | fixed | a tester |
 | [A seat that had left was heard about later turns, by its guesses](bug-a-seat-that-left-was-heard-by-its-guesses.md) | fixed | a tester |

@@ -96,6 +96,7 @@ impl Leader {
                 sequencer: None,
                 subscribers: Subscribers::default(),
                 retirement: Retirement::Loading(cx.now),
+                watched_at: cx.now,
             }
         });
         if hosted.loading {

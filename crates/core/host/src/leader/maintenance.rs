@@ -12,7 +12,7 @@ use crate::raft::members::{Change, REPLICAS};
 use crate::storage::segments::Loss;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::{MatchId, NodeId};
+use ironfield_protocol::{MatchId, NodeId, Time};
 use std::time::Duration;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
@@ -24,6 +24,9 @@ const COMPACT_BYTES: usize = 4 << 20;
 /// A host that was too slow as a learner is passed over for this many times `replace_after`. Each try
 /// copies the whole group.
 const SLOW_LEARNER_SHUNNED_FOR: u32 = 5;
+
+/// An ended match that still has clients stays for at most this many times `linger`.
+const LINGERS_MAX: u32 = 60;
 
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
@@ -159,7 +162,12 @@ impl Leading<'_> {
     /// archive has it.
     fn retire(&mut self, slot: Slot, hosted: &Hosted) -> Option<Retirement> {
         let now = self.cx.now;
-        let next = match self.leader.led(slot)?.retirement {
+        let led = self.leader.led(slot)?;
+        if led.subscribers.feeds().next().is_some() {
+            led.watched_at = now;
+        }
+        let (retirement, watched_at) = (led.retirement, led.watched_at);
+        let next = match retirement {
             Retirement::Live if hosted.room.is_ended() => {
                 Retirement::Ended { at: now, try_archive_at: now }
             }
@@ -172,7 +180,7 @@ impl Leading<'_> {
                 self.cx.out.job(Job::Archive(recording));
                 Retirement::Ended { at, try_archive_at: now + ARCHIVE_RETRY_AFTER }
             }
-            Retirement::Archived { ended_at } if now - ended_at >= self.cx.config.linger => {
+            Retirement::Archived { ended_at } if self.has_lingered(ended_at, watched_at) => {
                 self.release(Command::Release(hosted.id))?
             }
             Retirement::Loading(at) if now - at >= LOAD_GIVEN_UP_AFTER => {
@@ -182,6 +190,18 @@ impl Leading<'_> {
         };
         self.leader.led(slot)?.retirement = next;
         Some(next)
+    }
+
+    /// Whether an ended match has waited long enough for its clients. One that is far behind keeps its
+    /// edge's feed open, and is waited for longer unless a replica needs the room.
+    fn has_lingered(&self, ended_at: Time, watched_at: Time) -> bool {
+        let (cell, now, linger) = (&self.cx.cell, self.cx.now, self.cx.config.linger);
+        let needs_room =
+            |host| cell.get(host).is_some_and(|it| it.status.full || it.status.out_of_room);
+        now - ended_at >= linger
+            && (now - watched_at >= linger
+                || now - ended_at >= linger.saturating_mul(LINGERS_MAX)
+                || self.consensus.members.all().any(needs_room))
     }
 
     fn release(&mut self, command: Command) -> Option<Retirement> {

@@ -57,6 +57,8 @@ pub(super) struct Led {
     pub(super) sequencer: Option<Sequencer>,
     pub(super) subscribers: Subscribers,
     pub(super) retirement: Retirement,
+    /// The last review at which some edge had a feed of it.
+    pub(super) watched_at: Time,
 }
 
 /// A leader, together with the other parts of the host that its operations need.

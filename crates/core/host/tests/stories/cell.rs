@@ -3,6 +3,7 @@
 
 use ironfield_core_host::*;
 use ironfield_protocol::format::Format;
+use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{Epoch, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{CellId, InputSeq, MatchId, MatchSpec, NodeId, Seat, Time, frame};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -434,9 +435,14 @@ impl Cell {
             ToEdge::Leads { group, .. } if self.watched.is_some_and(|id| id.group() == group) => {
                 self.open(from)
             }
-            ToEdge::Turn { bytes, .. } => {
-                let number =
-                    ironfield_protocol::turn::Turn::parse(bytes).unwrap().number() as usize;
+            ToEdge::Turn { bytes, feed } => {
+                let turn = Turn::parse(bytes).unwrap();
+                // The edge closes its own feeds after the last turn, and leaves a story's to the story.
+                let is_last = turn.events().any(|event| matches!(event, Event::Ended { .. }));
+                if is_last && feed.0 <= self.feeds {
+                    self.tell(from, &ToHost::Close { feed });
+                }
+                let number = turn.number() as usize;
                 if number == self.turns.len() {
                     self.turns.push((self.now, bytes.to_vec()));
                 }

@@ -12,6 +12,7 @@ mod founding;
 mod identity;
 mod lagging;
 mod late_reports;
+mod lingering;
 mod loading;
 mod lost_segments;
 mod officials;
