@@ -224,6 +224,15 @@ impl Identity {
         }
     }
 
+    pub fn unread_move(&self) -> Option<u64> {
+        self.state().roster.unread_move()
+    }
+
+    pub fn note_read_back(&self, moves: u64) {
+        self.state().roster.note_read_back(moves);
+        self.wake.notify_one();
+    }
+
     pub fn feed_expired_before(&self) -> u64 {
         self.state().own.feed_expired_before
     }

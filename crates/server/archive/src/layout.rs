@@ -87,3 +87,13 @@ pub fn path(cell: CellId, name: Name) -> String {
         }
     }
 }
+
+/// The object that has this [`path`], if any has.
+pub fn name_at(own: CellId, path: &str) -> Option<Name> {
+    let partition = match Vec::from_iter(path.split('/'))[..] {
+        [REPLAYS, cell, group, _] => Partition::Group(cell.parse().ok()?, group.parse().ok()?),
+        [FEED, cell, stream, _, _] => Partition::Stream(cell.parse().ok()?, stream.parse().ok()?),
+        _ => return None,
+    };
+    partition.name_of(own, path.rsplit('/').next()?)
+}

@@ -10,7 +10,8 @@
 //! - `expiry` deletes old objects, by a time that no single host's clock decides.
 //!
 //! With either kind, `identity` makes sure that every host uses the cell's own archive, and `gaps`
-//! keeps the feed's readers from passing a batch that is missing before its time.
+//! keeps the feed's readers from passing a batch that is missing before its time. `read_back` checks
+//! every object once after a move.
 //!
 //! An object is written once: only a damaged copy is ever replaced. `matches` makes a match that is
 //! offered twice agree with what is stored, and `versions` has a folder give way if its match was archived
@@ -37,6 +38,7 @@ mod lookup;
 mod matches;
 mod monitor;
 mod pacer;
+mod read_back;
 mod scrub;
 mod search;
 mod stamp;
@@ -70,6 +72,7 @@ pub struct Archive {
     ingest: ingest::Queue,
     monitor: monitor::Monitor,
     clock: expiry::CellClock,
+    obstacle: read_back::Obstacle,
 }
 
 impl Archive {
@@ -77,8 +80,8 @@ impl Archive {
     pub fn new(mut store: Store, home: Home, retention: Option<Duration>) -> Archive {
         store.settle_in(&home);
         let identity = identity::Identity::new(&store, home, retention);
-        let (gaps, bookmarks, ingest, monitor, clock) = Default::default();
-        Archive { store, identity, gaps, bookmarks, ingest, monitor, clock }
+        let (gaps, bookmarks, ingest, monitor, clock, obstacle) = Default::default();
+        Archive { store, identity, gaps, bookmarks, ingest, monitor, clock, obstacle }
     }
 
     /// How long this host keeps replays. `None` is for ever.
@@ -100,6 +103,7 @@ impl Archive {
             self.keep_watching_folder(),
             self.watch_for_old_disk(cell),
             self.keep_scrubbing(cell),
+            self.keep_reading_back(cell),
             self.keep_expiring(cell),
         );
     }

@@ -290,6 +290,10 @@ impl Monitor {
 impl Archive {
     /// Why it may not be safe to take a host away, as the end of a sentence that begins "Host 1".
     pub fn problem(&self, cell: &impl Cell) -> Option<String> {
+        self.problem_with_copies(cell).or_else(|| self.read_back_problem())
+    }
+
+    fn problem_with_copies(&self, cell: &impl Cell) -> Option<String> {
         let of_either_kind = self.identity.problem().or_else(|| self.gap_problem());
         if of_either_kind.is_some() || !self.store.is_folder() {
             return of_either_kind;
@@ -402,7 +406,11 @@ impl Archive {
             {
                 self.identity.note_copied(cell.me(), stage);
             }
-            gap = if self.problem(cell).is_some() { ROUND_GAP.min(gap * 5 / 4) } else { ROUND_GAP };
+            gap = if self.problem_with_copies(cell).is_some() {
+                ROUND_GAP.min(gap * 5 / 4)
+            } else {
+                ROUND_GAP
+            };
             if !self.monitor.is_recorded() {
                 gap = gap.min(UNRECORDED_GAP);
             }

@@ -8,7 +8,7 @@ use crate::bookmarks::BOOKMARKS;
 use crate::bucket::Bucket;
 use crate::folder::Folder;
 use crate::identity::Tenure;
-use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
+use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition, REPLAYS};
 use crate::versions::objects;
 use crate::watchdog::Watchdog;
 use crate::{
@@ -281,6 +281,26 @@ impl Store {
 
     pub(crate) async fn partitions(&self, inherited: Vec<CellId>) -> Result<Vec<Partition>> {
         self.in_folder(move |folder| folder.partitions(&inherited)).await
+    }
+
+    /// Every object of this cell, and of those that it has inherited.
+    pub(crate) async fn all_names(&self, inherited: Vec<CellId>) -> Result<Vec<Name>> {
+        let mut names = Vec::new();
+        let Place::Bucket(Bucket { objects, .. }) = self.reach()? else {
+            for partition in self.partitions(inherited).await? {
+                names.extend(self.in_folder(move |folder| folder.list(partition)).await?);
+            }
+            return Ok(names);
+        };
+        for cell in [self.cell].into_iter().chain(inherited) {
+            for section in [REPLAYS, FEED] {
+                let mut listing = objects.list(Some(&format!("{section}/{cell}").into()));
+                while let Some(object) = listing.try_next().await? {
+                    names.extend(layout::name_at(self.cell, object.location.as_ref()));
+                }
+            }
+        }
+        Ok(names)
     }
 
     /// The partition's objects in this host's folder, less those that are known to be damaged.

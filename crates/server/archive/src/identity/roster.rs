@@ -32,6 +32,8 @@ pub struct Roster {
     copied_at: BTreeMap<NodeId, Stage>,
     /// The restores that an operator's order has covered.
     excused: BTreeSet<u64>,
+    /// Whether some host has read the whole archive since the move, and found no damage.
+    is_read_back: bool,
 }
 
 /// How many moves there have been, and how many losses of other hosts' folders since the last. Either may leave
@@ -113,6 +115,15 @@ impl Roster {
         self.losses.entry(loss).and_modify(|covered| covered.extend(hosts));
     }
 
+    /// The count of moves, if the archive has yet to be read back after the last.
+    pub fn unread_move(&self) -> Option<u64> {
+        (self.moves > 0 && !self.is_read_back).then_some(self.moves)
+    }
+
+    pub fn note_read_back(&mut self, moves: u64) {
+        self.is_read_back |= moves == self.moves;
+    }
+
     pub fn excuse(&mut self, restore: u64) {
         self.excused.insert(restore);
     }
@@ -175,6 +186,7 @@ impl Roster {
         self.begin_move(other.moves);
         if other.moves == self.moves {
             self.excused.extend(&other.excused);
+            self.is_read_back |= other.is_read_back;
             for (&loss, hosts) in &other.losses {
                 self.losses.entry(loss).or_default().extend(hosts);
             }
