@@ -29,6 +29,7 @@ mod replays;
 mod resolver;
 mod results;
 mod retirement;
+mod roll_call;
 mod rpc;
 mod seed;
 pub mod telemetry;

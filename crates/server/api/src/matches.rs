@@ -3,9 +3,10 @@
 
 use crate::http::Resource;
 use crate::leader::{AtCore, AtLeader, status_in};
+use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, try_join};
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};
 use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase};
 use ironfield_protocol::{CellId, MatchId, NodeInfo};
@@ -155,22 +156,26 @@ impl Rpc for List {
         let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
         let list = AtCore(Call::List { after, search, phase, limit });
         let ask = async |host: &NodeInfo| {
-            let answer = node.call(host, &list);
+            let answer = try_join(node.call(host, &list), node.call(host, &KnownHosts));
             if !node.is_me(host) && node.membership.liveness().suspects(host) {
                 return tokio::time::timeout(SUSPECT_TIMEOUT, answer).await.ok()?.ok();
             }
             answer.await.ok()
         };
         let (mut groups, mut groups_led) = (BTreeSet::new(), BTreeSet::new());
+        let mut named = Vec::new();
         for (host, answer) in hosts.iter().zip(join_all(hosts.iter().map(ask)).await) {
-            let Some(Ok(Reply::Matches(listing))) = answer else {
+            let Some((Ok(Reply::Matches(listing)), known)) = answer else {
                 page.unreachable.push(host.id);
                 continue;
             };
             page.matches.extend(listing.matches);
             groups.extend(listing.groups);
             groups_led.extend(listing.groups_led);
+            named.extend(known);
         }
+        let asked = Vec::from_iter(hosts.iter().map(|host| host.id));
+        page.unreachable.extend(node.left_out(&asked, named).await);
         // Only leaders list matches, so the caller must be told of the groups that have none.
         page.leaderless_groups = groups.difference(&groups_led).count();
         // During a handover two hosts may both list a match. The one further along is right.

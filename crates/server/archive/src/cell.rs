@@ -27,6 +27,12 @@ pub trait Cell: Sync {
     /// Every host of the cell, this one included, whether or not it is up.
     fn keepers(&self) -> Vec<Keeper>;
 
+    /// Whether these hosts and this one know of no other that may have objects. The list of
+    /// [`keepers`](Self::keepers) may be short.
+    fn is_nobody_left_out(&self, _others: &[NodeId]) -> impl Future<Output = bool> + Send {
+        std::future::ready(true)
+    }
+
     /// The hosts whose loss an operator has accepted.
     fn lost(&self) -> impl Future<Output = Vec<NodeId>> + Send {
         std::future::ready(Vec::new())

@@ -53,7 +53,10 @@ impl Archive {
         let others: Vec<_> =
             self.other_keepers(cell, |keeper| !lost.contains(&keeper.id)).collect();
         match self.look_for(cell, &others, id).await {
-            Stored { status: Lookup::Absent, replay: Lookup::Absent } => Ok(false),
+            Stored { status: Lookup::Absent, replay: Lookup::Absent } => {
+                ensure!(self.has_asked_all(cell, &others).await, "a host has yet to be asked");
+                Ok(false)
+            }
             stored if stored.is_partly_unreadable() => {
                 bail!("part of it is damaged or out of reach")
             }

@@ -35,8 +35,8 @@ impl Archive {
             Ok(_) | Err(_) => Lookup::Unreadable,
         };
         let ask = |host| async move { (host, cell.checksum_of(host, name).await) };
-        let mut answers: FuturesUnordered<_> =
-            self.other_keepers(cell, |_| true).map(ask).collect();
+        let others = Vec::from_iter(self.other_keepers(cell, |_| true));
+        let mut answers: FuturesUnordered<_> = others.iter().copied().map(ask).collect();
         while let Some((host, answer)) = answers.next().await {
             if let Ok(Lookup::Absent) = answer {
                 continue;
@@ -50,7 +50,15 @@ impl Archive {
             }
             outcome = Lookup::Unreadable;
         }
-        outcome
+        match outcome {
+            Lookup::Absent if !self.has_asked_all(cell, &others).await => Lookup::Unreadable,
+            outcome => outcome,
+        }
+    }
+
+    /// Whether an object that neither this host nor `others` has is nowhere.
+    pub(crate) async fn has_asked_all(&self, cell: &impl Cell, others: &[NodeId]) -> bool {
+        !self.store.is_folder() || cell.is_nobody_left_out(others).await
     }
 
     /// Finds the version of an object that most hosts have, of this one and `others`. Hosts can

@@ -148,6 +148,7 @@ impl Driver {
                 self.membership.versions().advance_to(self.core.format());
                 self.helpers.board.publish(self.core.stats(), self.time_on_surveys);
                 self.helpers.board.publish_given_up(self.core.given_up());
+                self.helpers.board.publish_recorded_hosts(self.core.recorded_hosts());
                 self.helpers.board.publish_owned_up(self.core.has_owned_up());
                 if let Some(is_hung) = self.helpers.jobs.watch.is_overdue()
                     && is_hung != self.disk_errors.contains(&DiskError::Hung)

@@ -103,6 +103,12 @@ impl Handle {
         self.board.given_up()
     }
 
+    /// The hosts of the cell's register that are neither lost nor removed, as of that time too. It is
+    /// `None` for a moment after the start.
+    pub fn recorded_hosts(&self) -> Option<Vec<NodeId>> {
+        self.board.recorded_hosts()
+    }
+
     /// Whether other hosts have shown, in this run, that this one's disk is old.
     pub fn has_owned_up(&self) -> bool {
         self.board.has_owned_up()

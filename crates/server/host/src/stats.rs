@@ -32,6 +32,7 @@ pub struct Board {
     latest: Arc<Mutex<Stats>>,
     group_sizes: Arc<Mutex<Vec<GroupSize>>>,
     given_up: Arc<Mutex<Vec<NodeId>>>,
+    recorded_hosts: Arc<Mutex<Option<Vec<NodeId>>>>,
     has_owned_up: Arc<AtomicBool>,
     /// What the replica thread had used when it last published.
     processor_time: Arc<Mutex<Duration>>,
@@ -45,6 +46,7 @@ impl Board {
             latest: Arc::default(),
             group_sizes: Arc::default(),
             given_up: Arc::default(),
+            recorded_hosts: Arc::default(),
             has_owned_up: Arc::default(),
             processor_time: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
@@ -79,6 +81,14 @@ impl Board {
 
     pub fn given_up(&self) -> Vec<NodeId> {
         self.given_up.lock().expect("no holder panics").clone()
+    }
+
+    pub fn publish_recorded_hosts(&self, hosts: Vec<NodeId>) {
+        *self.recorded_hosts.lock().expect("no holder panics") = Some(hosts);
+    }
+
+    pub fn recorded_hosts(&self) -> Option<Vec<NodeId>> {
+        self.recorded_hosts.lock().expect("no holder panics").clone()
     }
 
     pub fn publish_owned_up(&self, has_owned_up: bool) {

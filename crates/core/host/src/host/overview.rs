@@ -44,6 +44,12 @@ impl Host {
         hosts.filter(|&host| self.cx.cell.is_given_up(host)).collect()
     }
 
+    /// The hosts that the register names, but for those that have been removed or accepted as lost.
+    pub fn recorded_hosts(&self) -> Vec<NodeId> {
+        let cell = &self.cx.cell;
+        cell.hosts_not_lost().filter(|&host| cell.register.incarnations.has(host)).collect()
+    }
+
     pub(super) fn overview(&mut self) -> Overview {
         let (cx, replicas, counts) = (&self.cx, &self.replicas, &mut self.room_counts);
         counts.0.retain(|&id, _| matches!(replicas.get(id), Some(Replica::Recovering(_))));

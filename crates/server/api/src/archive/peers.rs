@@ -1,9 +1,11 @@
 //! The calls that one host's archive makes on another's.
 
 use super::failed;
+use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
+use futures_util::future::try_join_all;
 use ironfield_core_host::Call;
 use ironfield_protocol::{CellId, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
@@ -40,6 +42,13 @@ impl Cell for Node {
             machine: host.machine,
         };
         self.own_hosts().into_iter().map(keeper).collect()
+    }
+
+    async fn is_nobody_left_out(&self, others: &[NodeId]) -> bool {
+        let asked = [others, &[self.info.id]].concat();
+        let ask = async |&host| self.call(&self.keeper(host)?, &KnownHosts).await;
+        let Ok(named) = try_join_all(asked.iter().map(ask)).await else { return false };
+        self.left_out(&asked, named.concat()).await.is_empty()
     }
 
     async fn lost(&self) -> Vec<NodeId> {

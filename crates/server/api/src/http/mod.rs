@@ -128,6 +128,7 @@ fn rpcs() -> Vec<Route> {
         route::<cluster::Scrape>(),
         route::<create::Deliver>(),
         route::<results::ListBatches>(),
+        route::<crate::roll_call::KnownHosts>(),
         route::<results::ReadResults>(),
         route::<crate::retirement::ConfirmEmpty>(),
         route::<crate::retirement::CouldInherit>(),

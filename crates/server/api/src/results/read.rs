@@ -4,6 +4,7 @@ use super::cursor::Cursor;
 use crate::archive::failed;
 use crate::health::GetReport;
 use crate::http::Resource;
+use crate::roll_call::KnownHosts;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use bytes::Bytes;
@@ -67,7 +68,11 @@ impl Rpc for ReadResults {
             }
         }
         let streams = BTreeSet::from_iter(listed.keys().map(|&(stream, _)| stream));
-        if lists.iter().all(Result::is_ok) {
+        let asked = Vec::from_iter(keepers.iter().map(|host| host.id));
+        let named = Vec::from_iter(lists.iter().flatten().flat_map(|list| &list.hosts).copied());
+        let mut silent = node.left_out(&asked, named).await;
+        silent.extend(asked.iter().zip(&lists).filter(|(_, list)| list.is_err()).map(|it| it.0));
+        if silent.is_empty() {
             cursor.retain(|stream, _| streams.contains(stream));
         }
         let mut events = Vec::new();
@@ -85,8 +90,6 @@ impl Rpc for ReadResults {
             if archive.may_have_left_bucket(node).await {
                 return Err(Error::unavailable("the archive may have moved"));
             }
-            let silent = keepers.iter().zip(&lists).filter(|(_, list)| list.is_err());
-            let silent = Vec::from_iter(silent.map(|(host, _)| host.id));
             ensure_nothing_is_hidden(node, &silent).await?;
             ensure_others_are_current(node, &silent, &lists).await?;
         }
@@ -152,7 +155,9 @@ async fn ensure_nothing_is_hidden(node: &Node, silent: &[NodeId]) -> Result<()> 
     let (lost, mut keepers) = (node.lost_hosts().await?, with_failure_domains(node.keepers()));
     keepers.retain(|keeper| silent.contains(&keeper.id));
     let machines: BTreeSet<_> = keepers.iter().map(|keeper| &keeper.machine).collect();
-    let are_too_few = machines.len() < COPIES_NEEDED && holders.iter().all(|it| lost.contains(it));
+    // A host that is not among the members may be on a machine of its own.
+    let machines = machines.len() + silent.len() - keepers.len();
+    let are_too_few = machines < COPIES_NEEDED && holders.iter().all(|it| lost.contains(it));
     if are_too_few || silent.iter().all(|host| lost.contains(host)) {
         return Ok(());
     }
@@ -200,6 +205,8 @@ pub struct Listing {
     streams: Vec<(Stream, Option<Vec<u64>>)>,
     /// Any other host may have batches that this one has lost without knowing.
     comparers: Comparers,
+    /// The hosts whose folders may have batches too.
+    hosts: Vec<NodeId>,
 }
 
 impl Rpc for ListBatches {
@@ -210,7 +217,10 @@ impl Rpc for ListBatches {
         let archive = &node.host()?.archive;
         let comparers = archive.comparers();
         let streams = archive.store().next_batches(&self.cells, &self.cursor, BATCHES_PER_STREAM);
-        Ok(Listing { streams: streams.await.map_err(failed)?, comparers })
+        let streams = streams.await.map_err(failed)?;
+        let hosts =
+            if archive.store().is_folder() { KnownHosts.handle(node).await? } else { vec![] };
+        Ok(Listing { streams, comparers, hosts })
     }
 }
 

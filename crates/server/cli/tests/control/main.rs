@@ -33,6 +33,7 @@ mod scopes;
 mod season;
 mod settings;
 mod shares;
+mod short_lists;
 mod sick_disks;
 mod stolen_keys;
 mod upgrades;
