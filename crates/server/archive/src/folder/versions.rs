@@ -36,8 +36,9 @@ impl Folder {
         for path in names.iter().map(|&name| self.path(name)) {
             let file_name = path.file_name().expect("an object is a file");
             unless_missing(fs::rename(&path, aside.join(file_name)))?;
-            File::open(&aside)?.sync_all()?;
-            File::open(parent_of(&path))?.sync_all()?;
+            for directory in [aside.as_path(), parent_of(&path)] {
+                File::open(directory)?.sync_all()?;
+            }
         }
         Ok(aside)
     }
