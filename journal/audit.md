@@ -1602,3 +1602,123 @@ The server's code has not changed since this commit.
 | The README's first command | Played its matches |
 
 Earlier sweeps had 56,000 seeds each. None failed at 34e02f0f. Seven failed at 5d6d64d9, and were fixed. One failed at b61df3ed, and [is open](bug-a-slow-scan-makes-a-flag-late.md).
+
+## The check of the promises, at 6a5aa35d
+
+An independent review ran [the project's check](../audit/promises/README.md), and then the earlier review's frozen copy, both unchanged, with new seeds and four scenarios at a time, each in a scheduling group of its own.
+No turn forked, none was lost that the script had not destroyed, and no check found a wrong answer. No run was repeated. Other work ran beside it, and *Load* is as above.
+Stalls set aside 10 late turns and inputs in the first check, 0 in the second and 0 in the further runs, so the runs are weak evidence that the time limits hold.
+
+Of the project's 45, **one broke**. `doctor`'s record held, and the checker missed none of its alterations.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 1401 | 93 to 107 | Held |  |
+| `cells` | 1401 | 58 to 107 | Held |  |
+| `crowd` | 1401 | 81 to 113 | Held |  |
+| `cut-edges` | 1401 | 99 to 112 | Held |  |
+| `descriptors` | 1401 | 87 to 146 | Held |  |
+| `edge` | 1401 | 66 to 107 | Held |  |
+| `far` | 1401 | 78 to 131 | Held |  |
+| `flaky-bucket` | 1401 | 54 to 88 | Held |  |
+| `full-disks` | 1401 | 72 to 92 | Held |  |
+| `given-up` | 1401 | 68 to 106 | Held |  |
+| `hung-disk` | 1401 | 98 to 115 | Held |  |
+| `lasting` | 1401 | 36 to 65 | Held |  |
+| `lone-copy` | 1401 | 98 to 107 | Held |  |
+| `lossy-host` | 1401 | 84 to 146 | Held |  |
+| `lossy` | 1401 | 79 to 146 | Held |  |
+| `mixed` | 1401 | 68 to 94 | Held |  |
+| `move-archive` | 1401 | 83 to 131 | Held |  |
+| `move-host` | 1401 | 81 to 115 | Held |  |
+| `names` | 1401 | 72 to 86 | Held |  |
+| `one` | 1401 | 36 to 65 | Held |  |
+| `orders` | 1401 | 75 to 107 | Held |  |
+| `private` | 1401 | 54 to 75 | Held |  |
+| `rack` | 1401 | 98 to 115 | Held |  |
+| `read-errors` | 1401 | 98 to 115 | Held |  |
+| `reboot` | 1401 | 66 to 107 | **Broke** P8 | A6 |
+| `removals` | 1401 | 98 to 115 | Held |  |
+| `reports` | 1401 | 75 to 107 | Held |  |
+| `retire` | 1401 | 99 to 131 | Held |  |
+| `return` | 1401 | 75 to 113 | Held |  |
+| `rotation` | 1401 | 99 to 115 | Held |  |
+| `settings` | 1401 | 54 to 94 | Held |  |
+| `seven` | 1401 | 57 to 107 | Held |  |
+| `sick` | 1401 | 36 to 65 | Held |  |
+| `slow-links` | 1401 | 99 to 112 | Held |  |
+| `snapshots` | 1401 | 75 to 113 | Held |  |
+| `stale` | 1401 | 58 to 70 | Held |  |
+| `stormy-moves` | 1401 | 86 to 131 | Held |  |
+| `three` | 1401 | 36 to 65 | Held |  |
+| `transfers` | 1401 | 45 to 106 | Held |  |
+| `twins` | 1401 | 72 to 92 | Held |  |
+| `two-old` | 1401 | 68 to 70 | Held |  |
+| `two-wiped` | 1401 | 63 to 70 | Held |  |
+| `unreadable-log` | 1401 | 99 to 106 | Held |  |
+| `upgrade` | 1401 | 92 to 146 | Held |  |
+| `wrong-disks` | 1401 | 72 to 86 | Held |  |
+
+Of the frozen copy's 17, **three broke**.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 1402 | 43 to 57 | Held |  |
+| `cells` | 1402 | 53 to 83 | Held |  |
+| `crowd` | 1402 | 43 to 61 | Held |  |
+| `edge` | 1402 | 55 to 72 | Held |  |
+| `lasting` | 1402 | 45 to 83 | Held |  |
+| `one` | 1402 | 45 to 83 | Held |  |
+| `orders` | 1402 | 40 to 55 | Held |  |
+| `reboot` | 1402 | 45 to 72 | **Broke** P8 | A6 |
+| `reports` | 1402 | 40 to 61 | **Broke** Q12 | (b) |
+| `return` | 1402 | 40 to 61 | Held |  |
+| `seven` | 1402 | 41 to 83 | Held |  |
+| `sick` | 1402 | 45 to 83 | Held |  |
+| `snapshots` | 1402 | 40 to 61 | Held |  |
+| `stale` | 1402 | 64 to 83 | Held |  |
+| `three` | 1402 | 46 to 83 | **Broke** Q12 | (a) |
+| `two-old` | 1402 | 61 to 72 | Held |  |
+| `two-wiped` | 1402 | 61 to 72 | Held |  |
+
+- (a) A pause waited for 4.3 s at a frozen host. It was meanwhile repeated at another node, and a resume was given. The first call then got the 409 that the API documents, as at c5848559. The frozen copy allows no such answer.
+- (b) The same, at a host that heard no peer for 4 s. There the pause had been saved before the resume, as [the season's page](../docs/season.md#officials) allows.
+
+Eight of the project's random scenarios then ran with a further seed.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `cells` | 1403 | 59 to 100 | Held |  |
+| `flaky-bucket` | 1403 | 59 to 100 | Held |  |
+| `mixed` | 1403 | 37 to 93 | Held |  |
+| `settings` | 1403 | 37 to 93 | Held |  |
+| `seven` | 1403 | 37 to 93 | Held |  |
+| `stormy-moves` | 1403 | 59 to 90 | Held |  |
+| `three` | 1403 | 37 to 93 | Held |  |
+| `upgrade` | 1403 | 59 to 100 | Held |  |
+
+### Promises that no record checks
+
+Scripts that are not kept tried these on real processes, with a client that sends the optional messages and resends only the reports that have no receipt.
+
+| Run | Seed | Promises | Verdict |
+|---|---|---|---|
+| Three hosts and a gateway, with no faults | 1 | Q49, Q50, Q59, Q76, Q77, Q79 to Q81, Q106 to Q109 | **Broke** Q109, (c) |
+| The same under 47 kills, stops, freezes, cuts and power cuts | 2 | The same | **Broke** Q109, (c) |
+| The same under 62, with replays cut only after the removal | 3 | The same | Held |
+| The same under 58, among them power cuts while nothing could be saved | 4 | The same | Held |
+| 213 matches from replays that were cut at an event, with no faults | 5 | Q4, Q15, Q23, Q109 | Held |
+| Five hosts under 40 faults, with 167 such matches, and 21 long replays that were each sent three times at once | 6 | The same | Held |
+| Scopes, altered and expired tickets, standbys, limits, searches and orders that change nothing | | Q12, Q38, Q44, Q46, Q51, Q58 | **Broke** Q12, (d) |
+| Drains beside a cut or a full disk, sick disks, a wrong clock and a foreign directory | | Q25, Q32, Q36, Q87, Q103 | **Broke** Q87, (e) |
+| A full cell loses a host | | Q31 | Held |
+| Spectators fill every edge | | Q45 | Held |
+| `accept-loss` of two hosts gives up 10 s of turns that a gateway has cached | | Q27, Q84, Q93 | Held |
+| A cell is founded again on its archive | | Q95 | Held |
+
+- (c) A match from a replay keeps a removed seat only if its `Left` is among the turns that are kept. That is meant, and tested, but the API's page and Q109 did not say so.
+- (d) **`end` gets a 400 while its match is still loading from a replay,** and a 200 once it has loaded. The API's page says that only some 409s get better.
+- (e) As before, the node kept its cell's time and `health` passed, which is what the runbook now says.
+
+A second `drain` of a drained gateway succeeds, though the runbook says that a command which changed nothing fails. The README's known issues and the changelog each had two versions
+of one line, and one of the changelog's said that a slow scan no longer makes a flag late. Every test that the documents name exists.
