@@ -417,6 +417,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`close-cell` succeeded beside a live match, just after a restart](bug-a-cell-closed-beside-a-match-not-yet-applied.md) | fixed | a tester |
 | [`drain` counted on hosts that could save no turn](bug-drain-counted-on-hosts-that-could-save-nothing.md) | fixed | a tester |
 | [`drain` was allowed when it stopped or ended matches](bug-a-drain-stopped-matches.md) | fixed | L8 |
+| [A cell forgot the hosts that only one of its own had seen join](bug-a-cell-forgot-hosts-that-only-one-had-seen-join.md) | fixed | a tester |
 | [A host whose list of members was short denied archived matches](bug-a-short-list-of-members-denied-archived-matches.md) | fixed | a tester |
 | [`health` did not say that the feed waited for a host that had been given up](bug-health-hid-that-the-feed-waited-for-a-given-up-host.md) | fixed | a tester |
 | [`health` passed for a host that could not read its new keys](bug-health-passed-with-unread-keys.md) | fixed | K12 |

@@ -6,6 +6,7 @@
 //! A host that stops sending is first *suspected* by the [`failure_detector`], which starts
 //! elections. Later it is *silent*, and gets no new work. Last it is *given up*, and is replaced.
 
+pub mod admissions;
 pub mod ages;
 pub mod contact;
 pub mod decisions;

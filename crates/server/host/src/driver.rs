@@ -149,6 +149,7 @@ impl Driver {
                 self.helpers.board.publish(self.core.stats(), self.time_on_surveys);
                 self.helpers.board.publish_given_up(self.core.given_up());
                 self.helpers.board.publish_recorded_hosts(self.core.recorded_hosts());
+                self.helpers.board.publish_admitted(self.core.is_admitted());
                 self.helpers.board.publish_owned_up(self.core.has_owned_up());
                 if let Some(is_hung) = self.helpers.jobs.watch.is_overdue()
                     && is_hung != self.disk_errors.contains(&DiskError::Hung)

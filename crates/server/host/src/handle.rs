@@ -109,6 +109,11 @@ impl Handle {
         self.board.recorded_hosts()
     }
 
+    /// Whether enough others have recorded this host that it may be given data.
+    pub fn is_admitted(&self) -> bool {
+        self.board.is_admitted()
+    }
+
     /// Whether other hosts have shown, in this run, that this one's disk is old.
     pub fn has_owned_up(&self) -> bool {
         self.board.has_owned_up()

@@ -33,6 +33,7 @@ pub struct Board {
     group_sizes: Arc<Mutex<Vec<GroupSize>>>,
     given_up: Arc<Mutex<Vec<NodeId>>>,
     recorded_hosts: Arc<Mutex<Option<Vec<NodeId>>>>,
+    is_admitted: Arc<AtomicBool>,
     has_owned_up: Arc<AtomicBool>,
     /// What the replica thread had used when it last published.
     processor_time: Arc<Mutex<Duration>>,
@@ -47,6 +48,7 @@ impl Board {
             group_sizes: Arc::default(),
             given_up: Arc::default(),
             recorded_hosts: Arc::default(),
+            is_admitted: Arc::default(),
             has_owned_up: Arc::default(),
             processor_time: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
@@ -89,6 +91,14 @@ impl Board {
 
     pub fn recorded_hosts(&self) -> Option<Vec<NodeId>> {
         self.recorded_hosts.lock().expect("no holder panics").clone()
+    }
+
+    pub fn publish_admitted(&self, is_admitted: bool) {
+        self.is_admitted.store(is_admitted, Relaxed);
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.is_admitted.load(Relaxed)
     }
 
     pub fn publish_owned_up(&self, has_owned_up: bool) {

@@ -211,6 +211,8 @@ pub struct Overview {
     pub untraced: u64,
     /// Whether this host's disk may have forgotten a group that has yet to show itself.
     pub is_in_doubt: bool,
+    /// If this host is new and has yet to be admitted, the earlier hosts that have not recorded it.
+    pub awaited_witnesses: Vec<NodeId>,
 }
 
 /// One host, as another sees it.

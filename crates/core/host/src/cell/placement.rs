@@ -9,8 +9,13 @@ use fastrand::Rng;
 use ironfield_protocol::{NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 
+fn admitted(cell: &Cell) -> impl Iterator<Item = (NodeId, &Peer)> {
+    cell.hosts().filter(|&(id, _)| !cell.awaits_admission(id))
+}
+
 fn with_room(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
-    cell.hosts().filter(move |&(id, peer)| cell.health(now, id) == Health::Up && !peer.status.full)
+    admitted(cell)
+        .filter(move |&(id, peer)| cell.health(now, id) == Health::Up && !peer.status.full)
 }
 
 fn able_to_lead(cell: &Cell, now: Time) -> impl Iterator<Item = (NodeId, &Peer)> {
@@ -52,6 +57,9 @@ pub fn leader(cell: &mut Cell, now: Time, rng: &mut Rng) -> Result<NodeId, Refus
 /// `siblings` are the other groups whose home is this host. Their successors are spread evenly, so
 /// that this host's load spreads over the cell when it dies.
 pub fn members(cell: &Cell, now: Time, rng: &mut Rng, siblings: &[&Members]) -> Option<Members> {
+    if cell.awaits_admission(cell.me) {
+        return None;
+    }
     let mut voters = vec![cell.me];
     for place in 1..REPLICAS {
         let mut taken = BTreeMap::new();
@@ -105,7 +113,7 @@ pub fn spare_except<K: Ord>(
 
 /// Chooses the quickest of the degraded hosts that have room, and still save what they are sent.
 fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
-    let able = cell.hosts().filter(|&(id, peer)| {
+    let able = admitted(cell).filter(|&(id, peer)| {
         cell.is_merely_slow(now, id)
             && !peer.status.full
             && closeness(cell, beside, &peer.member).is_some()
@@ -118,12 +126,20 @@ fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
 ///
 /// One that has never been heard comes last, since its invitation would name no incarnation. Its blank
 /// disk would then count as one that has forgotten the group, and a second such disk stops a group.
+/// Only one that has yet to be admitted comes later still, when fewer than three hosts have been.
 fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
     let ranked = cell.hosts().filter_map(|(id, peer)| {
         let is_given_up = cell.health(now, id) == Health::GivenUp;
         let is_unknown = cell.incarnation_of(id) == Incarnation::default();
         let closeness = closeness(cell, beside, &peer.member)?;
-        Some((is_unknown, is_given_up, closeness, peer.status.draining, id))
+        Some((
+            cell.awaits_admission(id),
+            is_unknown,
+            is_given_up,
+            closeness,
+            peer.status.draining,
+            id,
+        ))
     });
     ranked.min().map(|(.., id)| id)
 }
@@ -151,7 +167,7 @@ pub fn in_other_zones(cell: &Cell, now: Time, members: &Members) -> Vec<NodeId> 
     if !voters.iter().any(|&host| shares_a_zone(cell, voters, host)) {
         return Vec::new();
     }
-    let able = cell.hosts().filter(|&(id, peer)| {
+    let able = admitted(cell).filter(|&(id, peer)| {
         let is_fit = match learners.contains(&id) {
             true => cell.health(now, id) == Health::Up,
             false => cell.is_settled(now, id) && !peer.status.full,

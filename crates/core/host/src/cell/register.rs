@@ -5,6 +5,7 @@
 //! Instead every host saves the register in its log and sends it to its peers, and copies merge in
 //! any order. So each fact survives as long as one disk or process that has it.
 
+use crate::cell::admissions::Admissions;
 use crate::cell::ages::Ages;
 use crate::cell::decisions::Decisions;
 use crate::cell::incarnation::{Incarnation, Incarnations};
@@ -23,6 +24,7 @@ pub struct Register {
     pub incarnations: Incarnations,
     /// An early incarnation of each host, which tells a wiped one from a new one. Copies need not agree.
     pub first_heard: BTreeMap<NodeId, Incarnation>,
+    pub admissions: Admissions,
     pub decisions: Decisions,
     pub untraced: Untraced,
     pub ages: Ages,
@@ -68,6 +70,7 @@ impl Register {
         for (host, incarnation) in other.first_heard {
             self.first_heard.entry(host).or_insert(incarnation);
         }
+        self.admissions.merge(other.admissions);
         self.decisions.merge(other.decisions);
         self.untraced.merge(other.untraced);
         self.ages.merge(&other.ages);
@@ -80,13 +83,14 @@ impl Register {
             key_group,
             incarnations,
             first_heard,
+            admissions,
             decisions,
             untraced,
             ages: _,
         } = self;
         (founding, key_group, incarnations)
             != (&other.founding, &other.key_group, &other.incarnations)
-            || (first_heard, decisions, untraced)
-                != (&other.first_heard, &other.decisions, &other.untraced)
+            || (first_heard, admissions, decisions, untraced)
+                != (&other.first_heard, &other.admissions, &other.decisions, &other.untraced)
     }
 }

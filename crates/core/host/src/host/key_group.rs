@@ -130,7 +130,10 @@ impl Host {
             tracing::error!(%lost, "no host has the idempotency keys any more; starting afresh");
         }
         let (generation, decisions_known) = (register.generation() + 1, register.decisions.count());
+        let mut admissions = register.admissions.clone();
+        admissions.found(founders.all().chain(register.incarnations.iter().map(|(host, _)| host)));
         let register = Register {
+            admissions,
             founding: register.founding.or(Some(FoundingId(id.0))),
             key_group: Some(KeyGroup { generation, decisions_known, id, founders }),
             ..register.clone()

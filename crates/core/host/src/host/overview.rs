@@ -1,6 +1,7 @@
 //! Describing this host and its cell, for the health report.
 
 use crate::api::call::{GroupView, Overview, Role};
+use crate::cell::register::Register;
 use crate::group::command::Command;
 use crate::group::state::State;
 use crate::host::replicas::Replica;
@@ -46,8 +47,14 @@ impl Host {
 
     /// The hosts that the register names, but for those that have been removed or accepted as lost.
     pub fn recorded_hosts(&self) -> Vec<NodeId> {
-        let cell = &self.cx.cell;
-        cell.hosts_not_lost().filter(|&host| cell.register.incarnations.has(host)).collect()
+        let Register { incarnations, admissions, .. } = &self.cx.cell.register;
+        let hosts = self.cx.cell.hosts_not_lost();
+        hosts.filter(|&host| incarnations.has(host) || admissions.has(host)).collect()
+    }
+
+    /// Whether enough others have recorded this host that it may be given data.
+    pub fn is_admitted(&self) -> bool {
+        self.cx.cell.register.admissions.has(self.cx.me())
     }
 
     pub(super) fn overview(&mut self) -> Overview {
@@ -82,6 +89,7 @@ impl Host {
             groups,
             segments_missing,
             untraced: cx.cell.register.untraced.version(),
+            awaited_witnesses: cx.cell.awaited_witnesses(cx.me()),
             is_in_doubt: cx.wal.doubt().is_some(),
         }
     }

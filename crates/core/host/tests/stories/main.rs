@@ -1,5 +1,6 @@
 //! One story for each thing that a cell must survive. The simulator mixes them at random.
 
+mod admissions;
 mod answers;
 mod cell;
 mod cohorts;

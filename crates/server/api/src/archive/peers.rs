@@ -238,6 +238,10 @@ impl Transfer for Put {
     async fn handle(self, node: &Node, blob: Option<Blob>) -> Result<Option<Blob>> {
         let blob = blob.ok_or_else(|| Error::bad_request("there is nothing to store"))?;
         let (archive, Put { name, archived_unix_s, is_repair }) = (&node.host()?.archive, self);
+        // Nobody might look for an object here. A repair only adds to the copies that others have.
+        if !is_repair && archive.store().is_folder() && !node.host()?.core.is_admitted() {
+            return Err(Error::unavailable("too few of the cell's hosts have recorded this one"));
+        }
         let stored = match is_repair {
             true => archive.take_repair(name, blob, archived_unix_s).await,
             false => archive.store().put(name, blob, archived_unix_s).await,

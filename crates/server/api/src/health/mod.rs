@@ -36,6 +36,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     nodes::nobody_clashes,
     nodes::all_are_ready,
     nodes::hosts_hear_each_other,
+    nodes::hosts_are_admitted,
     groups::cell_is_founded,
     nodes::certificates_are_valid,
     nodes::clocks_agree,

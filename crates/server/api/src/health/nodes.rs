@@ -78,6 +78,18 @@ pub fn hosts_hear_each_other(evidence: &Evidence) -> Vec<String> {
     problems.collect()
 }
 
+pub fn hosts_are_admitted(evidence: &Evidence) -> Vec<String> {
+    let waiting = evidence.cores().filter(|(_, core)| !core.awaited_witnesses.is_empty());
+    let problem = |(id, core): (NodeId, &Overview)| {
+        format!(
+            "Host {id} is new, and takes no match until two earlier hosts have recorded it. Start one of \
+             host(s) {}; or, for each whose disk is gone for good, run `ironfield admin accept-loss ID`.",
+            listed(&core.awaited_witnesses)
+        )
+    };
+    waiting.map(problem).collect()
+}
+
 /// A node whose public certificate has expired can take over no browser from another.
 pub fn certificates_are_valid(evidence: &Evidence) -> Vec<String> {
     let problem = |report: &NodeReport| {

@@ -58,6 +58,7 @@ fn sound_cell() -> Evidence {
                 groups: vec![group],
                 segments_missing: 0,
                 untraced: 0,
+                awaited_witnesses: Vec::new(),
                 is_in_doubt: false,
             }),
             segments_verified: true,

@@ -41,3 +41,24 @@ fn hosts_that_have_lost_their_lists_of_members_deny_nothing_that_the_others_may_
     until("the match is denied", || (api.call(&route).status == 404).then_some(()));
     until("the feed answers", || catch_up(&lab, String::new()));
 }
+
+#[test]
+fn new_hosts_get_no_result_that_two_absent_hosts_would_never_look_for() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    [1, 2].into_iter().for_each(|host| lab.kill(host));
+    add_hosts_4_and_5(&mut lab);
+    for host in [4, 5] {
+        lab.await_problem(3, &format!("Host {host} is new, and takes no match"));
+    }
+    lab.await_problem(3, "Start one of host(s) 1, 2");
+    assert_eq!(lab.api(3).post("/v1/matches", serde_json::json!({})).status, 503);
+
+    lab.start(2);
+    until("the new hosts are admitted", || {
+        let cell: Cluster = lab.api(3).try_get("/v1/cluster")?;
+        let is_waiting = cell.problems.iter().any(|it| it.contains("is new, and takes no match"));
+        (!is_waiting).then_some(())
+    });
+    lab.start(1);
+    lab.await_members(1, 5);
+}
