@@ -21,7 +21,8 @@ A host that keeps running while it is cut off from all that know of the move, or
 
 ## Test
 
-`a_host_on_a_backup_from_before_a_move_does_not_believe_the_old_bucket`, `a_host_that_was_frozen_during_a_move_does_not_believe_the_old_bucket`.
+`a_host_on_a_backup_from_before_a_move_does_not_believe_the_old_bucket`. `a_host_that_was_frozen_during_a_move_does_not_believe_the_old_bucket` guards the
+third rule, but passed before it too: a host that thaws usually hears of the move before it is asked.
 
 ## Cost
 
