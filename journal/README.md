@@ -448,3 +448,4 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A seat that was removed in the last pause had its seat back in the match that went on](bug-a-seat-removed-in-the-last-pause-came-back.md) | fixed | a tester |
 | [`admin remove` took the host that had the last copy of a live match](bug-remove-took-the-last-log-of-a-group.md) | fixed | a tester |
 | [A match whose three disks were gone got a 503 for ever, whatever was accepted](bug-a-match-with-no-disk-left-got-503-for-ever.md) | fixed | a tester |
+| [`end` got a 400 while its match was loading, and a 200 a second later](bug-an-early-end-was-called-a-bad-request.md) | fixed | a tester |

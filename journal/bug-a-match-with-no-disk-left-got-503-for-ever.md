@@ -12,7 +12,7 @@ They remembered its last leader, and sent every caller there.
 
 ## Fix
 
-A leader whose loss is accepted is no evidence of the group. Nor is one that asks for the group itself, once disks have forgotten together. All hosts are then asked, as for any unknown group.
+A leader whose loss is accepted, or that is removed, is no evidence of the group until it is heard to lead it again. A second tester found that our first fix forgot that once the host was back with a new disk. Nor is one that asks for the group itself, once disks have forgotten together. All hosts are then asked, as for any unknown group.
 
 ## Test
 

@@ -101,6 +101,8 @@ pub struct Cell {
     removed: BTreeSet<NodeId>,
     /// The highest known term of each group, and its leader in that term.
     leaders: BTreeMap<GroupId, (u64, NodeId, Time)>,
+    /// The groups whose last leader is known to have them no longer.
+    unheld: BTreeSet<GroupId>,
     pub register: Register,
     tombstones: Tombstones,
 }
@@ -115,6 +117,7 @@ impl Cell {
             listed: BTreeSet::new(),
             removed: BTreeSet::new(),
             leaders: BTreeMap::new(),
+            unheld: BTreeSet::new(),
             register: Register::default(),
             tombstones: Tombstones::default(),
         }
@@ -299,12 +302,14 @@ impl Cell {
         let is_abandoned = era(known.0) > era(term) && now - known.2 > ERA_ABANDONED_AFTER;
         if is_abandoned || (term, leader) >= (known.0, known.1) {
             *known = (term, leader, now);
+            self.unheld.remove(&group);
         }
     }
 
     /// Records that a group has been disbanded. Returns false if that was known already.
     pub fn note_disbanded(&mut self, group: GroupId) -> bool {
         self.leaders.remove(&group);
+        self.unheld.remove(&group);
         self.tombstones.insert(group)
     }
 
@@ -317,11 +322,24 @@ impl Cell {
         self.leaders.get(&group).map(|known| known.1)
     }
 
-    /// The same, unless that host cannot have the group any more: its loss has been accepted, or it is
-    /// `asking` for the group after disks have forgotten together.
+    /// The same, unless an operator has written that host or the group off, or the host is `asking` for
+    /// the group after disks have forgotten together.
     pub fn possible_holder(&self, group: GroupId, asking: NodeId) -> Option<NodeId> {
         let has_forgotten = |host| host == asking && !self.register.untraced.losses.is_empty();
-        self.last_leader(group).filter(|&host| !self.is_lost(host) && !has_forgotten(host))
+        self.last_leader(group)
+            .filter(|&host| !self.unheld.contains(&group) && !has_forgotten(host))
+    }
+
+    /// Notes the groups whose last leader has been written off. That outlasts its return with a new disk.
+    pub fn note_unheld_groups(&mut self) {
+        for (&group, &(_, leader, _)) in &self.leaders {
+            if self.is_lost(leader)
+                || self.removed.contains(&leader)
+                || self.register.untraced.given_up.contains(&group)
+            {
+                self.unheld.insert(group);
+            }
+        }
     }
 
     /// Whether the cell has been founded, and its key group has got as far as electing a leader.

@@ -87,7 +87,7 @@ impl Node {
 
     pub(crate) async fn end(&self, id: MatchId) -> Result<MatchStatus> {
         if self.call_cell(self.cell_to_read(id), &Inspect(id)).await?.room.phase == Phase::Loading {
-            return Err(Error::bad_request("the match is still loading"));
+            return Err(Error::conflict("the match is still loading"));
         }
         self.call_cell(self.cell_to_read(id), &End(id)).await
     }

@@ -166,7 +166,7 @@ pub enum Refusal {
     KeyReused,
     #[error("{0}")]
     Invalid(String),
-    /// An operator's order changed nothing on this host, for the reason given.
+    /// An order changed nothing on this host, for the reason given.
     #[error("{0}")]
     NoEffect(String),
 }

@@ -56,6 +56,7 @@ impl Host {
             self.periodic.next_tidy = now + TIDY_EVERY;
             let leads = PeerMessage::Leads(self.replicas.led().collect());
             self.cx.cell.broadcast(&mut self.cx.out, &leads);
+            self.cx.cell.note_unheld_groups();
             self.abandon_failed_foundings();
             self.broadcast_register();
             self.recover_stranded_replicas();

@@ -223,7 +223,7 @@ impl Leading<'_> {
             Operation::Status(id) => status(find(id)?),
             Operation::Ended(id) => match find(id)? {
                 hosted if hosted.loading => {
-                    return Err(Refusal::Invalid("the match is still loading".into()));
+                    return Err(Refusal::NoEffect("the match is still loading".into()));
                 }
                 hosted if hosted.room.is_ended() => status(hosted),
                 _ => return Ok(None),

@@ -41,6 +41,14 @@ fn a_match_whose_last_piece_comes_as_its_time_runs_out_is_kept() {
 }
 
 #[test]
+fn an_end_that_comes_while_its_match_is_loading_is_too_early_and_not_invalid() {
+    let (mut cell, id, [_, first, last]) = interrupted();
+    assert!(matches!(cell.call(LEADER, Call::End(id)), Err(Refusal::NoEffect(_))));
+    [first, last].into_iter().for_each(|piece| _ = cell.call(LEADER, piece).unwrap());
+    assert!(cell.call(LEADER, Call::End(id)).is_ok());
+}
+
+#[test]
 fn a_piece_of_a_match_that_was_given_up_meanwhile_may_be_tried_again() {
     let (mut cell, _, [create, first, last]) = interrupted();
     cell.call(LEADER, first.clone()).unwrap();

@@ -103,6 +103,15 @@ fn a_match_whose_three_disks_are_gone_is_denied_once_that_is_accepted() {
         }
         cell.run_ms(5000);
         assert_eq!(cell.call(asked, Call::Inspect(id)), Err(Refusal::NoSuchMatch));
+
+        // Their machines may go on serving, with new disks.
+        for host in hosts.into_iter().filter(|_| !is_wiped) {
+            wipe(&mut cell, host);
+            cell.run_ms(5000);
+            cell.call(other, Call::GiveUp { host, given_up: false }).unwrap();
+        }
+        cell.run_ms(10_000);
+        assert_all_say(&mut cell, id, Refusal::NoSuchMatch);
     }
 }
 
