@@ -162,7 +162,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
 | [A host that knew its disk to be old vouched for its folder](bug-an-old-disk-vouched-for-its-folder.md) | fixed in part | a tester |
-| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed | a tester |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |
@@ -171,7 +170,12 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
-| [One key can use up the bookmarks that another needs to read the feed](bug-one-key-uses-up-the-bookmarks.md) | open | a tester |
+| [A client that was still reading an ended match was cut off with `NoSuchMatch`](bug-a-slow-reader-was-cut-off-after-the-end.md) | fixed | a tester |
+| [A late report that came with the final hash was never compared](bug-a-late-report-at-the-end-was-never-compared.md) | fixed | a tester |
+| [A match was abandoned within 30 s of a change of leader](bug-abandoned-soon-after-a-failover.md) | fixed | a tester |
+| [A seat that had left was heard about later turns, by its guesses](bug-a-seat-that-left-was-heard-by-its-guesses.md) | fixed | a tester |
+| [In a match that went on from a replay, a substitute inherited `Ready`](bug-a-substitute-inherited-ready.md) | fixed | a tester |
+| [One key could use up the bookmarks that another needed to read the feed](bug-one-key-uses-up-the-bookmarks.md) | fixed | a tester |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | open | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
@@ -188,6 +192,9 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [Honest matches were `unconfirmed` if an outcome came after `Ending`](bug-late-outcomes-confirmed-nothing.md) | fixed | a tester |
 | [An honest outcome that arrives behind its final hash confirms nothing](bug-an-outcome-behind-its-final-hash-confirms-nothing.md) | no fix is possible | a tester |
 | [A client that came back heard of its snapshot's withdrawal only after the turns that it had missed](bug-a-returning-client-heard-late-of-a-withdrawal.md) | fixed |  |
+| [A client got the last turn, and was never told that its snapshot was withdrawn](bug-the-last-turn-overtook-a-withdrawal.md) | fixed | a tester |
+| [A seat whose vouch was revoked after a withdrawal was never told of it](bug-a-revoked-backer-was-not-told-of-a-withdrawal.md) | fixed | a tester |
+| [One seat of three could make the others give up a true snapshot, by lying twice](bug-a-second-lie-took-the-majority-away.md) | fixed | a tester |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
 | [A client was told that turns were lost, though a replica that nobody had asked had them](bug-turns-were-called-lost-though-a-new-replica-had-them.md) | fixed |  |
@@ -201,14 +208,19 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A deleted lock file let a second process into a data directory](bug-a-deleted-lock-file-let-two-processes-in.md) | fixed | a tester |
 | [A displaced connection could give up its seat at the next leader](bug-a-displaced-connection-came-back-at-the-next-leader.md) | fixed | a tester |
 | [A divergence was flagged late while its leader was out of descriptors](bug-a-scan-that-waits-makes-a-flag-late.md) | fixed |  |
+| [A divergence was flagged late while a read of its leader hung](bug-a-hung-read-made-a-flag-late.md) | fixed | a tester |
 | [A download that its caller had abandoned was still read to its end](bug-abandoned-downloads-were-still-checked.md) | fixed | X7 |
 | [A dropped seat was `Joined` before its game had loaded](bug-a-dropped-seat-joined-before-it-had-loaded.md) | fixed | a tester |
+| [A pause for a disconnection ended before the returning game had loaded](bug-a-pause-ended-before-its-seat-had-loaded.md) | fixed | a tester |
 | [A failed write to a client lost the client's last words](bug-a-failed-write-lost-a-clients-last-words.md) | fixed | a tester |
 | [A failover let a dropped seat in ahead of its rival's answer](bug-a-failover-let-a-quitter-back-early.md) | fixed | a tester |
 | [A failover took over 2 s if several edges had died earlier](bug-many-dead-edges-make-a-failover-late.md) | fixed | the simulator |
 | [A few colluding matches took all of a host's room for uploads](bug-colluders-took-all-room-for-uploads.md) | fixed | M8 |
 | [A flood of headers from the read-only key slowed another key's upload](bug-a-flood-of-headers-slowed-an-upload.md) | fixed | G3 |
 | [A folder that came back after its accepted loss was not missed if it went again at once](bug-a-folder-that-returned-was-not-missed.md) | fixed | a tester |
+| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed | a tester |
+| [A move of the archive turned one damaged copy into a lost replay](bug-a-move-copied-damage-unnoticed.md) | fixed | a tester |
+| [A host that missed a move of the archive took the old bucket for the cell's](bug-a-host-that-missed-a-move-used-the-old-bucket.md) | fixed | a tester |
 | [A gateway could take a dead host's id](bug-a-gateway-took-a-dead-hosts-id.md) | fixed | a tester |
 | [A gateway with a removed host's id made the cell wait for that host again](bug-a-gateway-brought-a-removed-host-back.md) | fixed | a tester |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
@@ -259,6 +271,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A promotion that was not known to be committed hid a lost majority](bug-a-pending-promotion-hid-a-lost-majority.md) | fixed | seed 90078758 of `--mix plain,losses,forget` |
 | [A quitter did not forfeit if its opponent had already sent `Finish`](bug-a-quitter-escaped-its-forfeit.md) | fixed | M10 |
 | [A quitter got back in if its rival's edge failed just after the drop](bug-a-failed-edge-let-a-quitter-back.md) | fixed | a tester |
+| [A quitter got back in if its rival's answer met a frozen edge of another cell](bug-a-frozen-edge-of-another-cell-let-a-quitter-back.md) | fixed | a tester |
 | [A read error at the end of the log was taken for a torn write](bug-unreadable-end-was-taken-for-a-torn-write.md) | fixed | S2 |
 | [A reader that had fallen behind got no page from a slow bucket](bug-a-slow-bucket-gave-no-page-of-the-feed.md) | fixed | a tester |
 | [A refusal closed its connection without saying so](bug-a-refusal-closed-its-connection-unannounced.md) | fixed |  |
@@ -416,6 +429,8 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`close-cell` succeeded beside a live match, just after a restart](bug-a-cell-closed-beside-a-match-not-yet-applied.md) | fixed | a tester |
 | [`drain` counted on hosts that could save no turn](bug-drain-counted-on-hosts-that-could-save-nothing.md) | fixed | a tester |
 | [`drain` was allowed when it stopped or ended matches](bug-a-drain-stopped-matches.md) | fixed | L8 |
+| [A cell forgot the hosts that only one of its own had seen join](bug-a-cell-forgot-hosts-that-only-one-had-seen-join.md) | fixed | a tester |
+| [A host whose list of members was short denied archived matches](bug-a-short-list-of-members-denied-archived-matches.md) | fixed | a tester |
 | [`health` did not say that the feed waited for a host that had been given up](bug-health-hid-that-the-feed-waited-for-a-given-up-host.md) | fixed | a tester |
 | [`health` passed for a host that could not read its new keys](bug-health-passed-with-unread-keys.md) | fixed | K12 |
 | [`health` passed though only one host could reach the bucket](bug-health-passed-when-one-host-reached-the-bucket.md) | fixed | a tester |
@@ -425,3 +440,12 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [`remove` of a long-lost host accepted the loss of the only folder of a move](bug-an-old-order-covered-the-only-folder-of-a-move.md) | fixed | a tester |
 | [`retire-cell` trusted an heir that had changed](bug-retire-cell-trusted-an-heir-that-had-changed.md) | fixed | a tester |
 | [`retire` could keep the leaked key and drop the new one](bug-retire-kept-the-leaked-key.md) | fixed | L14 |
+| [One cheat of three made both honest games `OutOfSync`](bug-a-second-hash-cost-the-honest-their-majority.md) | fixed | a tester |
+| [TypeScript's `adjudicate` made an honest winner forfeit](bug-the-typescript-referee-kept-the-games-buffer.md) | fixed | a tester |
+| [The example referee stalled for good on a replay that was gone](bug-the-example-referee-stalled-on-a-missing-replay.md) | fixed | a tester |
+| [A seat that had quit forfeited nothing in the match that went on from the replay](bug-a-quitter-of-a-recorded-log-forfeited-nothing.md) | fixed | a tester |
+| [The TypeScript SDK sent `Loaded` apart from its `Hello`, and could keep a forged world](bug-typescript-sent-loaded-apart-from-hello.md) | fixed | a tester |
+| [A seat that was removed in the last pause had its seat back in the match that went on](bug-a-seat-removed-in-the-last-pause-came-back.md) | fixed | a tester |
+| [`admin remove` took the host that had the last copy of a live match](bug-remove-took-the-last-log-of-a-group.md) | fixed | a tester |
+| [A match whose three disks were gone got a 503 for ever, whatever was accepted](bug-a-match-with-no-disk-left-got-503-for-ever.md) | fixed | a tester |
+| [`end` got a 400 while its match was loading, and a 200 a second later](bug-an-early-end-was-called-a-bad-request.md) | fixed | a tester |

@@ -15,6 +15,7 @@ import {
   Log,
   scripted,
   SILENCE_MS,
+  WITH_JOIN,
 } from "./support/script.js";
 
 const [DISPLACED, BAD_TICKET] = [4, 7];
@@ -261,6 +262,7 @@ test("a snapshot is named on each connection, and given up when it is withdrawn"
   // The edge may send the rest of the match with its welcome, and then no later word is in time.
   const second = newest().open();
   assert.deepEqual(second.heard(), framed(from(40), { kind: "loaded", turn: 10 }));
+  assert.equal(second.sends, 1, "they travel together");
   second.welcome({ seat: null, head: 40 });
   assert.deepEqual(second.heard(), framed());
   second.say(new Writer().u32(10).u32(10));
@@ -458,6 +460,27 @@ test("every player outside a majority is told, even if there is none or the flag
   }
 });
 
+test("a seat that gave two hashes counts once, and backs neither", (t) => {
+  const { log, newest, play } = scripted(t);
+  const edge = newest().open().welcome().turns(log.add());
+  const told = (hashes: bigint[], seats: number[]) => {
+    edge.turns(log.add(items.diverged(0, hashes, seats)));
+    return play("out_of_sync").length === 1;
+  };
+  assert.ok(!told([1n, 1n, 2n, 3n], [0, 1, 2, 2]), "two seats of three are a majority");
+  assert.ok(told([1n, 1n, 2n], [0, 1, 1]), "a duel has none");
+});
+
+test("a rival's second hash does not make a player give up a snapshot that it backs", (t) => {
+  const { log, newest, play } = scripted(t);
+  const links = Array.from({ length: 40 }, () => (log.add(), log.link));
+  log.add(items.diverged(10, [11n, 11n, 99n], [0, 1, 1]));
+  const state = counting.save({ turns: 11n });
+  const edge = newest().open().welcome({ seat: 0, head: 40 });
+  edge.snapshot(claimOf(10, 11n, state), links[10]!, state).turns(...log.turns.slice(11));
+  assert.deepEqual(play("snapshot_rejected"), []);
+});
+
 test("a client that cannot get in says so, and why", (t) => {
   const { client, newest, play, wait } = scripted(t);
   newest().dispatchEvent(Object.assign(new Event("error"), { message: "unknown issuer" }));
@@ -524,8 +547,8 @@ for (const hasOne of [false, true]) {
   });
 }
 
-test("every hello is followed by a request for advice", (t) => {
-  assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), AFTER_HELLO);
+test("every hello is followed by a request for advice, and a joiner's by one for withdrawals", (t) => {
+  assert.deepEqual(scripted(t).newest().open().heardAll().slice(1), [...AFTER_HELLO, ...WITH_JOIN]);
 });
 
 test("an edge that advises that it is congested is given longer, until it takes that back", (t) => {

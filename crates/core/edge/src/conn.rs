@@ -71,6 +71,8 @@ pub struct Client {
     /// The turn of the snapshot that its world came from, if it has asked to be told should that be
     /// withdrawn.
     pub loaded: Option<TurnNumber>,
+    /// Until when the match's last turn waits for its `Loaded`.
+    pub loaded_due: Time,
     /// How many changes of the advice it has heard of, if it has asked for advice.
     pub advice_heard: Option<u32>,
     /// Since when it has been behind its match, if it is. The deadline of its bulk writes counts

@@ -111,10 +111,18 @@ impl SnapshotLookups {
 
     pub fn withdraw(&mut self, withdrawal: Withdrawal) {
         self.forget(|it| it.header.claim.turn == withdrawal.turn);
+        // It is told again when it loses a backer, and by each new leader or relay, in any order.
+        if let Some(known) = self.withdrawn.iter_mut().find(|it| it.turn == withdrawal.turn) {
+            return known.backers = known.backers & withdrawal.backers;
+        }
         if self.withdrawn.len() == WITHDRAWALS_KEPT {
             self.withdrawn.pop_front();
         }
         self.withdrawn.push_back(withdrawal);
+    }
+
+    pub fn has_withdrawals(&self) -> bool {
+        !self.withdrawn.is_empty()
     }
 
     /// Whether a client in `seat`, or else a spectator, must give up the snapshot of `turn`.

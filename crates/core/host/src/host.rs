@@ -130,6 +130,7 @@ impl Host {
                 let since = self.cx.segments_failing_since.unwrap_or(self.cx.now);
                 self.cx.segments_failing_since = failing.then_some(since);
             }
+            Input::ScansStalled(are_stalled) => self.on_scans_stalled(are_stalled),
             Input::OutOfRoom(is_out) => self.cx.out_of_room = is_out,
             Input::SegmentDamaged(id) => self.on_segment_damaged(id),
             Input::Done(done) => self.on_done(done),
@@ -154,6 +155,9 @@ impl Host {
         }
         self.cx.check_disk();
         self.cx.cell.add_recorded_hosts(now);
+        self.cx
+            .cell
+            .admit_hosts(|cell, host| self.cx.wal.has_saved(host, cell.incarnation_of(host)));
         self.start_over_if_superseded();
         self.run_periodic_tasks();
         self.suspect_silent_nodes();

@@ -52,7 +52,7 @@ pub struct Config {
     /// How long turns stay in the shared log before they are compacted into a segment.
     pub compact_every: Duration,
     /// How long an ended match stays on its replicas, even once it is archived, so that every
-    /// client can get its last turns.
+    /// client can get its last turns. It counts from when the last client has gone.
     pub linger: Duration,
     /// A group that has had no match for this long is disbanded. If it is less than the hour for
     /// which idempotency keys last, a late retry of a create may be refused as unavailable.
@@ -145,6 +145,8 @@ pub enum Input<'a> {
     /// Segments have begun or stopped failing to be written, or their reads or writes hang. If that lasts,
     /// the host is replaced.
     SegmentsFailing(bool),
+    /// Whether the scan of old reports that is under way has waited unusually long for a single read.
+    ScansStalled(bool),
     /// The disk has begun or stopped having only the room that is needed in order to free more.
     OutOfRoom(bool),
     /// A scrub or a read found this segment damaged or missing. It is fetched again from a peer.

@@ -9,7 +9,7 @@ use crate::Notice;
 use crate::output::{ConnId, Effect, Output};
 use crate::standby;
 use crate::trace::Trace;
-use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION};
+use ironfield_protocol::client::{ANY_SNAPSHOT, ClientMessage, CloseReason, Start, VERSION};
 use ironfield_protocol::{EdgeAddress, NodeId, Time, TurnNumber};
 use std::ops::Range;
 use std::time::Duration;
@@ -618,7 +618,11 @@ impl Route {
         );
         out.send(now, attempt.id, ClientMessage::WantAdvice);
         // After the `Welcome` it could be too late, since the rest of the match may come with that.
-        if let Some(turn) = self.loaded {
+        let loaded = match attempt.start {
+            Start::Turn(_) => self.loaded,
+            Start::Snapshot { .. } => Some(ANY_SNAPSHOT),
+        };
+        if let Some(turn) = loaded {
             out.send(now, attempt.id, ClientMessage::Loaded { turn });
         }
         self.has_tried_one = true;

@@ -31,12 +31,12 @@ impl Archive {
     pub async fn find(&self, cell: &impl Cell, name: Name) -> Lookup<Blob> {
         let mut outcome = match self.get_own(cell, name).await {
             Ok(Lookup::Found(blob)) => return Lookup::Found(blob),
-            Ok(Lookup::Absent) => Lookup::Absent,
-            Ok(Lookup::Unreadable) | Err(_) => Lookup::Unreadable,
+            Ok(Lookup::Absent) if !self.may_have_left_bucket(cell).await => Lookup::Absent,
+            Ok(_) | Err(_) => Lookup::Unreadable,
         };
         let ask = |host| async move { (host, cell.checksum_of(host, name).await) };
-        let mut answers: FuturesUnordered<_> =
-            self.other_keepers(cell, |_| true).map(ask).collect();
+        let others = Vec::from_iter(self.other_keepers(cell, |_| true));
+        let mut answers: FuturesUnordered<_> = others.iter().copied().map(ask).collect();
         while let Some((host, answer)) = answers.next().await {
             if let Ok(Lookup::Absent) = answer {
                 continue;
@@ -50,7 +50,15 @@ impl Archive {
             }
             outcome = Lookup::Unreadable;
         }
-        outcome
+        match outcome {
+            Lookup::Absent if !self.has_asked_all(cell, &others).await => Lookup::Unreadable,
+            outcome => outcome,
+        }
+    }
+
+    /// Whether an object that neither this host nor `others` has is nowhere.
+    pub(crate) async fn has_asked_all(&self, cell: &impl Cell, others: &[NodeId]) -> bool {
+        !self.store.is_folder() || cell.is_nobody_left_out(others).await
     }
 
     /// Finds the version of an object that most hosts have, of this one and `others`. Hosts can

@@ -166,7 +166,7 @@ pub enum Refusal {
     KeyReused,
     #[error("{0}")]
     Invalid(String),
-    /// An operator's order changed nothing on this host, for the reason given.
+    /// An order changed nothing on this host, for the reason given.
     #[error("{0}")]
     NoEffect(String),
 }
@@ -211,6 +211,8 @@ pub struct Overview {
     pub untraced: u64,
     /// Whether this host's disk may have forgotten a group that has yet to show itself.
     pub is_in_doubt: bool,
+    /// If this host is new and has yet to be admitted, the earlier hosts that have not recorded it.
+    pub awaited_witnesses: Vec<NodeId>,
 }
 
 /// One host, as another sees it.
@@ -230,6 +232,8 @@ pub struct HostView {
     pub has_run: bool,
     /// Whether an operator has given it up, and it held no replica when it was last heard.
     pub vacated: bool,
+    /// The most hosts that it shared one group with and had given up on, when it was last heard.
+    pub partners_given_up: u32,
     pub rooms_led: u32,
     pub rooms_held: u32,
     pub groups_recovering: u32,

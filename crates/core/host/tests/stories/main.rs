@@ -1,5 +1,6 @@
 //! One story for each thing that a cell must survive. The simulator mixes them at random.
 
+mod admissions;
 mod answers;
 mod cell;
 mod cohorts;
@@ -12,6 +13,7 @@ mod founding;
 mod identity;
 mod lagging;
 mod late_reports;
+mod lingering;
 mod loading;
 mod lost_segments;
 mod officials;

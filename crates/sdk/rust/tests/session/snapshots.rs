@@ -1,4 +1,4 @@
-use crate::rig::{AFTER_HELLO, Rig, SEAT};
+use crate::rig::{AFTER_HELLO, Rig, SEAT, WITH_JOIN};
 use ironfield_client::{Failure, Notice, SendError, Trace, claim};
 use ironfield_protocol::client::{Action, ClientMessage, ServerMessage, SnapshotHeader, Start};
 use ironfield_protocol::turn::{Divergence, Event};
@@ -119,6 +119,11 @@ fn a_snapshot_is_named_before_the_welcome() {
     serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());
     rig.hang_up(0);
     assert_eq!(rig.conns[1].messages()[1..], [ClientMessage::Loaded { turn: 80 }]);
+}
+
+#[test]
+fn a_joiner_asks_at_once_to_be_told_if_its_snapshot_is_withdrawn() {
+    assert_eq!(Rig::new(None).conns[0].all_messages().last(), Some(&WITH_JOIN));
 }
 
 #[test]
@@ -270,4 +275,19 @@ fn a_joiner_is_told_of_an_old_flag_unless_it_was_raised_before_the_match_started
         rig.turn(0, &[], &started[..usize::from(is_resumed)]);
         assert_eq!(rig.notices.contains(&Notice::OutOfSync { turn: 10 }), !is_resumed);
     }
+}
+
+#[test]
+fn a_seat_that_gave_two_hashes_counts_once_and_backs_neither() {
+    let is_told = |votes: &[(u8, u8)]| {
+        let mut rig = Rig::playing(11);
+        let own = rig.world_after(10).hash();
+        let hash = |vote| if vote == 1 { own } else { StateHash([vote; 8]) };
+        let hashes = votes.iter().map(|&(seat, vote)| (Seat(seat), hash(vote))).collect();
+        let flag = Divergence { turn: 10, minority: SeatSet::EMPTY, hashes };
+        rig.turn(0, &[], &[Event::Diverged(flag)]);
+        rig.notices.contains(&Notice::OutOfSync { turn: 10 })
+    };
+    assert!(!is_told(&[(0, 1), (1, 1), (2, 2), (2, 3)]), "two seats of three are a majority");
+    assert!(is_told(&[(0, 1), (0, 2), (1, 1)]), "a duel has none");
 }

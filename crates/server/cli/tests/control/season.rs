@@ -11,13 +11,13 @@ use ironfield_protocol::api::ProblemCode::*;
 use ironfield_protocol::api::*;
 use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start, VERSION};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
-use ironfield_protocol::turn::{Input, TurnWriter};
+use ironfield_protocol::turn::{Event, Input, TurnWriter};
 use ironfield_protocol::{Agreement, MatchId, PassGeneration, Seat, frame};
 use referee::Referee;
 use referee::first_match::Tug;
 use serde_json::{Value, json};
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
@@ -293,6 +293,32 @@ fn a_seat_that_was_removed_is_no_no_show_in_a_match_that_goes_on_from_the_replay
 }
 
 #[test]
+fn a_seat_that_was_removed_in_the_last_pause_stays_out_of_the_match_that_goes_on() {
+    let lab = Lab::new(false).with_cell("");
+    let (api, spec) = (lab.api(1), json!({ "seats": 2, "turn_hz": 30, "start_timeout_s": 1 }));
+    let id = api.create("first", json!({ "spec": spec })).status.id;
+    api.status_once(id, |status| status.room.turns > 5);
+    api.post(&format!("/v1/matches/{id}/pause"), json!({})).bytes();
+    let turns = api.status_once(id, |status| status.room.paused_by.is_some()).room.turns;
+    api.post(&format!("/v1/matches/{id}/seats/1/remove"), json!({})).bytes();
+    api.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    let file = api.call(&format!("GET /v1/matches/{id}/replay?version=2")).bytes();
+    for (query, is_removed) in [("", true), (&format!("?turns={turns}"), true), ("?turns=5", false)]
+    {
+        let route = format!("POST /v1/matches/from-replay{query}");
+        let Created { status, .. } = api.send(&route, None, file.clone()).json();
+        let seat = &status.result.unwrap().seats[1];
+        assert_eq!((seat.removed, seat.pass_generation.0 > 0), (is_removed, is_removed), "{route}");
+        api.status_once(status.id, |now| now.room.turns > status.room.turns);
+        api.call(&format!("POST /v1/matches/{}/end", status.id)).bytes();
+        let file = api.call(&format!("GET /v1/matches/{}/replay", status.id)).bytes();
+        let (replay, left) =
+            (Replay::read(&file, BODY_BYTES_MAX).unwrap(), Event::Left { seat: Seat(1) });
+        assert_eq!(replay.turns().any(|turn| turn.events().any(|it| it == left)), is_removed);
+    }
+}
+
+#[test]
 fn a_reissue_that_is_sent_again_with_its_key_gets_its_pass() {
     let lab = Lab::new(false).with_cell("");
     let line = format!("POST /v1/matches/{}/seats/1/reissue", lab.api(1).create_running("m"));
@@ -331,4 +357,23 @@ fn a_seat_whose_numbers_a_thief_had_used_up_plays_on_in_a_match_from_its_replay(
     let played = Replay::read(&file, BODY_BYTES_MAX).unwrap();
     let has_pulled = played.turns().skip(1).any(|it| it.inputs().any(|it| it.seat == Seat(1)));
     assert!(has_pulled, "every input of the seat was refused");
+}
+
+#[test]
+fn the_referee_reads_on_past_a_match_whose_replay_is_gone() {
+    let (listener, id) = (TcpListener::bind("127.0.0.1:0").unwrap(), MatchId([1; 16]));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let result = json!({ "agreement": "unconfirmed", "seats": [{ "player": "ann" }] });
+    let page = json!({ "events": [{ "status": { "id": id, "result": result } }], "cursor": "1" });
+    std::thread::spawn(move || {
+        for (status, body) in [(200, page.to_string()), (404, String::new())] {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let head = format!("Connection: close\r\nContent-Length: {}", body.len());
+            write!(stream, "HTTP/1.1 {status} \r\n{head}\r\n\r\n{body}").unwrap();
+        }
+    });
+    let mut referee = Referee::new(&url, "key", &Default::default()).unwrap();
+    referee.read_feed().unwrap();
+    assert!(referee.rulings[&id].starts_with("void"));
 }
