@@ -14,10 +14,11 @@ A gateway's entry took the place of the host's tombstone. The register still nam
 ## Fix
 
 A gateway that takes a host's id says so in its entry, as does any gateway that takes the id from it. Such an entry counts as the host's tombstone, and is never forgotten.
+Like any tombstone it overrides a `peer` flag that still names the host, which a second tester found missing.
 
 ## Test
 
-`a_host_stays_removed_whatever_becomes_of_a_gateway_with_its_id`.
+`a_host_stays_removed_whatever_becomes_of_a_gateway_with_its_id`, `a_flag_that_names_a_removed_host_does_not_make_a_host_of_the_gateway_with_its_id`.
 
 ## Cost
 

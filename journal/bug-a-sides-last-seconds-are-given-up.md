@@ -29,3 +29,6 @@ that had been stopped would hold up the cell at its return.
 
 `accept-loss` takes up to a second longer. After an order, each playing group has one more small entry a second, which is synced with a turn. An operator must also choose if the earlier part's clock is ahead
 by more than the time from its stop to the order, where up to 5 s used to pass.
+
+So must one if the earlier part's leader was frozen, and wakes alone after the order. It logs the time before it finds out that it cannot save a turn, and its log cannot show that the entry was never committed.
+Counting only committed entries would lose a turn that was sent just before a crash. Having it first hear a follower would put a round trip before the first turn after every gap.

@@ -65,6 +65,11 @@ impl Entry {
         self.info.peer_address.is_some()
     }
 
+    /// Whether a node with this id has been removed, and no host has taken the id since.
+    pub(crate) fn is_tombstone(&self) -> bool {
+        self.removed || self.was_host
+    }
+
     /// Whether the cell's register may name this id as a host's.
     pub(crate) fn is_or_was_host(&self) -> bool {
         self.is_host() || self.was_host

@@ -95,7 +95,7 @@ impl View {
 
     /// The nodes that an operator has removed from this cell, even if a gateway now has a host's id.
     pub fn removed(&self) -> impl Iterator<Item = NodeId> {
-        self.entries().filter(|entry| entry.removed || entry.was_host).map(|entry| entry.info.id)
+        self.entries().filter(|entry| entry.is_tombstone()).map(|entry| entry.info.id)
     }
 
     /// The entries of this node and of those that it has a peer connection with.
@@ -188,7 +188,7 @@ impl View {
         let has_room = entry.removed || members < MEMBERS_MAX;
         match self.peers.get_mut(&id) {
             Some(peer) if entry.outranks(&peer.entry) => {
-                peer.configured.take_if(|_| entry.removed);
+                peer.configured.take_if(|_| entry.is_tombstone());
                 peer.entry = entry;
             }
             None if has_room => {
@@ -231,7 +231,7 @@ impl View {
     /// Adds a node that a `--peer` flag names. It needs only an id, a cell and addresses.
     pub fn add_seed(&mut self, info: NodeInfo) -> bool {
         self.merge(Entry { info: info.clone(), cluster: self.me.cluster, ..Entry::default() });
-        let peer = self.peers.get_mut(&info.id).filter(|peer| !peer.entry.removed);
+        let peer = self.peers.get_mut(&info.id).filter(|peer| !peer.entry.is_tombstone());
         peer.map(|peer| peer.configured = Some(info)).is_some()
     }
 

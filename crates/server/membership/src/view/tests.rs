@@ -137,6 +137,18 @@ fn a_host_stays_removed_whatever_becomes_of_a_gateway_with_its_id() {
 }
 
 #[test]
+fn a_flag_that_names_a_removed_host_does_not_make_a_host_of_the_gateway_with_its_id() {
+    let info = NodeInfo { id: NodeId(3), ..NodeInfo::default() };
+    let gateway = Entry { info, version: 4, was_host: true, ..Entry::default() };
+    let mut a = view(1, "a");
+    a.add_seed(seed(3, "c"));
+    assert!(a.merge(gateway));
+    assert_eq!(dialed(&a), ["a"]);
+    a.add_seed(seed(3, "c"));
+    assert_eq!(dialed(&a), ["a"]);
+}
+
+#[test]
 fn a_version_that_could_never_be_outbid_is_ignored() {
     let mut a = view(1, "a");
     assert!(!a.merge(Entry { version: u64::MAX, ..view(2, "b").me().clone() }));
