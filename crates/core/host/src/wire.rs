@@ -64,7 +64,7 @@ pub enum PeerMessage<'a> {
         location: Location,
     },
     /// The sender's copy of the register. It is sent every second, and whenever it changes.
-    Register(Register),
+    Register(Box<Register>),
     /// The sender is alive, and has had nothing else to say for a while.
     Heartbeat,
     /// The leader of this term cannot read a segment that `job` needs, and asks the receiver to run

@@ -154,7 +154,7 @@ impl Host {
             && cx.now >= founding.next_announcement
         {
             founding.next_announcement = cx.now + STATUS_EVERY;
-            cx.cell.broadcast(&mut cx.out, &PeerMessage::Register(proposal.clone()));
+            cx.cell.broadcast(&mut cx.out, &PeerMessage::Register(Box::new(proposal.clone())));
         }
     }
 

@@ -29,7 +29,7 @@ impl Host {
             let me = self.cx.config.id;
             match message {
                 PeerMessage::Status(..) => {
-                    self.cx.out.peer(from, &PeerMessage::Register(register.clone()))
+                    self.cx.out.peer(from, &PeerMessage::Register(Box::new(register.clone())))
                 }
                 // This host may be superseded too, and neither would ever learn it from the other.
                 PeerMessage::Register(other) if !register.is_foreign_to(other.founding) => {
@@ -94,7 +94,7 @@ impl Host {
     }
 
     pub(super) fn broadcast_register(&mut self) {
-        let register = PeerMessage::Register(self.cx.cell.register.clone());
+        let register = PeerMessage::Register(Box::new(self.cx.cell.register.clone()));
         self.cx.cell.broadcast(&mut self.cx.out, &register);
     }
 

@@ -150,7 +150,10 @@ fn nothing_is_taken_from_a_superseded_senders_register_of_another_cell() {
     let own = host.cx.cell.register.clone();
     foreign.incarnations.merge([(NodeId(1), incarnation.successor(0))]);
     let sender = Sender { founding: None, incarnation, age: 0 };
-    host.on_peer(NodeId(2), &host.format().tagged(&(sender, PeerMessage::Register(foreign))));
+    host.on_peer(
+        NodeId(2),
+        &host.format().tagged(&(sender, PeerMessage::Register(Box::new(foreign)))),
+    );
     assert_eq!(host.cx.cell.register, own);
 }
 
