@@ -20,7 +20,7 @@ The survey is unchanged. It could argue that host 4 cannot have joined without h
 
 ## Test
 
-`one_backup_stops_no_group_that_was_founded_while_a_new_host_had_yet_to_start`.
+`one_backup_stops_no_group_that_was_founded_while_a_new_host_had_yet_to_start`. `a_group_goes_on_after_one_rollback_beside_a_host_that_was_deaf` is the seed.
 
 ## Cost
 

@@ -21,6 +21,7 @@ The server is right. It cannot end the match, since no disk knows that it had en
 [The runbook](../docs/runbook.md) has the operator end such matches after `accept-damage`, and now says that this holds for one that had ended before.
 
 The simulated operator did so only for a match whose matchmaker had got its replay. It now does so for every match whose matchmaker has seen the end. The check, its limit and the seed are unchanged.
+An independent review has accepted the change.
 
 ## Test
 

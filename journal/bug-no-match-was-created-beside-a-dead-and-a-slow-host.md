@@ -19,6 +19,7 @@ If no other host is up and has room, a founding takes a degraded host as its sec
 ## Test
 
 `a_group_is_founded_with_a_slow_host_if_the_third_is_dead`. `no_group_is_founded_with_a_host_whose_disk_hangs` holds the other side of the rule.
+`a_create_succeeds_once_its_cell_has_gone_on_after_a_loss` is the seed.
 
 ## Cost
 

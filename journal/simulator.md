@@ -401,7 +401,7 @@ outside the known issues. Every failure was traced.
 | 41022015 `--churn` | Two seats were dropped in an outage of 4 s. The third came back first and left, which ended the match. | The check accepts a match that its last seat in play has left. |
 | 88102120 of `restarts,forget,losses` | An unwitnessed backup stood beside a wiped disk, which is a known issue. It was the second restore, and a witness knew only the first to be old. | The check follows a disk through later restores. |
 | 340010875 and 340011218 of `restarts,forget,losses` | One host was destroyed and the logs of the other two erased. The operator ran `init`, and a key then made a second match, as the runbook warns. | The check knew only of an `init` after the faults. |
-| 1060022882 of `churn,forget` | All three logs of the key group were erased, and the script then ran `init`, with the same result. | The check knew only of the operator's own `init`. A script's counts too, if no disk has the key group. |
+| 1060022882 of `churn,forget` | All three logs of the key group were erased, and the script then ran `init`, with the same result. | The check knew only of the operator's own `init`. A script's counts too, if no disk has the key group and a host carries it out. An independent review accepted the change, and asked for the second condition. |
 | 90122174 of `plain,losses,forget` | A group went on in a lower era than that of a destroyed host, and was whole. The check took the members from that host's disk. | After an accepted loss it reads only the working disks. |
 | 77100224 of `restarts,forget,losses` | A host kept a damaged segment of an abandoned era. | [It is deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md). |
 

@@ -112,3 +112,13 @@ fn voters_do_not_wait_for_a_segment_from_a_host_that_they_have_replaced() {
 fn a_cell_becomes_whole_after_a_match_has_lost_both_its_end_and_a_segment() {
     play("plain,losses,forget", [1_040_019_983]);
 }
+
+#[test]
+fn a_group_goes_on_after_one_rollback_beside_a_host_that_was_deaf() {
+    play("upgrade", [1_030_032_570]);
+}
+
+#[test]
+fn a_create_succeeds_once_its_cell_has_gone_on_after_a_loss() {
+    run(&Scenario::with_quitters(1_040_036_067)).unwrap();
+}
