@@ -39,7 +39,10 @@ The roster records the numbers that orders have covered, which mends both faults
 
 - `accept-archive` covers the restores of all hosts, and `accept-damage` or `init` those of a group in which two disks have forgotten. So the runbook's restore takes no further order.
 - `accept-loss` covers the restores that it finds, unless they needed an order already. A later restore has another number.
-- A host whose own loss was accepted, and which returns on a backup, is covered by that order.
+- A host whose own loss was accepted, and which returns on a backup, is covered by that order, if it learns of the backup before it next restarts.
+
+An independent review found two needless orders in a first version. A host went on counting as old for as long as a lost host had not compared folders with it, and a lost host that only a witness
+showed to be old was not covered. `a_restore_is_forgotten_though_a_lost_host_never_compares_folders` and `a_lost_host_that_reboots_on_a_backup_needs_no_further_order` hold those.
 
 A witness may speak after the folders have been compared. So a host listens for as long as it runs, has the comparison repeated, and remembers its restore for 2 s after it.
 
@@ -66,3 +69,4 @@ These hold that no needless order is asked for: `disks_that_are_restored_one_at_
 The order is needed even if the two shared nothing. So it is if one host loses its data directory and another its folder, though the first one's folder is whole.
 The record, and the calls by which hosts compare it, have new members.
 A restored host passes `health` 2 s later, and lists nothing of the feed while a host that is not lost is silent. Two old hosts that share no group take `accept-archive`, even if a third has every match.
+A host whose data directory alone is restored counts as a backup too, even beside a whole or a shared folder. So it takes `accept-archive` if it was down when another host's loss was accepted.

@@ -43,6 +43,11 @@ pub trait Cell: Sync {
         false
     }
 
+    /// Those of these matches, which are sorted, that this host leads and that have not ended.
+    fn live_among(&self, _ids: Vec<MatchId>) -> impl Future<Output = Vec<MatchId>> + Send {
+        std::future::ready(Vec::new())
+    }
+
     /// The retired cells whose objects this one has taken over.
     fn inherited(&self) -> Vec<CellId> {
         Vec::new()

@@ -121,6 +121,8 @@ struct State {
     /// When this run began, until other hosts have had their say on the record that it began with.
     unconfirmed_since: Option<Instant>,
     is_restored_in_this_run: bool,
+    /// Whether this run has found that an order gave up the host's folders, and that it had had none since.
+    has_begun_life: bool,
     /// Since when the other hosts have made up for the restore.
     made_up_at: Option<Instant>,
     /// Whether this run has come upon a folder that the host used before it lost its count.
@@ -168,6 +170,7 @@ impl Identity {
             began_with_record: saved.is_some(),
             unconfirmed_since: (saved.is_some() && !store.is_folder()).then(Instant::now),
             is_restored_in_this_run: false,
+            has_begun_life: false,
             made_up_at: None,
             has_met_used_folder: false,
             own,
@@ -303,7 +306,7 @@ impl Archive {
             anyhow::Ok((mark, id, volume, is_new_here))
         };
         let found = timeout(MARK_TIMEOUT, look).await;
-        let State { own, roster, absence, comparers, has_met_used_folder, .. } =
+        let State { own, roster, absence, comparers, has_met_used_folder, has_begun_life, .. } =
             &mut *self.identity.state();
         let Ok(Ok((mark, id, volume, is_new_here))) = found else {
             return own.mark = Lookup::Unreadable;
@@ -323,6 +326,7 @@ impl Archive {
             self.monitor.renew_epoch();
         }
         (own.mark, own.folder) = (mark.map_or(Lookup::Absent, Lookup::Found), id);
+        *has_begun_life |= roster.has_no_folder(self.store.host);
         // A backup goes by the number of its restore, which shows whether the host had a folder before it.
         let known_as =
             if own.mark == Lookup::Absent { id } else { own.restore.map(|it| it.number) };
@@ -404,8 +408,8 @@ impl Archive {
         let (_, mut hosts) = tokio::join!(self.look_at_store(), self.inquire(cell));
         self.confirm_others_reach_bucket(cell, &mut hosts).await;
         let is_empty = self.identity.state().own.mark == Lookup::Absent;
-        let is_restored = self.identity.state().own.restore.is_some();
-        let lost = if is_empty || is_restored { cell.lost().await } else { Vec::new() };
+        let is_old = self.identity.state().is_old();
+        let lost = if is_empty || is_old { cell.lost().await } else { Vec::new() };
         hosts
             .values()
             .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
@@ -450,6 +454,9 @@ impl Archive {
             self.heed(&mut state, &verdict, &all);
             verdict
         };
+        if let Some(id) = empty_folder {
+            self.note_empty(cell, id).await;
+        }
         if verdict == Verdict::Right && self.may_have_last_copies(cell.me()) {
             self.monitor.begin_round();
         }

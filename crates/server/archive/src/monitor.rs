@@ -482,6 +482,7 @@ impl Archive {
         let tenure = self.unreconciled_tenure(cell).await?;
         is_new_view |= tenure.is_some() && tenure != self.monitor.state().checked_in;
         let mut reconciled = tenure.filter(|_| is_new_view);
+        let lost = if tenure.is_some() { cell.lost().await } else { Vec::new() };
         if is_new_view {
             partitions.extend(self.store.partitions(inherited).await?);
         }
@@ -493,11 +494,11 @@ impl Archive {
         for partition in partitions {
             let noted = self.monitor.state().short.get(&partition).copied();
             if tenure.is_some() {
-                self.reconcile(cell, &keepers, partition).await?;
+                self.reconcile(cell, &keepers, &lost, partition).await?;
             }
             self.restore_copies(cell, &keepers, partition).await?;
             // A match may have been archived again before this folder's version had reached the others.
-            if tenure.is_some() && !self.reconcile(cell, &keepers, partition).await? {
+            if tenure.is_some() && !self.reconcile(cell, &keepers, &lost, partition).await? {
                 reconciled = None;
             }
             // An object that was stored short of a copy meanwhile may have been missed.

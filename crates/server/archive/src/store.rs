@@ -318,7 +318,7 @@ impl Store {
     pub(crate) async fn fingerprints(
         &self,
         ids: Vec<MatchId>,
-    ) -> Result<(Tenure, Vec<[Option<u64>; 2]>)> {
+    ) -> Result<(Option<Tenure>, Vec<[Option<u64>; 2]>)> {
         self.reach()?;
         self.in_folder(move |folder| {
             let of_match = |id| {

@@ -44,14 +44,17 @@ impl Folder {
     }
 
     /// The tenure in which it was last reconciled. A note that is damaged only causes another comparison.
-    pub fn reconciled(&self) -> io::Result<Tenure> {
+    pub fn reconciled(&self) -> io::Result<Option<Tenure>> {
         match fs::read(self.private.with_extension("reconciled")) {
             Err(error) if is_shortage(&error) => Err(error),
-            file => Ok(file.ok().and_then(|it| checksum::decode_checked(&it)).unwrap_or_default()),
+            file => Ok(file.ok().and_then(|it| checksum::decode_checked(&it))),
         }
     }
 
     pub fn note_reconciled(&self, tenure: Tenure) -> io::Result<()> {
+        if self.reconciled()? == Some(tenure) {
+            return Ok(());
+        }
         let note = checksum::with_checksum(&serde_json::to_vec(&tenure)?);
         self.draft(&note, 0)?.persist(self.private.with_extension("reconciled"))?;
         File::open(parent_of(&self.private))?.sync_all()

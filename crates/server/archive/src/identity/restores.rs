@@ -38,6 +38,10 @@ impl State {
         self.made_up_at = None;
     }
 
+    pub(super) fn is_old(&self) -> bool {
+        self.own.restore.is_some() || self.comparers.is_old()
+    }
+
     /// The verdict on a folder that has the right mark. `heard` has the answers of this round, its own among them.
     pub(super) fn judge_restore(
         &mut self,
@@ -46,10 +50,10 @@ impl State {
         heard: &BTreeMap<NodeId, Whereabouts>,
         lost: &[NodeId],
     ) -> Verdict {
-        let Some(restore) = self.own.restore else { return Verdict::Right };
         let members = with_failure_domains(members.into());
         let mut awaited = members.iter().filter(|it| it.id != me && !lost.contains(&it.id));
-        if !self.roster.is_excused(me, restore.number) {
+        if let Some(restore) = self.own.restore.filter(|it| !self.roster.is_excused(me, it.number))
+        {
             // Two hosts on one machine never have the only copies.
             let machine = members.iter().find(|it| it.id == me).map(|it| &it.machine);
             let mut elsewhere = members.iter().filter(|it| Some(&it.machine) != machine);
@@ -73,10 +77,15 @@ impl State {
                 return Verdict::Unheard;
             }
         }
-        let is_made_up = awaited.all(|it| self.comparers.include(it.id));
+        let is_made_up =
+            self.is_old() && members.len() > 1 && awaited.all(|it| self.comparers.include(it.id));
         self.made_up_at = is_made_up.then(|| self.made_up_at.unwrap_or_else(Instant::now));
         if self.made_up_at.is_some_and(|at| at.elapsed() >= LINGER) {
             self.own.restore = None;
+            // A lost host may never compare folders with this one, which must not count as old for ever.
+            if let Comparers::Only { is_old, .. } = &mut self.comparers {
+                *is_old = false;
+            }
         }
         Verdict::Right
     }
@@ -96,7 +105,11 @@ impl Archive {
             }
             return;
         }
-        state.begin_restore(Restore::new(true));
+        let restore = Restore::new(true);
+        state.begin_restore(restore);
+        if state.has_begun_life {
+            state.roster.excuse(restore.number);
+        }
         let mut standing = self.store.standing();
         if matches!(*standing, Standing::Confirmed(_)) {
             *standing = Standing::Filling { only_id: None };

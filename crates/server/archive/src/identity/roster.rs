@@ -55,9 +55,14 @@ pub struct Tenure {
 }
 
 impl Tenure {
-    /// Whether these are one tenure of a host, perhaps at different times.
-    pub fn is_same(self, other: Tenure) -> bool {
-        (self.moves, self.life) == (other.moves, other.life)
+    /// Whether the cell has never gone on without a folder, so that no match can have two versions.
+    pub fn is_untouched(self) -> bool {
+        self == Tenure::default()
+    }
+
+    /// Whether a folder with this `note` has been reconciled in this tenure. One with none may be another host's.
+    pub fn covers(self, note: Option<Tenure>) -> bool {
+        note.map_or(self.is_untouched(), |it| (self.moves, self.life) == (it.moves, it.life))
     }
 }
 
@@ -158,6 +163,10 @@ impl Roster {
     /// missed. That is so when it returns whole after its loss was accepted.
     pub fn lacks_folder_of(&self, host: NodeId) -> bool {
         self.of(host).1 == Folders::None && !self.is_copied(host)
+    }
+
+    pub fn has_no_folder(&self, host: NodeId) -> bool {
+        self.of(host).1 == Folders::None
     }
 
     fn is_copied(&self, host: NodeId) -> bool {

@@ -256,6 +256,44 @@ fn an_earlier_copy_that_is_mounted_under_a_blank_host_denies_no_replay() {
     }));
 }
 
+#[test]
+fn a_restore_is_forgotten_though_a_lost_host_never_compares_folders() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    settle(root);
+    let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
+    archives[1].doubt_folder(true).unwrap();
+    finish(Cell::run_at_once(root, archives, async |cell| {
+        [&cell.silent, &cell.off].iter().for_each(|hosts| _ = hosts.lock().unwrap().insert(0));
+        let is_old =
+            || matches!(cell.host(1).archive().comparers(), Comparers::Only { is_old: true, .. });
+        until("it no longer counts as old", async || !is_old()).await;
+    }));
+}
+
+#[test]
+fn a_lost_host_that_reboots_on_a_backup_needs_no_further_order() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    settle(root);
+    let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
+    archives[1].doubt_folder(false).unwrap();
+    finish(async {
+        archives[0].write_off(&[NodeId(1), NodeId(7)], &[], 1).await.unwrap();
+        Cell::run_at_once(root, archives, async |cell| {
+            // It cannot find its objects on the others, and so may have last copies when the witness speaks.
+            cell.silent.lock().unwrap().insert(2);
+            let record = || fs::read_to_string(root.join("data-1/archive-id")).unwrap();
+            until("it is back", async || record().contains(r#""1":[1,"Used"]"#)).await;
+            cell.old.lock().unwrap().insert(1);
+            until("it knows", async || record().contains(r#""is_late":true"#)).await;
+            cell.silent.lock().unwrap().clear();
+            until("all is well", async || cell.is_well()).await;
+        })
+        .await;
+    });
+}
+
 /// A known bug: see `journal/bug-an-old-disk-vouched-for-its-folder.md`.
 #[test]
 #[should_panic(expected = "a replay is denied with no order")]

@@ -22,9 +22,11 @@ pub const ID: MatchId = MatchId([0; 16]);
 pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 
 pub struct Cell {
-    root: PathBuf,
+    pub root: PathBuf,
     archives: [Archive; 3],
     pub silent: Mutex<BTreeSet<usize>>,
+    /// The hosts whose machines are off, and whose loss is accepted. A call about versions would hang.
+    pub off: Mutex<BTreeSet<usize>>,
     /// The hosts whose disks a witness has shown to be old.
     pub old: Mutex<BTreeSet<usize>>,
     /// Whether probes hang, with neither an answer nor an error.
@@ -124,6 +126,7 @@ impl Cell {
             root: root.into(),
             archives,
             silent: Mutex::default(),
+            off: Mutex::default(),
             old: Mutex::default(),
             drops_probes: false.into(),
         };
@@ -183,16 +186,21 @@ impl ironfield_server_archive::Cell for Host<'_> {
         true
     }
 
+    async fn lost(&self) -> Vec<NodeId> {
+        self.cell.off.lock().unwrap().iter().map(|&index| NodeId(index as u32)).collect()
+    }
+
     fn has_old_disk(&self) -> bool {
         self.cell.old.lock().unwrap().contains(&self.index)
     }
 
     fn keepers(&self) -> Vec<Keeper> {
+        let off = self.cell.off.lock().unwrap();
         let keeper = |id| Keeper {
             id: NodeId(id),
             machine: id.to_string(),
-            is_suspect: false,
-            is_leaving: false,
+            is_suspect: off.contains(&(id as usize)),
+            is_leaving: off.contains(&(id as usize)),
         };
         (0..3).map(keeper).collect()
     }
@@ -217,7 +225,8 @@ impl ironfield_server_archive::Cell for Host<'_> {
     }
 
     async fn versions(&self, host: NodeId, ids: Vec<MatchId>) -> Result<Versions> {
-        self.cell.reach(host)?.versions(ids).await
+        assert!(!self.cell.off.lock().unwrap().contains(&(host.0 as usize)), "the call hangs");
+        self.cell.reach(host)?.versions(&self.cell.host(host.0 as usize), ids).await
     }
 
     async fn checksum_of(&self, host: NodeId, name: Name) -> Result<Lookup<Checksum>> {

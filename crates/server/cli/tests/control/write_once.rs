@@ -54,8 +54,8 @@ fn an_accepted_loss_revives_no_archived_match_even_while_the_archive_cannot_be_r
     }
 }
 
-#[test]
-fn a_host_that_returns_from_its_accepted_loss_serves_the_same_replay_as_the_others() {
+/// Hosts 1 and 2 archive a match, and are accepted as lost. Hosts 3, 4 and 5 play it on. Returns its first replay too.
+fn play_an_archived_match_again() -> (Lab, MatchId, Vec<u8>) {
     let mut lab = Lab::new(false).with_cell(HASTY);
     let id = lab.api(1).create_running("twice");
     // Host 3 is left with a log in which the match is live.
@@ -74,8 +74,28 @@ fn a_host_that_returns_from_its_accepted_loss_serves_the_same_replay_as_the_othe
         until("the loss is accepted", || lab.run(3, line).status.success().then_some(()));
     }
     let first = fs::read(folder(&lab, 1).join(format!("replays/0/{}/{id}.replay", id.group())));
+    lab.api(3).status_once(id, |status| status.room.turns > turns);
+    (lab, id, first.unwrap())
+}
+
+#[test]
+fn a_host_that_returns_while_its_archived_match_is_played_again_does_not_undo_the_new_ending() {
+    let (mut lab, id, _) = play_an_archived_match_again();
+    let (api, file) = (lab.api(3), format!("replays/0/{}/{id}.replay", id.group()));
+    lab.start(1);
+    until("its version has been set aside", || {
+        let is_copied = (3..=5).any(|host| folder(&lab, host).join(&file).exists());
+        assert!(!is_copied, "the version that was given up has spread");
+        folder(&lab, 1).join("superseded").exists().then_some(())
+    });
+    let turns = end(&api, id).room.turns;
+    assert_eq!(api.status_once(id, |status| status.replicas.is_empty()).room.turns, turns);
+}
+
+#[test]
+fn a_host_that_returns_from_its_accepted_loss_serves_the_same_replay_as_the_others() {
+    let (mut lab, id, first) = play_an_archived_match_again();
     let api = lab.api(3);
-    api.status_once(id, |status| status.room.turns > turns);
     until("it ends", || {
         api.try_send(&format!("POST /v1/matches/{id}/end"), None, vec![])
             .filter(|it| it.status == 200)
@@ -83,7 +103,6 @@ fn a_host_that_returns_from_its_accepted_loss_serves_the_same_replay_as_the_othe
     api.status_once(id, |status| status.replicas.is_empty());
 
     let (status, second) = (api.status_once(id, |_| true), replay(&api, id));
-    let first = first.unwrap();
     assert!(first != second);
 
     // Both come back, so that their version has as many copies as a new one needs.
