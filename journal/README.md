@@ -190,7 +190,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that came back heard of its snapshot's withdrawal only after the turns that it had missed](bug-a-returning-client-heard-late-of-a-withdrawal.md) | fixed |  |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
-| [A client that was still reading an ended match was cut off with `NoSuchMatch`](bug-a-slow-reader-was-cut-off-after-the-end.md) | fixed | a tester |
+| [A client that was still reading an ended match was cut off with `NoSuchMatch`](bug-a-slow-reader-was-cut-off-after-the-end.md) | fixed in part | a tester |
 | [A client was told that turns were lost, though a replica that nobody had asked had them](bug-turns-were-called-lost-though-a-new-replica-had-them.md) | fixed |  |
 | [A copied log could take a replica into a later era with no survey](bug-a-copied-log-led-into-a-later-era.md) | fixed |  |
 | [A copy of the bucket passed for the archive](bug-a-copied-bucket-passed-for-the-archive.md) | fixed |  |

@@ -31,8 +31,12 @@ An independent review found three faults in a first version:
 - A folder that returned while its match was being played again found no rival, and its version then prevailed over the new ending. It now also gives way if no other folder has the match, and a host
   that has not been away leads it and says that it has not ended.
 
+A second review found two faults in that last rule. After a move every folder has yet to be reconciled, so matches that were live only on restored backups displaced their true replays. Now only a folder
+that an order has given up gives way to a live match. And two folders that returned together each took the other for a holder. Now only a reconciled one counts.
+
 ## What is left
 
+- A folder that returns under another id, or that has missed a move, gives way to a later version, but not to a match that is still being played.
 - The folder's version still prevails if it returns between the second ending and its archiving, or while no such host leads the group. We do not give way to a match that has ended, since the copy may be
   one that the archiver has just counted. Nor do we wait for a leader, since a group that has lost disks waits for the archive.
 - It can be served and spread if the later version is down to one copy, on a silent host. Waiting for every host would stop the reads of a whole cell whose host dies after a move.
@@ -44,7 +48,8 @@ An independent review found three faults in a first version:
 
 `a_host_that_returns_from_its_accepted_loss_serves_the_same_replay_as_the_others`, `a_folder_that_returns_gives_way_and_gets_the_later_version`,
 `a_folder_that_returns_serves_nothing_while_a_later_version_may_be_out_of_sight`, `a_damaged_copy_is_no_later_version`, `a_folder_that_turns_up_under_another_id_gives_way_too`,
-`a_read_from_a_folder_that_has_returned_does_not_wait_for_a_machine_that_is_off`, `a_host_that_returns_while_its_archived_match_is_played_again_does_not_undo_the_new_ending`.
+`a_read_from_a_folder_that_has_returned_does_not_wait_for_a_machine_that_is_off`, `a_host_that_returns_while_its_archived_match_is_played_again_does_not_undo_the_new_ending`,
+`a_live_match_does_not_displace_the_replay_of_a_folder_that_was_never_given_up`, `two_folders_that_return_together_give_way_to_a_match_that_is_played_again`.
 These are expected to fail: `a_folder_that_returns_just_after_the_later_ending_gives_way`, `a_folder_that_returns_waits_for_the_one_holder_of_a_later_version`, `the_feed_keeps_no_result_of_a_version_that_has_given_way`.
 
 The first test used to wait for host 1 to serve the wrong replay. It now starts both lost hosts, and checks the replay and the status at all five.

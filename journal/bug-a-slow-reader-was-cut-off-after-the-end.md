@@ -1,6 +1,6 @@
 # A client that was still reading an ended match was cut off with `NoSuchMatch`
 
-**State:** fixed. **Found by:** an independent review.
+**State:** fixed in part. **Found by:** an independent review.
 
 ## How it showed
 
@@ -14,12 +14,22 @@ The leader released a room `--linger-s` after its end, whoever was reading it.
 
 That time now counts from when the room last had a feed, which an edge keeps open while it has a client there. Requests for pages would not do as the sign, since buffers can hold minutes of turns.
 
-So that no client can pin a room, it is released in any case after 60 times `--linger-s`, or as before if one of its replicas is full.
+So that no client can pin a room, it is released in any case after 60 times `--linger-s`, or as before if one of its replicas has half of `--rooms-max`.
+
+A second review found two faults in our first fix. Any feed counted, so a client that had every turn and kept dialling held the room for the hour. A feed now counts only if a page of old turns was asked
+for within ten times `--linger-s`. And the rooms that were kept could fill the cell, which refuses matches before any host is full. Hence the half.
+
+## What is left
+
+A game that plays a long match at normal speed leaves its socket full for minutes. The edge hangs up after 30 s, and the room goes a minute later, while the game is still playing its buffers. No server can tell it
+from a client that has gone, so keeping the room would mean keeping every such room for the hour. A greater `--linger-s` does that. The replay has the turns.
 
 ## Test
 
 `an_ended_match_stays_until_its_last_client_has_gone`, `a_client_cannot_keep_an_ended_match_for_ever` and `a_client_cannot_keep_an_ended_match_on_a_disk_that_is_out_of_room`.
+For the second fix, `a_client_that_reads_nothing_does_not_keep_an_ended_match` and `a_client_cannot_keep_an_ended_match_on_a_host_that_is_half_full`; the reader of the first three now asks for pages.
+`an_ended_match_waits_for_a_client_that_is_still_playing_its_buffer` is expected to fail.
 
 ## Cost
 
-An ordinary match stays on its replicas a second or two longer. One with a slow reader stays for up to an hour, which each new leader counts afresh.
+A match that somebody has lately caught up with stays on its replicas a second or two longer. One with a slow reader stays for up to an hour, which each new leader counts afresh, and `close-cell` waits for it.

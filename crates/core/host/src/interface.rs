@@ -52,7 +52,7 @@ pub struct Config {
     /// How long turns stay in the shared log before they are compacted into a segment.
     pub compact_every: Duration,
     /// How long an ended match stays on its replicas, even once it is archived, so that every
-    /// client can get its last turns. It counts from when the last client has gone.
+    /// client can get its last turns. It counts from when the last client that was catching up has gone.
     pub linger: Duration,
     /// A group that has had no match for this long is disbanded. If it is less than the hour for
     /// which idempotency keys last, a late retry of a create may be refused as unavailable.

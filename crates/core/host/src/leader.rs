@@ -96,7 +96,8 @@ impl Leader {
                 sequencer: None,
                 subscribers: Subscribers::default(),
                 retirement: Retirement::Loading(cx.now),
-                watched_at: cx.now,
+                paged_at: None,
+                watched_at: Time::ZERO,
             }
         });
         if hosted.loading {

@@ -115,9 +115,10 @@ impl Archive {
         }
 
         // The folder that has been a part of the cell more lately prevails.
-        let rank = |host: NodeId, it: &Versions| {
-            (self.identity.tenure(host).covers(it.reconciled), it.reconciled, host)
-        };
+        let is_current = |host, it: &Versions| self.identity.tenure(host).covers(it.reconciled);
+        let rank = |host: NodeId, it: &Versions| (is_current(host, it), it.reconciled, host);
+        // Only such a folder gives way to a live match. Any other may have the truth about one that is on backups.
+        let was_given_up = self.identity.tenure(holder).follows_loss_of(own.reconciled);
         let mut rivals = Vec::from_iter(answers);
         rivals.retain(|(host, it)| rank(*host, it) > rank(holder, &own));
         rivals.sort_by_cached_key(|(host, it)| std::cmp::Reverse(rank(*host, it)));
@@ -128,7 +129,8 @@ impl Archive {
                 let of = |it: &Versions| it.fingerprints.get(index).and_then(|both| both[kind]);
                 let Some(fingerprint) = of(&own) else { continue };
                 let holders = rivals.iter().filter(|(_, it)| of(it).is_some());
-                let is_played_again = holders.clone().next().is_none()
+                let is_played_again = was_given_up
+                    && !holders.clone().any(|(host, it)| is_current(*host, it))
                     && rivals.iter().any(|(_, it)| it.live.contains(&id));
                 let differing = holders.take_while(|(_, it)| of(it) != Some(fingerprint));
                 let differing = Vec::from_iter(differing.map(|(host, _)| *host));

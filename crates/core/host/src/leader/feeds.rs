@@ -91,7 +91,8 @@ impl Leading<'_> {
     pub fn on_feed(&mut self, edge: EdgeId, id: FeedId, slot: Slot, message: ToHost) {
         let (feed, now) = (Feed { edge, id }, self.cx.now);
         let Some(hosted) = self.state.get(slot) else { return };
-        let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
+        let Some(Led { sequencer: Some(sequencer), subscribers, paged_at, .. }) =
+            self.leader.led(slot)
         else {
             return;
         };
@@ -139,6 +140,7 @@ impl Leading<'_> {
                 }
             }
             ToHost::Fetch { from, urgency, .. } => {
+                *paged_at = Some(now);
                 Page::new(now, feed, hosted.id, from, urgency).fill(&hosted.history, self.cx);
             }
             ToHost::FindSnapshot { before, .. } => {

@@ -28,6 +28,9 @@ const SLOW_LEARNER_SHUNNED_FOR: u32 = 5;
 /// An ended match that still has clients stays for at most this many times `linger`.
 const LINGERS_MAX: u32 = 60;
 
+/// A client counts as reading for this many times `linger` after a page, since buffers hold minutes of turns.
+const LINGERS_BETWEEN_PAGES_MAX: u32 = 10;
+
 const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
 const LOAD_GIVEN_UP_AFTER: Duration = Duration::from_secs(600);
 
@@ -163,7 +166,9 @@ impl Leading<'_> {
     fn retire(&mut self, slot: Slot, hosted: &Hosted) -> Option<Retirement> {
         let now = self.cx.now;
         let led = self.leader.led(slot)?;
-        if led.subscribers.feeds().next().is_some() {
+        let pages_apart_max = self.cx.config.linger.saturating_mul(LINGERS_BETWEEN_PAGES_MAX);
+        let is_read = led.paged_at.is_some_and(|at| now - at < pages_apart_max);
+        if is_read && led.subscribers.feeds().next().is_some() {
             led.watched_at = now;
         }
         let (retirement, watched_at) = (led.retirement, led.watched_at);
@@ -196,8 +201,12 @@ impl Leading<'_> {
     /// edge's feed open, and is waited for longer unless a replica needs the room.
     fn has_lingered(&self, ended_at: Time, watched_at: Time) -> bool {
         let (cell, now, linger) = (&self.cx.cell, self.cx.now, self.cx.config.linger);
-        let needs_room =
-            |host| cell.get(host).is_some_and(|it| it.status.full || it.status.out_of_room);
+        // A cell refuses matches well before any of its hosts is full.
+        let is_crowded = |rooms: u32| 2 * rooms as usize >= self.cx.config.rooms_max;
+        let needs_room = |host| {
+            let status = cell.get(host).map(|peer| peer.status);
+            status.is_some_and(|it| it.full || it.out_of_room || is_crowded(it.rooms_held))
+        };
         now - ended_at >= linger
             && (now - watched_at >= linger
                 || now - ended_at >= linger.saturating_mul(LINGERS_MAX)

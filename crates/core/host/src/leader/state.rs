@@ -57,7 +57,9 @@ pub(super) struct Led {
     pub(super) sequencer: Option<Sequencer>,
     pub(super) subscribers: Subscribers,
     pub(super) retirement: Retirement,
-    /// The last review at which some edge had a feed of it.
+    /// When an edge last asked for a page of its old turns.
+    pub(super) paged_at: Option<Time>,
+    /// The last review at which some edge had a feed of it, and a page had lately been asked for.
     pub(super) watched_at: Time,
 }
 

@@ -2,18 +2,32 @@
 
 use crate::cell::Cell;
 use ironfield_core_host::{Call, Input};
-use ironfield_protocol::NodeId;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
+use ironfield_protocol::{MatchId, NodeId};
 
 const READER: FeedId = FeedId(1000);
 
-/// A match that lingers for a second, and ended five seconds ago. One client is still reading it.
-fn ended_with_a_reader() -> (Cell, [NodeId; 3]) {
-    let mut cell = Cell::configured(3, |config| config.linger = crate::ms(1000));
+/// A match that lingers for a second, and has just ended. One client is connected to it.
+fn ended_with_a_client(mut cell: Cell) -> (Cell, MatchId, [NodeId; 3]) {
     let (match_id, hosts @ [leader, ..]) = cell.play();
     cell.call(leader, Call::End(match_id)).unwrap();
     let urgency = Urgency::Spectator;
     cell.tell(leader, &ToHost::Open { feed: READER, match_id, from: None, urgency });
+    (cell, match_id, hosts)
+}
+
+fn hasty_cell() -> Cell {
+    Cell::configured(3, |config| config.linger = crate::ms(1000))
+}
+
+fn read_a_page(cell: &mut Cell, leader: NodeId) {
+    cell.tell(leader, &ToHost::Fetch { feed: READER, from: 0, urgency: Urgency::Spectator });
+}
+
+/// The same five seconds later, with a client that is still reading.
+fn ended_with_a_reader() -> (Cell, [NodeId; 3]) {
+    let (mut cell, match_id, hosts @ [leader, ..]) = ended_with_a_client(hasty_cell());
+    read_a_page(&mut cell, leader);
     cell.run_ms(5000);
     assert!(cell.archived.contains(&match_id));
     assert!(!cell.closed.contains(&READER), "the reader has been cut off");
@@ -32,9 +46,41 @@ fn an_ended_match_stays_until_its_last_client_has_gone() {
 
 #[test]
 fn a_client_cannot_keep_an_ended_match_for_ever() {
-    let (mut cell, _) = ended_with_a_reader();
-    cell.run_ms(57_000);
+    let (mut cell, [leader, ..]) = ended_with_a_reader();
+    for _ in 0..19 {
+        assert!(!cell.closed.contains(&READER));
+        read_a_page(&mut cell, leader);
+        cell.run_ms(3000);
+    }
     assert!(cell.closed.contains(&READER));
+}
+
+#[test]
+fn a_client_that_reads_nothing_does_not_keep_an_ended_match() {
+    let (mut cell, ..) = ended_with_a_client(hasty_cell());
+    cell.run_ms(5000);
+    assert!(cell.closed.contains(&READER));
+}
+
+#[test]
+fn a_client_cannot_keep_an_ended_match_on_a_host_that_is_half_full() {
+    let (mut cell, _, [leader, ..]) = ended_with_a_client(Cell::configured(3, |config| {
+        (config.linger, config.rooms_max) = (crate::ms(1000), 2);
+    }));
+    read_a_page(&mut cell, leader);
+    cell.run_ms(5000);
+    assert!(cell.closed.contains(&READER));
+}
+
+/// A known bug: see `journal/bug-a-slow-reader-was-cut-off-after-the-end.md`.
+#[test]
+#[should_panic(expected = "the match is gone")]
+fn an_ended_match_waits_for_a_client_that_is_still_playing_its_buffer() {
+    let (mut cell, [leader, ..]) = ended_with_a_reader();
+    // Its edge hangs up, since its socket has stayed full.
+    cell.tell(leader, &ToHost::Close { feed: READER });
+    cell.run_ms(4000);
+    assert_eq!(cell.stats(leader).rooms_led, 1, "the match is gone");
 }
 
 #[test]

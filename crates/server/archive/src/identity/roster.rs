@@ -60,6 +60,11 @@ impl Tenure {
         self == Tenure::default()
     }
 
+    /// Whether an order has given up the folder that has this `note`, and no move has come since.
+    pub fn follows_loss_of(self, note: Option<Tenure>) -> bool {
+        note.is_some_and(|it| it.moves == self.moves && it.life != self.life)
+    }
+
     /// Whether a folder with this `note` has been reconciled in this tenure. One with none may be another host's.
     pub fn covers(self, note: Option<Tenure>) -> bool {
         note.map_or(self.is_untouched(), |it| (self.moves, self.life) == (it.moves, it.life))

@@ -27,6 +27,8 @@ pub struct Cell {
     pub silent: Mutex<BTreeSet<usize>>,
     /// The hosts whose machines are off, and whose loss is accepted. A call about versions would hang.
     pub off: Mutex<BTreeSet<usize>>,
+    /// Whether host 0 leads the match, which has not ended.
+    pub is_live: AtomicBool,
     /// The hosts whose disks a witness has shown to be old.
     pub old: Mutex<BTreeSet<usize>>,
     /// Whether probes hang, with neither an answer nor an error.
@@ -127,6 +129,7 @@ impl Cell {
             archives,
             silent: Mutex::default(),
             off: Mutex::default(),
+            is_live: false.into(),
             old: Mutex::default(),
             drops_probes: false.into(),
         };
@@ -188,6 +191,11 @@ impl ironfield_server_archive::Cell for Host<'_> {
 
     async fn lost(&self) -> Vec<NodeId> {
         self.cell.off.lock().unwrap().iter().map(|&index| NodeId(index as u32)).collect()
+    }
+
+    async fn live_among(&self, mut ids: Vec<MatchId>) -> Vec<MatchId> {
+        ids.retain(|&id| id == ID && self.index == 0 && self.cell.is_live.load(Relaxed));
+        ids
     }
 
     fn has_old_disk(&self) -> bool {

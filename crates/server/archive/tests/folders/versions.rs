@@ -4,6 +4,7 @@ use crate::cell::{Cell, ID, SILENT_AFTER, bytes, in_a_cell, results, until, vers
 use ironfield_protocol::NodeId;
 use ironfield_server_archive::{Lookup, Name};
 use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Host 2 keeps a version of 5 turns, and is accepted as lost. The others archive one of 9. It stays silent.
 async fn archive_twice(cell: &Cell) {
@@ -102,6 +103,57 @@ async fn a_read_from_a_folder_that_has_returned_does_not_wait_for_a_machine_that
         [&cell.silent, &cell.off].iter().for_each(|hosts| _ = hosts.lock().unwrap().insert(0));
         cell.host(2).archive().write_off(&[NodeId(2)], &[], 1).await.unwrap();
         until("it is served", async || served(cell, 2).await.found().is_some()).await;
+    })
+    .await;
+}
+
+/// As after a move, the folder has yet to be reconciled. The match is live only on disks that are backups.
+#[tokio::test]
+async fn a_live_match_does_not_displace_the_replay_of_a_folder_that_was_never_given_up() {
+    in_a_cell(async |cell| {
+        let hosts = [0, 1, 2].map(|index| cell.host(index));
+        cell.is_live.store(true, Relaxed);
+        hosts[2].archive().write_off(&[NodeId(7)], &[], 1).await.unwrap();
+        let note = cell.root.join("2/hosts/0/2.reconciled");
+        let is_renewed = || fs::read_to_string(&note).is_ok_and(|it| it.contains(r#""losses":1"#));
+        until("the note will not be written again", async || is_renewed()).await;
+        until("all is well", async || cell.is_well()).await;
+        hosts[2].archive().store().put(Name::Replay(ID), version(5).1, 0).await.unwrap();
+        fs::remove_file(&note).unwrap();
+        until("it is served", async || {
+            assert!(!cell.root.join("2/superseded").exists(), "the only replay is set aside");
+            served(cell, 2).await == Lookup::Found(bytes(&version(5).1))
+        })
+        .await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn two_folders_that_return_together_give_way_to_a_match_that_is_played_again() {
+    in_a_cell(async |cell| {
+        let hosts = [0, 1, 2].map(|index| cell.host(index));
+        let has_note =
+            |index| cell.root.join(format!("{index}/hosts/0/{index}.reconciled")).exists();
+        until("each folder has a note", async || (0..3).all(has_note)).await;
+        cell.is_live.store(true, Relaxed);
+        *cell.silent.lock().unwrap() = [0, 1, 2].into();
+        // The files come before the order, since a folder that is empty is reconciled at once.
+        for host in &hosts[1..] {
+            host.archive().store().put(Name::Replay(ID), version(5).1, 0).await.unwrap();
+        }
+        for host in &hosts {
+            host.archive().write_off(&[NodeId(1), NodeId(2)], &[], 1).await.unwrap();
+        }
+        cell.silent.lock().unwrap().clear();
+        until("both have given way", async || {
+            assert!(
+                served(cell, 1).await.found().is_none(),
+                "the version that was given up is served"
+            );
+            hosts.iter().all(|it| !it.file("replay").exists())
+        })
+        .await;
     })
     .await;
 }

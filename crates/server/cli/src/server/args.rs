@@ -167,7 +167,7 @@ pub struct ReplicaArgs {
     /// How long turns stay in the shared log before they are compacted into segments [default: 30]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub compact_every_s: Option<Duration>,
-    /// How long an ended match stays on its replicas after its last client has gone [default: 60]
+    /// How long an ended match stays on its replicas, unless a client is still catching up [default: 60]
     #[arg(long, value_parser = seconds, help_heading = "Tuning")]
     pub linger_s: Option<Duration>,
     /// How long a group stays empty before it is disbanded; keep it above an hour [default: 7200]
