@@ -21,14 +21,27 @@ new objects for its folder. It does take the copies that repair sends, since tho
 
 So each host that has anything is named by two that came before it. One of them answers and has not forgotten, and [a host that is named is waited for](bug-a-short-list-of-members-denied-archived-matches.md).
 
-An id stays admitted for good, so a new host that takes the id of a removed one is not witnessed again. A group may still get a waiting host as its absent voter, if the cell has no third admitted one.
+The first fix admitted an id for good. A second review showed the same 404 once an id came back that had been removed or accepted as lost, since the absent hosts pass over just those.
+So an admission now belongs to one *life* of an id. Whoever knows a host to be lost or removed begins its next life, which voids its witnesses. A witness must have its whole register on disk, with the loss withdrawn.
+It must have heard a removed host itself, since it may just not know of the removal yet.
+A host that waits keeps its part in the groups that it belongs to already.
+
+A waiting host could also be a new group's absent voter, and make a majority with the founder while the second voter, which had just died, knew of neither. Now a host that is not admitted is the absent voter only
+if it is lost or has never been heard. The group then names no incarnation that it can run as, so it counts only once both other voters have saved its name.
+
+One way stays open, and is in the known issues: a host that missed an `accept-loss` takes the returning host for one that was merely wiped. Closing it would make every wiped host wait for two others.
+`remove` is refused while a host that holds anything is silent, and the runbook has every host started before `accept-loss`.
 
 ## Test
 
 `no_match_is_denied_after_the_only_host_that_saw_the_cell_grow_is_wiped` and `new_hosts_get_no_result_that_two_absent_hosts_would_never_look_for`.
+For ids that return, `no_match_is_denied_after_the_only_host_that_saw_a_removed_one_return_is_wiped` and `no_match_is_denied_after_the_only_host_that_saw_a_lost_one_return_is_wiped`.
+Also `hosts_that_have_yet_to_hear_of_a_removal_do_not_admit_the_removed_host_again`, `a_waiting_host_makes_no_majority_as_the_third_voter_of_a_new_group` and `a_host_takes_no_object_for_its_folder_until_it_is_admitted`.
+`no_match_is_denied_after_a_lost_host_returns_to_one_that_missed_the_order` is expected to fail.
 `new_hosts_need_no_order_while_one_host_of_three_is_down` and `new_hosts_wait_until_a_second_earlier_host_is_back_or_all_others_are_lost` show the cost.
 
 ## Cost
 
 While only one earlier host runs, new hosts take no match until a second is back, or the loss of all the others is accepted. `health` says so. Before, such a cell could create matches that had no idempotency key.
+A host that returns from `remove` or `accept-loss` waits likewise. So if it returns to a cell of three while another is down, the cell founds no group, and with folders archives nothing, until that one is back or accepted as lost.
 In any other cell a new host waits for one sync of two logs. The register and the overview each have a new field.

@@ -141,6 +141,7 @@ impl Cell {
     /// Takes the hosts that an operator has removed.
     pub fn set_removed(&mut self, hosts: BTreeSet<NodeId>) {
         self.removed = hosts;
+        self.revoke_admissions();
         self.drop_former_hosts();
     }
 

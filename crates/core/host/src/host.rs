@@ -155,9 +155,7 @@ impl Host {
         }
         self.cx.check_disk();
         self.cx.cell.add_recorded_hosts(now);
-        self.cx
-            .cell
-            .admit_hosts(|cell, host| self.cx.wal.has_saved(host, cell.incarnation_of(host)));
+        self.cx.cell.admit_hosts(now, |register| self.cx.wal.has_saved_register(register));
         self.start_over_if_superseded();
         self.run_periodic_tasks();
         self.suspect_silent_nodes();

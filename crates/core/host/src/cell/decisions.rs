@@ -55,6 +55,11 @@ impl Decisions {
         self.loss_dates.insert(host, (self.version(host), unix_s));
     }
 
+    /// Whether that host's loss has been accepted, even if that has been withdrawn.
+    pub fn has_ever_lost(&self, host: NodeId) -> bool {
+        self.loss_dates.contains_key(&host)
+    }
+
     /// The accepted losses that stand.
     pub fn losses(&self) -> Losses {
         let standing = self.loss_dates.iter().filter(|it| self.verdict(*it.0) == Verdict::Lost);

@@ -126,11 +126,16 @@ fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
 ///
 /// One that has never been heard comes last, since its invitation would name no incarnation. Its blank
 /// disk would then count as one that has forgotten the group, and a second such disk stops a group.
-/// Only one that has yet to be admitted comes later still, when fewer than three hosts have been.
+///
+/// One that is not admitted comes later still, and only if it is lost or has never been heard. It then counts
+/// only once both other voters have saved its name. Any other would count at once, and is about to be admitted.
 fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
     let ranked = cell.hosts().filter_map(|(id, peer)| {
         let is_given_up = cell.health(now, id) == Health::GivenUp;
         let is_unknown = cell.incarnation_of(id) == Incarnation::default();
+        if cell.awaits_admission(id) && !is_unknown && !cell.is_lost(id) {
+            return None;
+        }
         let closeness = closeness(cell, beside, &peer.member)?;
         Some((
             cell.awaits_admission(id),

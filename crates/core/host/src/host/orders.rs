@@ -72,6 +72,7 @@ impl Host {
             let has_run = cell.register.incarnations.has(host);
             let fence = (host, cell.incarnation_of(host).successor(0));
             cell.register.incarnations.merge(has_run.then_some(fence));
+            cell.revoke_admissions();
         }
         Ok(())
     }

@@ -49,7 +49,7 @@ impl Host {
     pub fn recorded_hosts(&self) -> Vec<NodeId> {
         let Register { incarnations, admissions, .. } = &self.cx.cell.register;
         let hosts = self.cx.cell.hosts_not_lost();
-        hosts.filter(|&host| incarnations.has(host) || admissions.has(host)).collect()
+        hosts.filter(|&host| incarnations.has(host) || admissions.has_had(host)).collect()
     }
 
     /// Whether enough others have recorded this host that it may be given data.

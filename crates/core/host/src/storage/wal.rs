@@ -101,6 +101,8 @@ pub struct Wal {
     pub notes: Notes,
     /// The batch that first held each host's latest incarnation, if this run wrote it.
     incarnations_written: BTreeMap<NodeId, BatchNumber>,
+    /// The batch that first held the latest register, if this run wrote it.
+    register_written: Option<BatchNumber>,
     adopted: Format,
     /// The newest adopted format that the driver has been told of.
     announced: Format,
@@ -293,6 +295,9 @@ impl Wal {
     }
 
     pub fn set_register(&mut self, register: Register) {
+        if register.differs_from(self.notes.register()) {
+            self.register_written = Some(self.issued + 1);
+        }
         for (host, incarnation) in register.incarnations.iter() {
             if incarnation != self.notes.host.register.incarnations.of(host) {
                 self.incarnations_written.insert(host, self.issued + 1);
@@ -315,6 +320,12 @@ impl Wal {
     pub fn has_saved(&self, host: NodeId, incarnation: Incarnation) -> bool {
         self.notes.host.register.incarnations.of(host) == incarnation
             && self.incarnations_written.get(&host).is_none_or(|&batch| self.is_logged(batch))
+    }
+
+    /// Whether the disk has all that this register says.
+    pub fn has_saved_register(&self, register: &Register) -> bool {
+        !register.differs_from(self.notes.register())
+            && self.register_written.is_none_or(|batch| self.is_logged(batch))
     }
 
     fn note_host(&mut self) {

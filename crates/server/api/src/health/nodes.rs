@@ -83,7 +83,8 @@ pub fn hosts_are_admitted(evidence: &Evidence) -> Vec<String> {
     let problem = |(id, core): (NodeId, &Overview)| {
         format!(
             "Host {id} is new, and takes no match until two earlier hosts have recorded it. Start one of \
-             host(s) {}; or, for each whose disk is gone for good, run `ironfield admin accept-loss ID`.",
+             host(s) {}; or, for each whose disk is gone for good, run `ironfield admin accept-loss ID`. \
+             A host that was removed or accepted as lost counts as new.",
             listed(&core.awaited_witnesses)
         )
     };

@@ -14,7 +14,7 @@ pub static DESCRIPTION: LazyLock<Value> = LazyLock::new(|| {
 });
 
 pub struct Api {
-    http: reqwest::blocking::Client,
+    pub http: reqwest::blocking::Client,
     url: String,
     pub key: String,
     /// The ids of the operations that have succeeded.
