@@ -160,8 +160,12 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
+| [A client that was still reading an ended match was cut off with `NoSuchMatch`](bug-a-slow-reader-was-cut-off-after-the-end.md) | fixed in part | a tester |
 | [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
+| [A folder that came back after its accepted loss was not missed if it went again at once](bug-a-folder-that-returned-was-not-missed.md) | fixed, but for a host that is still cut off | a tester |
 | [A host that knew its disk to be old vouched for its folder](bug-an-old-disk-vouched-for-its-folder.md) | fixed in part | a tester |
+| [A host that missed a move of the archive took the old bucket for the cell's](bug-a-host-that-missed-a-move-used-the-old-bucket.md) | fixed, but for a host that stays cut off | a tester |
+| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed in part | a tester |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |
@@ -190,7 +194,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A client that came back heard of its snapshot's withdrawal only after the turns that it had missed](bug-a-returning-client-heard-late-of-a-withdrawal.md) | fixed |  |
 | [A client that could never join did not say why](bug-last-error-stays-empty.md) | fixed | C7 |
 | [A client that sends no `Loaded` kept a forged world after the forgers were removed](bug-an-older-client-keeps-a-withdrawn-snapshot.md) | fixed | K2 |
-| [A client that was still reading an ended match was cut off with `NoSuchMatch`](bug-a-slow-reader-was-cut-off-after-the-end.md) | fixed in part | a tester |
 | [A client was told that turns were lost, though a replica that nobody had asked had them](bug-turns-were-called-lost-though-a-new-replica-had-them.md) | fixed |  |
 | [A copied log could take a replica into a later era with no survey](bug-a-copied-log-led-into-a-later-era.md) | fixed |  |
 | [A copy of the bucket passed for the archive](bug-a-copied-bucket-passed-for-the-archive.md) | fixed |  |
@@ -210,8 +213,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A failover took over 2 s if several edges had died earlier](bug-many-dead-edges-make-a-failover-late.md) | fixed | the simulator |
 | [A few colluding matches took all of a host's room for uploads](bug-colluders-took-all-room-for-uploads.md) | fixed | M8 |
 | [A flood of headers from the read-only key slowed another key's upload](bug-a-flood-of-headers-slowed-an-upload.md) | fixed | G3 |
-| [A folder that came back after its accepted loss was not missed if it went again at once](bug-a-folder-that-returned-was-not-missed.md) | fixed | a tester |
-| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed in part | a tester |
 | [A gateway could take a dead host's id](bug-a-gateway-took-a-dead-hosts-id.md) | fixed | a tester |
 | [A gateway with a removed host's id made the cell wait for that host again](bug-a-gateway-brought-a-removed-host-back.md) | fixed | a tester |
 | [A gateway without `etcd` gave a 404 for live matches](bug-a-gateway-denied-live-matches.md) | fixed | L12 |
@@ -220,11 +221,9 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A group with two intact disks waited for an unrelated dead host](bug-group-waited-for-an-unrelated-dead-host.md) | fixed | R8 |
 | [A host on a full disk could forget that its folder may be a backup](bug-a-full-disk-forgot-that-it-may-be-a-backup.md) | fixed | a tester |
 | [A host that could write its log but no segment was never replaced, and grew without limit](bug-a-host-without-segments-grew-for-ever.md) | fixed | S14 |
-| [A host that missed a move of the archive took the old bucket for the cell's](bug-a-host-that-missed-a-move-used-the-old-bucket.md) | fixed | a tester |
 | [A host that remembered an abandoned era unseated every later leader](bug-an-abandoned-era-unseated-every-leader.md) | fixed | bug-a-returning-host-reuses-an-era.md |
 | [A host that returned after its loss was accepted could commit a second log in one era](bug-a-returning-host-reuses-an-era.md) | fixed | two seeds |
 | [A host that returned kept a segment of the lost history, under a number in use](bug-a-segment-of-the-lost-history-was-kept.md) | fixed | a tester |
-| [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed | a tester |
 | [A host that was moved to another address was never dialed again](bug-a-moved-host-was-never-dialed.md) | fixed | N7 |
 | [A host was taken to have the last copies from its own loss](bug-a-host-was-blamed-for-its-own-loss.md) | fixed |  |
 | [A host whose data disk hung could not be stopped](bug-a-hung-disk-kept-a-host-from-exiting.md) | fixed | S3 |

@@ -1,6 +1,6 @@
 # A host that missed a move of the archive took the old bucket for the cell's
 
-**State:** fixed. **Found by:** an independent tester of the runbook.
+**State:** fixed, but for a host that stays cut off. **Found by:** an independent tester of the runbook.
 
 ## How it showed
 
@@ -23,6 +23,7 @@ A host that keeps running while it is cut off from all that know of the move, or
 
 `a_host_on_a_backup_from_before_a_move_does_not_believe_the_old_bucket`. `a_host_that_was_frozen_during_a_move_does_not_believe_the_old_bucket` guards the
 third rule, but passed before it too: a host that thaws usually hears of the move before it is asked.
+`a_host_that_stays_cut_off_during_a_move_does_not_believe_the_old_bucket` is expected to fail.
 
 ## Cost
 

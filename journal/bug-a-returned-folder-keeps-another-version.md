@@ -41,7 +41,7 @@ that an order has given up gives way to a live match. And two folders that retur
   one that the archiver has just counted. Nor do we wait for a leader, since a group that has lost disks waits for the archive.
 - It can be served and spread if the later version is down to one copy, on a silent host. Waiting for every host would stop the reads of a whole cell whose host dies after a move.
 - The feed keeps the result that it had announced for the earlier version. The match's status says which counts.
-- Files that are copied by hand into a folder that is in use are not compared.
+- Files that are copied by hand into a folder that has been used are not compared. Nothing tells them from its own, so no note could rank them. A later `accept-archive` may then set the right version aside.
 - A later version that has lost turns has no replay. The earlier replay is set aside all the same, since it would not agree with the status. It is in `superseded`.
 
 ## Test
@@ -50,7 +50,7 @@ that an order has given up gives way to a live match. And two folders that retur
 `a_folder_that_returns_serves_nothing_while_a_later_version_may_be_out_of_sight`, `a_damaged_copy_is_no_later_version`, `a_folder_that_turns_up_under_another_id_gives_way_too`,
 `a_read_from_a_folder_that_has_returned_does_not_wait_for_a_machine_that_is_off`, `a_host_that_returns_while_its_archived_match_is_played_again_does_not_undo_the_new_ending`,
 `a_live_match_does_not_displace_the_replay_of_a_folder_that_was_never_given_up`, `two_folders_that_return_together_give_way_to_a_match_that_is_played_again`.
-These are expected to fail: `a_folder_that_returns_just_after_the_later_ending_gives_way`, `a_folder_that_returns_waits_for_the_one_holder_of_a_later_version`, `the_feed_keeps_no_result_of_a_version_that_has_given_way`.
+These are expected to fail: `a_version_that_is_copied_in_by_hand_gives_way`, `a_folder_that_returns_just_after_the_later_ending_gives_way`, `a_folder_that_returns_waits_for_the_one_holder_of_a_later_version`, `the_feed_keeps_no_result_of_a_version_that_has_given_way`.
 
 The first test used to wait for host 1 to serve the wrong replay. It now starts both lost hosts, and checks the replay and the status at all five.
 

@@ -212,3 +212,18 @@ async fn the_feed_keeps_no_result_of_a_version_that_has_given_way() {
     })
     .await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "two versions are served")]
+async fn a_version_that_is_copied_in_by_hand_gives_way() {
+    in_a_cell(async |cell| {
+        let hosts = [0, 1, 2].map(|index| cell.host(index));
+        hosts[0].add(9).await.unwrap();
+        until("each has a copy", async || hosts.iter().all(|it| it.file("replay").exists())).await;
+        fs::write(hosts[2].file("replay"), bytes(&version(5).1)).unwrap();
+        let later = bytes(&version(9).1);
+        let is_right = served(cell, 2).await.found().is_none_or(|it| it == later);
+        assert!(is_right, "two versions are served");
+    })
+    .await;
+}

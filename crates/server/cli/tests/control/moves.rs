@@ -56,6 +56,26 @@ fn a_host_on_a_backup_from_before_a_move_does_not_believe_the_old_bucket() {
     assert_the_feed_does_not_end_before(&lab, &cursor, HAS_HEARD);
 }
 
+/// A known bug: see `journal/bug-a-host-that-missed-a-move-used-the-old-bucket.md`.
+#[test]
+#[should_panic(expected = "it believes the old bucket")]
+fn a_host_that_stays_cut_off_during_a_move_does_not_believe_the_old_bucket() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(&format!("{HASTY} --archive=s3://bucket/old"));
+    archive_a_match(&lab, "older");
+    let cursor = until("the feed answers", || crate::feed_gaps::catch_up(&lab, String::new()));
+    lab.await_members(1, 3);
+    lab.switch(3, "isolate on");
+    until("it is lost", || lab.run(1, "admin accept-loss 3").status.success().then_some(()));
+    move_to_new_prefix(&mut lab, &[1, 2]);
+    archive_a_match(&lab, "newer");
+    (1..=2).for_each(|host| lab.kill(host));
+    lab.switch(3, "isolate off");
+    assert_the_feed_does_not_end_before(&lab, &cursor, HAS_HEARD);
+}
+
 #[test]
 fn a_host_that_was_frozen_during_a_move_does_not_believe_the_old_bucket() {
     let mut lab = Lab::new(false);
