@@ -1722,3 +1722,87 @@ Scripts that are not kept tried these on real processes, with a client that send
 
 A second `drain` of a drained gateway succeeds, though the runbook says that a command which changed nothing fails. The README's known issues and the changelog each had two versions
 of one line, and one of the changelog's said that a slow scan no longer makes a flag late. Every test that the documents name exists.
+
+## The check of the promises, at c705f102
+
+After about thirty fixes, an independent review ran the project's check and the frozen copy again, as they stood, with a new seed and seven scenarios at a time, each in a scheduling group of its own.
+No turn forked, none was lost that the script had not destroyed, and no check found a wrong answer. No run was repeated, and the scripts that are not kept were not run. Other work ran beside it.
+Stalls set aside 43 late turns and inputs in the first check, all in `return`, and none in the second, so the runs are weak evidence that the time limits hold.
+
+Since 6a5aa35d the project's checker takes both `agreed` and `unconfirmed` where an outcome was given in play and saved after `Ending`. So it would not notice if
+[that fix](bug-late-outcomes-confirmed-nothing.md) were undone. The frozen copy takes only `agreed` there, and Q15 broke in none of its runs.
+
+Of the project's 45, **one broke**. `doctor`'s record held, and the checker missed none of its alterations.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 1411 | 54 to 69 | Held |  |
+| `cells` | 1411 | 37 to 103 | Held |  |
+| `crowd` | 1411 | 57 to 77 | Held |  |
+| `cut-edges` | 1411 | 46 to 60 | Held |  |
+| `descriptors` | 1411 | 36 to 47 | Held |  |
+| `edge` | 1411 | 54 to 76 | Held |  |
+| `far` | 1411 | 36 to 70 | Held |  |
+| `flaky-bucket` | 1411 | 33 to 89 | Held |  |
+| `full-disks` | 1411 | 36 to 55 | Held |  |
+| `given-up` | 1411 | 26 to 54 | Held |  |
+| `hung-disk` | 1411 | 55 to 77 | Held |  |
+| `lasting` | 1411 | 54 to 103 | Held |  |
+| `lone-copy` | 1411 | 60 to 71 | Held |  |
+| `lossy` | 1411 | 36 to 47 | Held |  |
+| `lossy-host` | 1411 | 35 to 47 | Held |  |
+| `mixed` | 1411 | 33 to 89 | Held |  |
+| `move-archive` | 1411 | 8 to 43 | Held |  |
+| `move-host` | 1411 | 46 to 55 | Held |  |
+| `names` | 1411 | 36 to 50 | Held |  |
+| `one` | 1411 | 43 to 103 | Held |  |
+| `orders` | 1411 | 57 to 75 | Held |  |
+| `private` | 1411 | 33 to 89 | Held |  |
+| `rack` | 1411 | 8 to 27 | Held |  |
+| `read-errors` | 1411 | 55 to 77 | Held |  |
+| `reboot` | 1411 | 54 to 88 | **Broke** P8 | A6 |
+| `removals` | 1411 | 8 to 37 | Held |  |
+| `reports` | 1411 | 57 to 77 | Held |  |
+| `retire` | 1411 | 8 to 38 | Held |  |
+| `return` | 1411 | 46 to 77 | Held |  |
+| `rotation` | 1411 | 44 to 70 | Held |  |
+| `settings` | 1411 | 38 to 103 | Held |  |
+| `seven` | 1411 | 37 to 103 | Held |  |
+| `sick` | 1411 | 54 to 103 | Held |  |
+| `slow-links` | 1411 | 50 to 67 | Held |  |
+| `snapshots` | 1411 | 36 to 76 | Held |  |
+| `stale` | 1411 | 54 to 88 | Held |  |
+| `stormy-moves` | 1411 | 8 to 44 | Held |  |
+| `three` | 1411 | 54 to 98 | Held |  |
+| `transfers` | 1411 | 41 to 103 | Held |  |
+| `twins` | 1411 | 8 to 37 | Held |  |
+| `two-old` | 1411 | 33 to 37 | Held |  |
+| `two-wiped` | 1411 | 69 to 88 | Held |  |
+| `unreadable-log` | 1411 | 71 to 77 | Held |  |
+| `upgrade` | 1411 | 36 to 47 | Held |  |
+| `wrong-disks` | 1411 | 8 to 33 | Held |  |
+
+Of the frozen copy's 17, **two broke**.
+
+| Scenario | Seed | Load | Verdict | Explained by |
+|---|---|---|---|---|
+| `api-port` | 1411 | 25 to 27 | Held |  |
+| `cells` | 1411 | 32 to 89 | Held |  |
+| `crowd` | 1411 | 24 to 39 | Held |  |
+| `edge` | 1411 | 25 to 36 | Held |  |
+| `lasting` | 1411 | 25 to 54 | Held |  |
+| `one` | 1411 | 27 to 74 | Held |  |
+| `orders` | 1411 | 25 to 39 | Held |  |
+| `reboot` | 1411 | 25 to 39 | **Broke** P8 | A6 |
+| `reports` | 1411 | 25 to 39 | Held |  |
+| `return` | 1411 | 12 to 39 | Held |  |
+| `seven` | 1411 | 27 to 89 | **Broke** Q12 | (a) |
+| `sick` | 1411 | 27 to 69 | Held |  |
+| `snapshots` | 1411 | 33 to 89 | Held |  |
+| `stale` | 1411 | 26 to 46 | Held |  |
+| `three` | 1411 | 25 to 47 | Held |  |
+| `two-old` | 1411 | 35 to 41 | Held |  |
+| `two-wiped` | 1411 | 26 to 32 | Held |  |
+
+- (a) A pause was sent to three nodes during a partition. After one had answered, a resume was given, and another of the pauses was saved ahead of it. The resume got the 409 that
+  [the season's page](../docs/season.md#officials) documents, and the match stayed paused. The frozen copy allows no such answer.
