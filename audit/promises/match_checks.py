@@ -470,9 +470,10 @@ class Match:
         outcomes = {seat: got["outcome"] for seat, got in enumerate(result["seats"]) if got["outcome"] and seat in ever}
         last = min((n for n, event, _ in self.replay["events"] if event == "Ending"), default=inf)
         saved_in_play = {seat for seat in outcomes if result["seats"][seat]["turns_at_outcome"] <= last}
-        # The room can show of some others that they were given in play, by the reports that follow them.
+        # One that was given in play and saved later must count too. A known issue breaks this, after a reconnection.
         given_in_play = outcomes.keys() & {line["seat"] for line in self.of["outcome"] if line["next"] <= last}
-        wanted = {
+        timely = saved_in_play | given_in_play
+        wanted = (
             "disagreed"
             if len(set(outcomes.values())) > 1 or len({h for seat, h in final_hashes if seat in ever}) > 1
             else "no_show"
@@ -480,8 +481,7 @@ class Match:
             else "agreed"
             if len(timely) > 1 and in_play <= timely
             else "unconfirmed"
-            for timely in (saved_in_play, saved_in_play | given_in_play)
-        }
+        )
         self.expect(
-            "Q15", result["agreement"] in wanted, f"its agreement is {result['agreement']}, and should be {wanted}"
+            "Q15", result["agreement"] == wanted, f"its agreement is {result['agreement']}, and should be {wanted}"
         )

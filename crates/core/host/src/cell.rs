@@ -19,6 +19,7 @@ pub mod register;
 pub mod status;
 pub mod tombstones;
 pub mod untraced;
+mod witnesses;
 
 use crate::api::call::{Health, HostView};
 use crate::cell::contact::{Contact, Probe};

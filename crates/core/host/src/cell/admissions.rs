@@ -6,14 +6,9 @@
 //! that it hears of, then hears of all. Hosts that are lost or removed are not waited for, so one that
 //! comes back must be admitted again. It keeps its part in the groups that it is a member of meanwhile.
 
-use crate::cell::Cell;
-use crate::cell::register::Register;
-use crate::raft::members::REPLICAS;
-use ironfield_protocol::{NodeId, Time};
+use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-
-const WITNESSES_NEEDED: usize = 2;
 
 /// How many times a host's admission has been revoked.
 type Life = u64;
@@ -21,9 +16,9 @@ type Life = u64;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admissions {
     /// Each host's latest life, and whether it has been admitted in that one. The greater pair is the newer.
-    lives: BTreeMap<NodeId, (Life, bool)>,
+    pub(super) lives: BTreeMap<NodeId, (Life, bool)>,
     /// Each host that waits, and its life, with each admitted one that has saved its name.
-    witnessed: BTreeSet<(NodeId, Life, NodeId)>,
+    pub(super) witnessed: BTreeSet<(NodeId, Life, NodeId)>,
 }
 
 impl Admissions {
@@ -36,16 +31,16 @@ impl Admissions {
         self.lives.contains_key(&host)
     }
 
-    fn of(&self, host: NodeId) -> (Life, bool) {
+    pub(super) fn of(&self, host: NodeId) -> (Life, bool) {
         self.lives.get(&host).copied().unwrap_or_default()
     }
 
     /// The hosts that are admitted, or have a witness.
-    fn claimants(&self) -> impl Iterator<Item = NodeId> {
+    pub(super) fn claimants(&self) -> impl Iterator<Item = NodeId> {
         self.admitted().chain(self.witnessed.iter().map(|it| it.0))
     }
 
-    fn admitted(&self) -> impl Iterator<Item = NodeId> {
+    pub(super) fn admitted(&self) -> impl Iterator<Item = NodeId> {
         self.lives.keys().copied().filter(|&host| self.has(host))
     }
 
@@ -61,71 +56,11 @@ impl Admissions {
         self.advance(other.lives);
     }
 
-    fn advance(&mut self, lives: impl IntoIterator<Item = (NodeId, (Life, bool))>) {
+    pub(super) fn advance(&mut self, lives: impl IntoIterator<Item = (NodeId, (Life, bool))>) {
         for (host, theirs) in lives {
             self.lives.insert(host, theirs.max(self.of(host)));
         }
         let of = |host| self.lives.get(&host).copied().unwrap_or_default();
         self.witnessed.retain(|&(host, life, _)| of(host) == (life, false));
-    }
-}
-
-impl Cell {
-    /// Whether that host waits to be admitted. None does until the cell is founded.
-    pub fn awaits_admission(&self, host: NodeId) -> bool {
-        let admissions = &self.register.admissions;
-        !admissions.has(host) && !admissions.lives.is_empty()
-    }
-
-    fn has_left(&self, host: NodeId) -> bool {
-        self.is_lost(host) || self.removed.contains(&host)
-    }
-
-    /// Makes each host that is lost or removed a new one, since this host now passes over it.
-    pub fn revoke_admissions(&mut self) {
-        let admissions = &self.register.admissions;
-        let gone = admissions.claimants().filter(|&host| self.has_left(host));
-        let next = |host| (host, (admissions.of(host).0.saturating_add(1), false));
-        let lives = Vec::from_iter(gone.map(next));
-        self.register.admissions.advance(lives);
-    }
-
-    /// Bears witness to each waiting host, if this one's register `is_saved`, and admits those that have
-    /// enough witnesses.
-    pub fn admit_hosts(&mut self, now: Time, is_saved: impl Fn(&Register) -> bool) {
-        self.revoke_admissions();
-        let recorded = self.register.incarnations.iter().map(|(host, _)| host);
-        let is_waiting = |&host: &NodeId| self.awaits_admission(host) && !self.has_left(host);
-        let waiting = Vec::from_iter(recorded.filter(is_waiting));
-        let is_saved = !waiting.is_empty() && is_saved(&self.register);
-        for host in waiting {
-            let (life, _) = self.register.admissions.of(host);
-            // The news of a removal may come after the new life that it began. That of a loss comes with it.
-            let may_be_removed = life > 0
-                && self.is_silent(now, host)
-                && !self.register.decisions.has_ever_lost(host);
-            if is_saved && !may_be_removed && self.register.admissions.has(self.me) {
-                self.register.admissions.witnessed.insert((host, life, self.me));
-            }
-            if self.awaited_witnesses(host).is_empty() {
-                self.register.admissions.advance([(host, (life, true))]);
-            }
-        }
-    }
-
-    /// The hosts that could still record `host`, if it needs more of them.
-    pub fn awaited_witnesses(&self, host: NodeId) -> Vec<NodeId> {
-        let admissions = &self.register.admissions;
-        let (life, is_admitted) = admissions.of(host);
-        let able = Vec::from_iter(admissions.admitted().filter(|&it| !self.has_left(it)));
-        let (witnesses, others): (Vec<_>, Vec<_>) =
-            able.iter().partition(|&&it| admissions.witnessed.contains(&(host, life, it)));
-        let machines = |hosts: &[NodeId]| {
-            let machine = |&host| self.get(host).map(|peer| &peer.member.machine);
-            BTreeSet::from_iter(hosts.iter().map(machine)).len()
-        };
-        // As with replicas, hosts may share a machine only in a cell that has too few.
-        let count = if machines(&able) < REPLICAS { witnesses.len() } else { machines(&witnesses) };
-        if is_admitted || count >= WITNESSES_NEEDED { Vec::new() } else { others }
     }
 }
