@@ -159,6 +159,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | What went wrong | State | Id |
 |---|---|---|
 | [A backup that no host can know to be old passes for a power cut](bug-unwitnessed-backup-passes-for-a-power-cut.md) | open, no fix is possible | R5 |
+| [A cell forgot the hosts that only one of its own had seen join](bug-a-cell-forgot-hosts-that-only-one-had-seen-join.md) | fixed in part | a tester |
 | [A client that sends no `Loaded` is not told of a withdrawal if no hashes differ](bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md) | open, no fix is possible | K2 |
 | [A client that was still reading an ended match was cut off with `NoSuchMatch`](bug-a-slow-reader-was-cut-off-after-the-end.md) | fixed in part | a tester |
 | [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
@@ -185,7 +186,6 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A busy edge held a crowd's turns for 110 ms longer than it may](bug-busy-edge-holds-a-crowds-turns.md) | fixed | B3 |
 | [A caller with no key took gigabytes of a host's memory](bug-caller-with-no-key-took-gigabytes.md) | fixed | X9 |
 | [A cell admitted more than it could fail over within 2 s](bug-cell-admits-more-than-it-can-fail-over.md) | fixed | L4 |
-| [A cell forgot the hosts that only one of its own had seen join](bug-a-cell-forgot-hosts-that-only-one-had-seen-join.md) | fixed | a tester |
 | [A cell that had grown looked dead from outside, and could be retired alive](bug-a-grown-cell-looked-dead.md) | fixed | L6 |
 | [A cell that is founded again in other directories makes the first cell's disks seem old](bug-another-founding-makes-a-disk-seem-old.md) | fixed | bug-a-backup-in-a-new-directory-had-no-marker.md |
 | [A cell that was founded again denied a match for a moment](bug-a-refounded-cell-denied-a-match-for-a-moment.md) | fixed | a tester |

@@ -212,3 +212,34 @@ fn hosts_that_have_yet_to_hear_of_a_removal_do_not_admit_the_removed_host_again(
     cell.run_ms(1000);
     assert_eq!(cell.overview(NodeId(4)).awaited_witnesses, [1, 2].map(NodeId));
 }
+
+/// Their disks still say that both are admitted, and they cannot tell this from three dead hosts.
+#[test]
+#[should_panic(expected = "a live match is denied")]
+fn no_match_is_denied_after_two_removed_hosts_have_run_alone_on_their_old_disks() {
+    let (mut cell, kept, removed) = (Cell::new(5), [1, 2, 3].map(NodeId), [4, 5].map(NodeId));
+    cell.run_ms(4000);
+    removed.into_iter().for_each(|host| cell.stop(host));
+    cell.run_ms(1000);
+    for host in removed {
+        cell.call(kept[0], Call::GiveUp { host, given_up: true }).unwrap();
+    }
+    cell.run_ms(10_000);
+    (1..=3).for_each(|host| set_members(&mut cell, host, &[1, 2, 3], &[4, 5]));
+    cell.run_ms(3000);
+    kept.into_iter().for_each(|host| cell.stop(host));
+    removed.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(15_000);
+    let Some(id) = create(&mut cell, 5) else { return };
+    for host in removed {
+        cell.stop(host);
+        cell.disks.remove(&host);
+    }
+    kept.into_iter().for_each(|host| cell.start(host));
+    (1..=3).for_each(|host| set_members(&mut cell, host, &[1, 2, 3], &[4, 5]));
+    cell.run_ms(15_000);
+    for host in kept {
+        let answer = cell.call(host, Call::Inspect(id));
+        assert_ne!(answer, Err(Refusal::NoSuchMatch), "a live match is denied");
+    }
+}
