@@ -173,6 +173,7 @@ The ids are those of the independent reviews. The [known issues](../README.md) l
 | [A quitter gets back in if its rival's own network holds her answer up](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
+| [An empty group whose founding was lost needs `accept-damage` beside a new host](bug-a-lost-founding-stops-beside-a-new-host.md) | open |  |
 | [An honest outcome that arrives behind its final hash confirms nothing](bug-an-outcome-behind-its-final-hash-confirms-nothing.md) | no fix is possible | a tester |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |

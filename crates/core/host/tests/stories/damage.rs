@@ -198,3 +198,47 @@ fn a_damaged_segment_of_an_abandoned_era_is_deleted() {
     cell.start(c);
     assert!(!is_kept(&mut cell), "the file stays");
 }
+
+/// Host 2 founds a group that nobody else hears of, and damage then takes the founding and an unknown
+/// amount more. Hosts 1 to `hosts` run afterwards.
+fn assert_a_lost_founding_is_given_up(hosts: u32) {
+    let (mut cell, founder) = (Cell::new(3), NodeId(2));
+    cell.run_ms(4000);
+    let (older, mut disk) = (cell.overview(founder).groups.len(), cell.disks[&founder].clone());
+    cell.cut_off.insert(founder);
+    assert!(cell.call(founder, Call::Allocate).is_err());
+    assert_eq!(cell.overview(founder).groups.len(), older + 1);
+    cell.stop(founder);
+    let later = &cell.disks[&founder];
+    disk.damaged_end = later.summaries[&(disk.batches.last().unwrap().0 + 1)].clone();
+    disk.marker = later.marker.clone();
+    cell.disks.insert(founder, disk);
+    for host in (4..=hosts).map(NodeId) {
+        cell.disks.insert(host, Disk::default());
+        cell.start(host);
+    }
+    cell.cut_off.clear();
+    cell.restart(founder);
+    [1, 3].into_iter().for_each(|host| cell.restart(NodeId(host)));
+    cell.run_ms(30_000);
+    let groups = cell.overview(founder).groups;
+    if let Some(stopped) = groups.iter().find(|group| group.log_lost) {
+        assert_eq!(cell.call(founder, Call::AcceptDamage(stopped.id)), Ok(Reply::Done));
+        cell.run_ms(10_000);
+        assert_eq!(cell.stats(founder).groups_recovering, 0);
+        panic!("an empty group needed an order");
+    }
+    assert_eq!(cell.stats(founder).groups_recovering, 0);
+}
+
+#[test]
+fn a_founding_that_only_a_damaged_disk_had_is_given_up() {
+    assert_a_lost_founding_is_given_up(3);
+}
+
+/// No log names the members, so the new host's blank disk counts as a second copy that may have been wiped.
+#[test]
+#[should_panic(expected = "an empty group needed an order")]
+fn a_founding_that_only_a_damaged_disk_had_is_given_up_beside_a_new_host() {
+    assert_a_lost_founding_is_given_up(4);
+}
