@@ -4,8 +4,9 @@ use crate::cell::{Cell, Disk};
 use ironfield_core_host::inspect::TERMS_PER_ERA;
 use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId, SegmentNumber};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::upstream::{FeedId, ToHost};
-use ironfield_protocol::{MatchId, NodeId, Seat};
+use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
+use ironfield_protocol::{MatchId, NodeId, Seat, Time};
+use std::collections::BTreeMap;
 
 /// A match that has just been compacted and has then had a second's more turns, with its hosts
 /// stopped.
@@ -197,4 +198,48 @@ fn a_damaged_segment_of_an_abandoned_era_is_deleted() {
     assert!(is_kept(&mut cell), "host {c} may have a log of that era");
     cell.start(c);
     assert!(!is_kept(&mut cell), "the file stays");
+}
+
+/// The hosts go on from the same old disks again and again, each time with another input, and their
+/// clocks always date the order alike. Only chance keeps those eras apart.
+#[test]
+#[should_panic(expected = "two replicas keep different turns")]
+fn a_disk_from_an_era_that_every_host_forgot_does_not_pass_for_one_of_the_present_era() {
+    let (mut cell, id, hosts @ [a, b, _]) = stopped_match();
+    hosts.into_iter().for_each(|host| lose(&mut cell, host, 5));
+    cell.stop_watching();
+    let kept = cell.turns.len() - 6;
+    let (old_disks, mut forgotten) = (cell.disks.clone(), BTreeMap::new());
+    let returning = (0..=u8::MAX).find_map(|attempt| {
+        cell.disks = old_disks.clone();
+        start_all(&mut cell, hosts, 1000);
+        cell.unix_s = 1_800_000_000 - (cell.now - Time::ZERO).as_secs();
+        assert_eq!(cell.call(b, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+        while cell.raft_leaders(id).is_empty() {
+            cell.run_ms(10);
+        }
+        cell.run_ms(200);
+        cell.turns.truncate(kept);
+        let (leader, from) = (cell.raft_leaders(id)[0], Some(kept as u32));
+        let (feed, seat, generation) = (FeedId(1000), Seat(0), Default::default());
+        let action = Action::Input { seq: 1, payload: &[attempt] };
+        let open = ToHost::Open { feed, match_id: id, from, urgency: Urgency::Player };
+        cell.tell(leader, &open);
+        cell.tell(leader, &ToHost::Attach { feed, seat, conn: 0, epoch: None, generation });
+        cell.run_ms(200);
+        cell.tell(leader, &ToHost::Act { feed, seat, action });
+        cell.run_ms(7000);
+        cell.tell(leader, &ToHost::Close { feed });
+        let view = cell.overview(leader).groups.into_iter().find(|it| it.id == id.group());
+        forgotten.insert(view.unwrap().term / TERMS_PER_ERA, cell.disks[&a].clone())
+    });
+    let Some(returning) = returning else { return };
+    cell.disks.insert(a, returning);
+    cell.start(a);
+    cell.run_ms(15_000);
+    let stays_out = cell.stats(a).groups_recovering > 0;
+    for (id, blocks) in &cell.disks[&a].segments {
+        let agree = cell.disks[&b].segments.get(id).is_none_or(|theirs| theirs == blocks);
+        assert!(agree || stays_out, "two replicas keep different turns");
+    }
 }
