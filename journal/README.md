@@ -168,6 +168,7 @@ The ids are those of the independent reviews. The [known issues](../README.md#kn
 | [A host that missed a move of the archive took the old bucket for the cell's](bug-a-host-that-missed-a-move-used-the-old-bucket.md) | fixed, but for a host that stays cut off | a tester |
 | [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed in part | a tester |
 | [A group can begin an era that it has forgotten a second time](bug-a-forgotten-era-is-begun-again.md) | open | the simulator |
+| [A key group that never had a leader needs `init` beside a new host](bug-an-unused-key-group-needs-init-beside-a-new-host.md) | open |  |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |

@@ -173,3 +173,47 @@ fn a_founded_cell_whose_logs_are_all_blank_takes_keys_only_after_init() {
     cell.run_ms(1000);
     assert!(claim(&mut cell, &hosts, 1).is_some());
 }
+
+/// The power fails when only host 1 has saved the key group's founding. Host 1 tells host 2 of the
+/// cell, and is wiped before the group has had a leader. Hosts 1 to `hosts` run afterwards.
+fn assert_an_unused_key_group_is_replaced(hosts: u32) {
+    let founders @ [first, second, third] = [1, 2, 3].map(NodeId);
+    let mut cell = new_cell(&founders);
+    while !cell.has_proposal(first) {
+        cell.run_ms(1);
+    }
+    cell.full_disks.extend([second, third]);
+    cell.run_ms(500);
+    founders.iter().for_each(|&host| cell.stop(host));
+    cell.full_disks.clear();
+    [first, second].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(2000);
+    assert_eq!([first, second].map(|host| cell.overview(host).groups.len()), [1, 0]);
+    cell.stop(first);
+    cell.start(third);
+    for host in [1].into_iter().chain(4..=hosts).map(NodeId) {
+        cell.disks.insert(host, Disk::default());
+        cell.start(host);
+    }
+    cell.run_ms(30_000);
+    let needs_init = cell.overview(first).awaits_init;
+    if needs_init {
+        assert_eq!(claim(&mut cell, &founders, 1), None);
+        assert_eq!(cell.call(first, Call::Init), Ok(Reply::Done));
+        cell.run_ms(2000);
+    }
+    assert!(claim(&mut cell, &founders, 1).is_some());
+    assert!(!needs_init, "a key group that never had a key needed an order");
+}
+
+#[test]
+fn a_key_group_that_only_a_wiped_disk_had_is_replaced() {
+    assert_an_unused_key_group_is_replaced(3);
+}
+
+/// The new host's blank disk counts as a second one that may have been wiped.
+#[test]
+#[should_panic(expected = "a key group that never had a key needed an order")]
+fn a_key_group_that_only_a_wiped_disk_had_is_replaced_beside_a_new_host() {
+    assert_an_unused_key_group_is_replaced(4);
+}
