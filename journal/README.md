@@ -164,10 +164,10 @@ The ids are those of the independent reviews. The [known issues](../README.md#kn
 | [A client that was still reading an ended match was cut off with `NoSuchMatch`](bug-a-slow-reader-was-cut-off-after-the-end.md) | fixed in part | a tester |
 | [A divergence is flagged late if its scan is slow](bug-a-slow-scan-makes-a-flag-late.md) | open | a tester |
 | [A folder that came back after its accepted loss was not missed if it went again at once](bug-a-folder-that-returned-was-not-missed.md) | fixed, but for a host that is still cut off | a tester |
+| [A group can begin an era that it has forgotten a second time](bug-a-forgotten-era-is-begun-again.md) | open | the simulator |
 | [A host that knew its disk to be old vouched for its folder](bug-an-old-disk-vouched-for-its-folder.md) | fixed in part | a tester |
 | [A host that missed a move of the archive took the old bucket for the cell's](bug-a-host-that-missed-a-move-used-the-old-bucket.md) | fixed, but for a host that stays cut off | a tester |
 | [A host that returns after its accepted loss serves another version of a replay](bug-a-returned-folder-keeps-another-version.md) | fixed in part | a tester |
-| [A group can begin an era that it has forgotten a second time](bug-a-forgotten-era-is-begun-again.md) | open | the simulator |
 | [A key group that never had a leader needs `init` beside a new host](bug-an-unused-key-group-needs-init-beside-a-new-host.md) | open |  |
 | [A loser gets a draw if its opponent sends `Finish` before it is dropped](bug-an-early-finish-gives-a-draw.md) | no fix is possible |  |
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
@@ -179,6 +179,7 @@ The ids are those of the independent reviews. The [known issues](../README.md#kn
 | [An honest outcome that arrives behind its final hash confirms nothing](bug-an-outcome-behind-its-final-hash-confirms-nothing.md) | no fix is possible | a tester |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
+| [Turns are called lost for 10 s after a disk that has them has returned](bug-a-returned-segment-was-called-lost.md) | open | the simulator |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | fixed if the clocks agree, and otherwise no fix is possible | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
