@@ -179,7 +179,7 @@ The ids are those of the independent reviews. The [known issues](../README.md#kn
 | [An honest outcome that arrives behind its final hash confirms nothing](bug-an-outcome-behind-its-final-hash-confirms-nothing.md) | no fix is possible | a tester |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
-| [Turns are called lost for 10 s after a disk that has them has returned](bug-a-returned-segment-was-called-lost.md) | open | the simulator |
+| [Turns were called lost for 10 s after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md) | fixed | the simulator |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | fixed if the clocks agree, and otherwise no fix is possible | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |

@@ -1807,9 +1807,9 @@ Of the frozen copy's 17, **two broke**.
 - (a) A pause was sent to three nodes during a partition. After one had answered, a resume was given, and another of the pauses was saved ahead of it. The resume got the 409 that
   [the season's page](../docs/season.md#officials) documents, and the match stayed paused. The frozen copy allows no such answer.
 
-## The checks after the last fixes, at deec643b
+## The last whole checks, at deec643b
 
-The servers and the SDKs have not changed since this commit, but for one file that was split in two. The scripts were those of the independent reviews, and no run was repeated.
+Since this commit the servers have had [one small fix](bug-a-returned-segment-was-called-lost.md), and one file was split in two. The scripts were those of the independent reviews, and no run was repeated.
 The machine's load was 40 to 110 on 32 cores, and stalls set aside 89 late turns and inputs, so these runs are weak evidence that the time limits hold. The project's check of Q15 again takes only `agreed` for an outcome that was given in play.
 
 | Check | Result |
@@ -1830,5 +1830,5 @@ The machine's load was 40 to 110 on 32 cores, and stalls set aside 89 late turns
 | 1070005055 | `--officials` | [An empty group needed an order](bug-a-lost-founding-stops-beside-a-new-host.md). It is open |
 | 1070021937 | `--snapshots --late-votes` | [A new cell needed `init`](bug-an-unused-key-group-needs-init-beside-a-new-host.md). It is open |
 | 1070025361 | `--officials --quitters` | The match played, but its script ended 0.8 s after the limit, having waited 17 s for a silent player to be dropped. A check that allows for that wait would be looser, so it is unchanged, and the seed still fails |
-| 1070047218 | `--mix churn,forget` | [Turns were called lost just after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md) |
+| 1070047218 | `--mix churn,forget` | [Turns were called lost just after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md). It is fixed |
 | 1090007224 | `--mix churn,damage,officials` | The checker called an input unsent (P6). It had been sent, with the same bytes, but the SDK holds its trace back until a slow game has loaded its snapshot. The checker is unchanged, and the seed still fails |

@@ -1,6 +1,6 @@
-# Turns are called lost for 10 s after a disk that has them has returned
+# Turns were called lost for 10 s after a disk that had them had returned
 
-**State:** open. **Found by:** the simulator, as seed 1070047218 of `--mix churn,forget`.
+**State:** fixed. **Found by:** the simulator, as seed 1070047218 of `--mix churn,forget`.
 
 ## How it showed
 
@@ -8,16 +8,16 @@ Every copy of a segment was damaged or missing, and each host had said so. One t
 
 ## Cause
 
-A holder's word that it lacks a segment stands until the next round of asking, 10 s later, though it has restarted meanwhile.
+A holder's word that it lacks a segment stood until the next round of asking, 10 s later, though it had restarted meanwhile.
 
 ## Fix
 
-None yet.
+A holder that begins another incarnation counts as unheard, and is asked again at once. Joiners wait for its answer.
 
 ## Test
 
-`no_turn_is_called_lost_once_a_disk_that_has_it_is_back` plays the seed, and is expected to fail.
+`no_turn_is_called_lost_once_a_disk_that_has_it_is_back` plays the seed, which failed before.
 
 ## Cost
 
-None.
+One more round of asking for each lost segment when a holder reboots. If that holder stops before it answers, joiners wait for it or for an order.

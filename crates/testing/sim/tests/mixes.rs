@@ -123,9 +123,7 @@ fn a_create_succeeds_once_its_cell_has_gone_on_after_a_loss() {
     run(&Scenario::with_quitters(1_040_036_067)).unwrap();
 }
 
-/// A known bug: see `journal/bug-a-returned-segment-was-called-lost.md`.
 #[test]
-#[should_panic(expected = "a client was told that saved turns are lost")]
 fn no_turn_is_called_lost_once_a_disk_that_has_it_is_back() {
     play("churn,forget", [1_070_047_218]);
 }

@@ -4,6 +4,7 @@
 //! that stays damaged after that counts as *lost*, for those rooms whose blocks cannot be read.
 
 use crate::cell::Cell;
+use crate::cell::incarnation::Incarnation;
 use crate::group::history::History;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Job, SegmentFile};
@@ -50,6 +51,8 @@ struct Missing {
     /// The holders that have not said so in this round or the last. Whatever one said before, it may have
     /// got the segment since, from a host that has now lost it.
     unheard: Vec<NodeId>,
+    /// The incarnation that each holder had when this host last looked, once the segment is lost.
+    incarnations: BTreeMap<NodeId, Incarnation>,
     retry_at: Option<Time>,
     timeout: Duration,
     /// The number of rounds in a row after which no running host had a whole copy, or could rebuild
@@ -89,6 +92,19 @@ impl Missing {
     fn has_hope(&self, now: Time, cell: &Cell) -> bool {
         let may_run = |host| cell.may_be_alive(now, host) || !cell.is_connected(now);
         self.may_have.iter().any(|&host| host != cell.me && may_run(host))
+    }
+
+    /// Asks at once each holder that has begun another incarnation, since it may be on another disk.
+    fn ask_new_incarnations(&mut self, cell: &Cell) {
+        for &host in &self.holders {
+            let present = cell.incarnation_of(host);
+            if self.incarnations.insert(host, present).is_some_and(|it| it != present) {
+                self.lacking.remove(&host);
+                self.unheard.push(host);
+                self.untried.clone_from(&self.holders);
+                self.retry_at = None;
+            }
+        }
     }
 
     fn begin_next_round(&mut self, now: Time, cell: &Cell) {
@@ -395,6 +411,9 @@ impl Segments {
         {
             self.exports += 1;
             out.job(Job::ExportSegment { id, to: cell.me });
+        }
+        for missing in self.missing.values_mut().filter(|it| it.is_lost()) {
+            missing.ask_new_incarnations(cell);
         }
         // A segment must stop counting as lost the moment that a host which may have it is back.
         for missing in self.missing.values_mut().filter(|it| it.is_lost() && it.has_hope(now, cell))
