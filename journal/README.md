@@ -179,7 +179,6 @@ The ids are those of the independent reviews. The [known issues](../README.md#kn
 | [An honest outcome that arrives behind its final hash confirms nothing](bug-an-outcome-behind-its-final-hash-confirms-nothing.md) | no fix is possible | a tester |
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
-| [Turns were called lost for 10 s after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md) | fixed | the simulator |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | fixed if the clocks agree, and otherwise no fix is possible | a tester |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
@@ -421,6 +420,7 @@ The ids are those of the independent reviews. The [known issues](../README.md#kn
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
 | [The simulator did not end a match again whose end had been given up](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) | fixed |  |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
+| [Turns were called lost for 10 s after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md) | fixed | the simulator |
 | [Two `admin init` at once wedged a new cell](bug-two-inits-wedged-a-new-cell.md) | fixed | L16 |
 | [Two accepted losses could begin the same era](bug-two-losses-began-one-era.md) | fixed | T2 |
 | [Two backups forked a match after a reboot, though the third host had heard both later](bug-backups-passed-after-a-reboot.md) | fixed | R5 |
