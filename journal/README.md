@@ -173,6 +173,7 @@ The ids are those of the independent reviews. The [known issues](../README.md#kn
 | [A match gets a 404 if nothing is left of the hosts that held it](bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md) | fixed where the archive is left, and open otherwise |  |
 | [A new cell beside an emptied etcd passes for the cluster's first](bug-a-new-cell-passes-for-the-first.md) | open, no fix is possible | a tester |
 | [A quitter gets back in if its rival's own network holds her answer up](bug-a-rivals-slow-answer-lets-a-quitter-back.md) | open | a tester |
+| [A replica goes on waiting for a host after many rollbacks](bug-a-replica-waits-after-many-rollbacks.md) | open | the simulator |
 | [A wrong clock that has left no sign ranks two accepted losses](bug-unseen-fast-clock-ranks-two-orders.md) | open, no fix is possible |  |
 | [After a reboot beside a dead host, a returned majority does not resume](bug-reboot-beside-a-dead-host-waits.md) | open | A6 |
 | [An empty group whose founding was lost needs `accept-damage` beside a new host](bug-a-lost-founding-stops-beside-a-new-host.md) | open |  |
@@ -180,6 +181,7 @@ The ids are those of the independent reviews. The [known issues](../README.md#kn
 | [At full size, the bursts over TLS break promises about time](bug-bursts-over-tls-break-promises-about-time.md) | open | B5 |
 | [Backups from before a cell grew can bring a group's old log back](bug-backups-of-a-smaller-cell-revive-a-group.md) | open, no fix is possible | R4 |
 | [Turns from the seconds after a side's loss was accepted are given up unasked](bug-a-sides-last-seconds-are-given-up.md) | fixed if the clocks agree, and otherwise no fix is possible | a tester |
+| [Turns were called lost for 10 s after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md) | fixed in part | the simulator |
 | [Two machines that booted on empty volumes leave a group stopped after the true ones are back](bug-boot-on-empty-volumes-leaves-a-needless-stop.md) | open, no fix is possible | F11 |
 | [Two volumes that come back together after a long absence need `accept-archive`](bug-two-volumes-that-were-replaced-need-an-order.md) | open | a tester |
 | [A UDP client kept an edge that no longer heard it](bug-one-way-udp-keeps-its-edge.md) | fixed | D5 |
@@ -420,7 +422,6 @@ The ids are those of the independent reviews. The [known issues](../README.md#kn
 | [The server's own stall made a punctual player a no-show](bug-a-stall-made-a-no-show.md) | fixed | M6 |
 | [The simulator did not end a match again whose end had been given up](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) | fixed |  |
 | [The simulator gave a revoked client less time than the protocol does](bug-simulator-hurried-a-revoked-client.md) | fixed | T5 |
-| [Turns were called lost for 10 s after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md) | fixed | the simulator |
 | [Two `admin init` at once wedged a new cell](bug-two-inits-wedged-a-new-cell.md) | fixed | L16 |
 | [Two accepted losses could begin the same era](bug-two-losses-began-one-era.md) | fixed | T2 |
 | [Two backups forked a match after a reboot, though the third host had heard both later](bug-backups-passed-after-a-reboot.md) | fixed | R5 |

@@ -1830,6 +1830,8 @@ The machine's load was 40 to 110 on 32 cores, and stalls set aside 89 late turns
 | 1070005055 | `--officials` | [An empty group needed an order](bug-a-lost-founding-stops-beside-a-new-host.md). It is open |
 | 1070021937 | `--snapshots --late-votes` | [A new cell needed `init`](bug-an-unused-key-group-needs-init-beside-a-new-host.md). It is open |
 | 1070025361 | `--officials --quitters` | The match played, but its script ended 0.8 s after the limit, having waited 17 s for a silent player to be dropped. A check that allows for that wait would be looser, so it is unchanged, and the seed still fails |
-| 1070047218 | `--mix churn,forget` | [Turns were called lost just after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md). It is fixed |
+| 1070047218 | `--mix churn,forget` | [Turns were called lost just after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md). The seed now passes |
 | 1090007224 | `--mix churn,damage,officials` | The checker called an input unsent (P6). It had been sent, with the same bytes, but the SDK holds its trace back until a slow game has loaded its snapshot. The checker is unchanged, and the seed still fails |
 | 1070054070 | `--snapshots --late-votes` | The checker counted a backer's change of mind against a snapshot that had been served 3 s before it (P16), since a stall had kept it within ten turns. The spectator was told with the next turn, as is promised. The seed fails at 6a5aa35d too. The checker is unchanged |
+
+After that fix, 4,800 more seeds ran in six modes with damaged and forgetful disks. [One failed](bug-a-replica-waits-after-many-rollbacks.md), as it does without the fix.
