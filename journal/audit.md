@@ -1834,4 +1834,12 @@ The machine's load was 40 to 110 on 32 cores, and stalls set aside 89 late turns
 | 1090007224 | `--mix churn,damage,officials` | The checker called an input unsent (P6). It had been sent, with the same bytes, but the SDK holds its trace back until a slow game has loaded its snapshot. The checker is unchanged, and the seed still fails |
 | 1070054070 | `--snapshots --late-votes` | The checker counted a backer's change of mind against a snapshot that had been served 3 s before it (P16), since a stall had kept it within ten turns. The spectator was told with the next turn, as is promised. The seed fails at 6a5aa35d too. The checker is unchanged |
 
-After that fix, 4,800 more seeds ran in six modes with damaged and forgetful disks. [One failed](bug-a-replica-waits-after-many-rollbacks.md), as it does without the fix.
+After that fix, 6,000 more seeds ran in six modes with damaged and forgetful disks. [One failed](bug-a-replica-waits-after-many-rollbacks.md), as it does without the fix.
+
+The project's check then ran once more on the final servers, with seed 1431, at a load of up to about 50. `doctor` held, and so did 43 of the 45 scenarios.
+
+- **`reboot` broke P8** (A6).
+- **`return` broke P8:** one match stood paused for 5.9 s, until it was ended. A pause and a later resume, neither with `pause_orders`, had both waited at a host for some seconds, and the pause had meanwhile been repeated at another.
+  Both then got a 200, and both answers said that the match was paused. That fits the first pause being carried out just after the resume, which [only `pause_orders` prevents](../docs/season.md#officials). We read this from the record, and did not reproduce it.
+
+The eight reproductions that need a quiet machine, other than the bursts, passed on those servers, X7's as its adapted copy.
