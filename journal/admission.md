@@ -102,5 +102,5 @@ Packets count only while a pacer is short of them, which it learns by losing som
 An independent review then found three ways to make a healthy cell refuse matches, and all are mended. Junk packets counted as the cost of matches. One
 limited thread stood for its whole node. And a low limit from before a fault went on binding a cell that had gone idle.
 
-A later review found that this [still admitted too much](bug-cell-admits-more-than-it-can-fail-over.md). A cell now also keeps time for a dead machine's
+A later review found that this [still admitted too much](bugs/cell-admits-more-than-it-can-fail-over.md). A cell now also keeps time for a dead machine's
 handshakes, and charges a fixed cost for the seats that it has not measured.

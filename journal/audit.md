@@ -863,7 +863,7 @@ until the last runs, and *Load* is as above. A busy machine hides late turns: bo
 ### N4 again. Each cut-off edge still holds a client for 1.2 s, if it was also cut off in the last 30 s
 
 - **Broken:** P8. A player waits 2.4 to 2.5 s for a turn.
-- **It takes** a leader that loses the same edges twice. In the first cut each edge refuses the player at once, as [the fix](bug-each-cut-off-edge-holds-a-client-afresh.md) intends.
+- **It takes** a leader that loses the same edges twice. In the first cut each edge refuses the player at once, as [the fix](bugs/each-cut-off-edge-holds-a-client-afresh.md) intends.
 - **Reproduced** by `audit/promises/run cut-edges`, in 4 of 4 runs at 4ff40b4f. The run at 97411752 had a gap of 3.1 s for the same reason, which was set aside as a stall of the machine.
 - **Cause:** an edge refuses each pass at once only once, and `CutOff::sent_away_at` remembers that for 30 s, even if the path has healed meanwhile.
 - **A fix to try:** count only a refusal that was made in the present outage.
@@ -924,7 +924,7 @@ No turn forked or was lost, and no answer was wrong. Builds and tests ran beside
 
 - (a) The load tester got no answer for seven replays. The first two hosts of its list were dead for good, and each last attempt went to the first. By reading, it avoids a host
   for 3 s and waits as long for a connection, so it can go back and forth between two dead ones. A living host had ended all seven matches. The record does not show whether one would have served the replays.
-  That is [fixed](bug-callers-went-back-and-forth-between-dead-hosts.md).
+  That is [fixed](bugs/callers-went-back-and-forth-between-dead-hosts.md).
 
 The simulator passed 1,500 seeds from 88,000,000. Of 6,000 from 88,100,000 with `--mix restarts,forget,losses`, four failed:
 
@@ -1234,9 +1234,9 @@ These were not made by this review.
 - The earlier review's reproductions that need no quiet machine were run at 716c7fa6. Of 128, 125 passed, `reboot` showed its known issue, and two set no scene as written.
 - The simulator ran 100,800 new seeds on builds up to d5aed06a. Three failed, and all were traced and mended. It ran 20,000 more at the merge of that commit, and all passed.
 
-Afterwards, the host that was [blamed for its own loss](bug-a-host-was-blamed-for-its-own-loss.md) and [the late flag](bug-a-scan-that-waits-makes-a-flag-late.md) became known issues.
+Afterwards, the host that was [blamed for its own loss](bugs/a-host-was-blamed-for-its-own-loss.md) and [the late flag](bugs/a-scan-that-waits-makes-a-flag-late.md) became known issues.
 The status 2 after SIGTERM on a hung disk is deliberate, and is now in the runbook. Q2 and `mixed` are unchanged, so they still count it.
-`seven` with seed 901 held at 6211fe44, with a fix of the first that was then undone. The whole check has not been repeated since. Of 4,000 mixed seeds at 6211fe44, [one failed](bug-two-backups-beside-a-returning-witness.md).
+`seven` with seed 901 held at 6211fe44, with a fix of the first that was then undone. The whole check has not been repeated since. Of 4,000 mixed seeds at 6211fe44, [one failed](bugs/two-backups-beside-a-returning-witness.md).
 
 ## The check of the promises, at 34e02f0f
 
@@ -1335,7 +1335,7 @@ The causes were found from the records and by reading the code.
 - (a) **The check counted an input that its client had abandoned.** The recorder stalled, so a sloppy player moved to another edge with no fault in force. It had just sent one of the inputs
   that it never sends again, and the room forgets what an old connection left waiting. The check of P7 excuses that only during a fault.
 - (b) **The recorder was stalled for 10.5 s of 12.2 s,** and all three breaches fall in that time. Its connections and calls timed out, while a match closed its 120 turns. Those three checks allow for no stall.
-- (c) This is [the late flag](bug-a-scan-that-waits-makes-a-flag-late.md). It came after 69 turns, when the shortage ended.
+- (c) This is [the late flag](bugs/a-scan-that-waits-makes-a-flag-late.md). It came after 69 turns, when the shortage ended.
 - (d) A resume was overtaken by a retried pause that was still open, and got the 409 that the API documents. That version of the check allows no such answer.
 
 ### Promises that no scenario records
@@ -1462,7 +1462,7 @@ The causes were found from the records and by reading the code.
 
 ### Honest players, and `agreed`
 
-Q15 held in every run of both checks. But the frozen Q15 means the table as it stood before [outcomes had to precede `Ending`](bug-the-turns-after-ending-decided-a-game.md), and its players rarely give one later.
+Q15 held in every run of both checks. But the frozen Q15 means the table as it stood before [outcomes had to precede `Ending`](bugs/the-turns-after-ending-decided-a-game.md), and its players rarely give one later.
 A script that is not kept tried three cases in which every seat gives the same outcome. **Each broke the frozen Q15** in three runs of three: the result was `unconfirmed`. Each was `agreed` before that fix, and in its control.
 
 | Case | Control |
@@ -1491,7 +1491,7 @@ An independent review traced both, found the server right, and replaced one step
 - (a) **Two hosts on backups stop their groups,** since the third [cannot know that they saved no more](../docs/guarantees.md#a-group-that-may-have-lost-a-turn-stops). The script expected them to go on.
   Now every live match must answer 503 with a group that `health` names, and get no turn until `accept-damage`. Then all must go on, with no turn changed.
   One of the two is now killed a few turns early, so that the third surely has every turn that was seen.
-- (b) **A wiped host [waits beside one that is known to be old](bug-an-old-disk-vouched-for-its-folder.md),** since the two may have had the only copies of a replay. Matches play on.
+- (b) **A wiped host [waits beside one that is known to be old](bugs/an-old-disk-vouched-for-its-folder.md),** since the two may have had the only copies of a replay. Matches play on.
   The script expected `health` to pass by itself. Now every host must name the lost folder, and `health` must pass after `accept-archive`. With kept disks it must still pass by itself.
 
 ## The check of the promises, at c5848559
@@ -1594,14 +1594,14 @@ The server's code has not changed since this commit.
 
 | Check | Result |
 |---|---|
-| 112,000 new seeds, in twelve modes and mixes | **Three failed**, and have since been traced: [1030032570](bug-a-host-that-was-never-heard-counted-as-a-wiped-one.md), [1040019983](bug-a-match-whose-end-was-given-up-keeps-a-lost-segment.md) and [1040036067](bug-no-match-was-created-beside-a-dead-and-a-slow-host.md). None changed a turn |
+| 112,000 new seeds, in twelve modes and mixes | **Three failed**, and have since been traced: [1030032570](bugs/a-host-that-was-never-heard-counted-as-a-wiped-one.md), [1040019983](bugs/a-match-whose-end-was-given-up-keeps-a-lost-segment.md) and [1040036067](bugs/no-match-was-created-beside-a-dead-and-a-slow-host.md). None changed a turn |
 | The reviews' 128 reproductions that need no quiet machine | 125 passed. **A6 shows.** L5's `retired_feed` and S16's `many_streams` set no scene, since they predate `close-cell` and the batches' new names |
 | Their 11 others, beside other work | Nine passed. X7's `listing` set no scene, since the cell refuses to hold its matches. **B2's `squeezed` failed:** its last outage ended 8.4 s after the cores were free |
 | `squeezed` once more, on a quiet machine as it requires | Passed, at 5.0 s |
 | The reviews' fuzzing of processes (three cases) and soak of the storage, seed 1201, at b4663326 | Passed |
 | The README's first command | Played its matches |
 
-Earlier sweeps had 56,000 seeds each. None failed at 34e02f0f. Seven failed at 5d6d64d9, and were fixed. One failed at b61df3ed, and [is open](bug-a-slow-scan-makes-a-flag-late.md).
+Earlier sweeps had 56,000 seeds each. None failed at 34e02f0f. Seven failed at 5d6d64d9, and were fixed. One failed at b61df3ed, and [is open](bugs/a-slow-scan-makes-a-flag-late.md).
 
 ## The check of the promises, at 6a5aa35d
 
@@ -1730,7 +1730,7 @@ No turn forked, none was lost that the script had not destroyed, and no check fo
 Stalls set aside 43 late turns and inputs in the first check, all in `return`, and none in the second, so the runs are weak evidence that the time limits hold.
 
 Since 6a5aa35d the project's checker takes both `agreed` and `unconfirmed` where an outcome was given in play and saved after `Ending`. So it would not notice if
-[that fix](bug-late-outcomes-confirmed-nothing.md) were undone. The frozen copy takes only `agreed` there, and Q15 broke in none of its runs.
+[that fix](bugs/late-outcomes-confirmed-nothing.md) were undone. The frozen copy takes only `agreed` there, and Q15 broke in none of its runs.
 
 Of the project's 45, **one broke**. `doctor`'s record held, and the checker missed none of its alterations.
 
@@ -1809,7 +1809,7 @@ Of the frozen copy's 17, **two broke**.
 
 ## The last whole checks, at deec643b
 
-Since this commit the servers have had [one small fix](bug-a-returned-segment-was-called-lost.md), and one file was split in two. The scripts were those of the independent reviews, and no run was repeated.
+Since this commit the servers have had [one small fix](bugs/a-returned-segment-was-called-lost.md), and one file was split in two. The scripts were those of the independent reviews, and no run was repeated.
 The machine's load was 40 to 110 on 32 cores, and stalls set aside 89 late turns and inputs, so these runs are weak evidence that the time limits hold. The project's check of Q15 again takes only `agreed` for an outcome that was given in play.
 
 | Check | Result |
@@ -1826,15 +1826,15 @@ The machine's load was 40 to 110 on 32 cores, and stalls set aside 89 late turns
 
 | Seed | Mode | What it showed |
 |---|---|---|
-| 1070002421 | `--mix plain,losses,forget` | [An era was begun twice](bug-a-forgotten-era-is-begun-again.md). It is open |
-| 1070005055 | `--officials` | [An empty group needed an order](bug-a-lost-founding-stops-beside-a-new-host.md). It is open |
-| 1070021937 | `--snapshots --late-votes` | [A new cell needed `init`](bug-an-unused-key-group-needs-init-beside-a-new-host.md). It is open |
+| 1070002421 | `--mix plain,losses,forget` | [An era was begun twice](bugs/a-forgotten-era-is-begun-again.md). It is open |
+| 1070005055 | `--officials` | [An empty group needed an order](bugs/a-lost-founding-stops-beside-a-new-host.md). It is open |
+| 1070021937 | `--snapshots --late-votes` | [A new cell needed `init`](bugs/an-unused-key-group-needs-init-beside-a-new-host.md). It is open |
 | 1070025361 | `--officials --quitters` | The match played, but its script ended 0.8 s after the limit, having waited 17 s for a silent player to be dropped. A check that allows for that wait would be looser, so it is unchanged, and the seed still fails |
-| 1070047218 | `--mix churn,forget` | [Turns were called lost just after a disk that had them had returned](bug-a-returned-segment-was-called-lost.md). The seed now passes |
+| 1070047218 | `--mix churn,forget` | [Turns were called lost just after a disk that had them had returned](bugs/a-returned-segment-was-called-lost.md). The seed now passes |
 | 1090007224 | `--mix churn,damage,officials` | The checker called an input unsent (P6). It had been sent, with the same bytes, but the SDK holds its trace back until a slow game has loaded its snapshot. The checker is unchanged, and the seed still fails |
 | 1070054070 | `--snapshots --late-votes` | The checker counted a backer's change of mind against a snapshot that had been served 3 s before it (P16), since a stall had kept it within ten turns. The spectator was told with the next turn, as is promised. The seed fails at 6a5aa35d too. The checker is unchanged |
 
-After that fix, 6,000 more seeds ran in six modes with damaged and forgetful disks. [One failed](bug-a-replica-waits-after-many-rollbacks.md), as it does without the fix.
+After that fix, 6,000 more seeds ran in six modes with damaged and forgetful disks. [One failed](bugs/a-replica-waits-after-many-rollbacks.md), as it does without the fix.
 
 The project's check then ran once more on the final servers, with seed 1431, at a load of up to about 50. `doctor` held, and so did 43 of the 45 scenarios.
 

@@ -1,7 +1,7 @@
 # Ending a match: one table, and an outcome that is judged at its own turn
 
-Later fixes added two rules, and widened the test: see [the quitter who came back](bug-a-quitter-came-back-and-won.md) and
-[the loser who held a match open](bug-a-loser-held-a-match-open.md), which reverses a choice below.
+Later fixes added two rules, and widened the test: see [the quitter who came back](bugs/a-quitter-came-back-and-won.md) and
+[the loser who held a match open](bugs/a-loser-held-a-match-open.md), which reverses a choice below.
 
 ## The problem
 

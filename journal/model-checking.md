@@ -30,7 +30,7 @@ passed. So the scenarios are no proof that there is not a third.
 Each has a story in `crates/core/host/tests/stories/identity.rs`, which failed before the mend.
 
 **The assumption was too wide.** We had assumed that former members may be rolled back at any time. But if two were restored from before
-the group left them, and the third was off all along, the three elected a leader. A survey now [asks the other hosts](bug-former-hosts-revived-an-old-log.md).
+the group left them, and the third was off all along, the three elected a leader. A survey now [asks the other hosts](bugs/former-hosts-revived-an-old-log.md).
 The model assumes that a member which is on an old disk *unnoticed* is the only one that has forgotten something. Any number of disks may be
 blank, behind their markers or known by a witness to be old. The scenario `backups-of-a-smaller-cell` keeps on record the fork that is left.
 

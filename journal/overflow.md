@@ -50,7 +50,7 @@ All ran on one 32-core machine that other work kept busy, over UDP and TLS, with
 In the two failed runs 600 to 800 threads were waiting for a core. The API's thread has a low priority, so requests in the most
 watched cells took over 3 s and were abandoned, and the matchmakers' retries kept it so. At that time every spectator also caused up
 to two searches until one had succeeded. The last run had the limit on those searches, but also a quieter machine, so it does not show
-which of the two mattered. A cell whose API had fallen behind a crowd did not catch up, which has since been [fixed](bug-api-stayed-behind-a-crowd.md). At 125 passes a second, which is the rate of
+which of the two mattered. A cell whose API had fallen behind a crowd did not catch up, which has since been [fixed](bugs/api-stayed-behind-a-crowd.md). At 125 passes a second, which is the rate of
 the league's largest match, each of five hosts spent about 4% of a core on its API.
 
 The two runs that failed were made again at e9a22610, three times each, on a 32-core virtual machine that ran nothing else, with the hosts' data in memory. **No join failed, and no promise broke.**

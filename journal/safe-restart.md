@@ -48,7 +48,7 @@ replica's promises. A backup cannot bring its own marker, since the marker is no
 | A flipped bit | A gap voids the proof for every replica that was not written out again after it. |
 | A forgotten vote | Votes are in the log like entries, so a disk without the vote lacks the stamp. |
 | An old disk, started twice | See below. |
-| A copy on another machine | It has no marker, so it waits. [Under another path](bug-a-backup-in-a-new-directory-had-no-marker.md) it meets the same marker as the original. |
+| A copy on another machine | It has no marker, so it waits. [Under another path](bugs/a-backup-in-a-new-directory-had-no-marker.md) it meets the same marker as the original. |
 | The original, after that copy has run | See below. |
 | The marker cannot be written | It is emptied, and the host goes on without one. |
 

@@ -58,7 +58,7 @@ and an independent review had none with stalls of 1,075 to 1,290 ms.
   had to come from the leader (1 seed in 10,000). A relayed feed now keeps what a new one does.
 - **That a match with turns is running.** One made from a recorded log has them while it waits. It raised hundreds of false
   alarms, and could be the one room that was asked for (4 seeds in 50,000). Only a live turn now counts, or
-  [the leader's word](bug-a-stall-before-a-feeds-first-live-turn.md).
+  [the leader's word](bugs/a-stall-before-a-feeds-first-live-turn.md).
 - **That a relayed turn may wait for a pair,** on a thread short of time. The two delays add up to more than P10 allows.
 
 ## Not covered

@@ -387,13 +387,13 @@ outside the known issues. Every failure was traced.
 
 | Seeds | What really happened | Cure |
 |---|---|---|
-| 41008417 `--restarts`, 41016736 `--upgrade` | A host rebooted eight times while a group waited. | [Incarnations are kept longer](bug-eight-reboots-stop-a-waiting-group.md). |
-| 41014358, 41017788 and 41029509 of `damage,gray` | A replay was called lost too soon. | [It gets a 503](bug-replay-was-called-lost-while-its-holder-was-down.md). |
+| 41008417 `--restarts`, 41016736 `--upgrade` | A host rebooted eight times while a group waited. | [Incarnations are kept longer](bugs/eight-reboots-stop-a-waiting-group.md). |
+| 41014358, 41017788 and 41029509 of `damage,gray` | A replay was called lost too soon. | [It gets a 503](bugs/replay-was-called-lost-while-its-holder-was-down.md). |
 | 41014284 of `plain,losses,forget`, 41021452 of `plain,forget` | Running replicas went round and round in following a peer into its era, by a rule that was new. | They ask that peer even if it is degraded, and begin no era of their own. |
-| 41029434 of `plain,losses,forget` | A lost segment was awaited from a former holder. | [It is asked](bug-lost-segment-was-awaited-from-a-former-holder.md). |
+| 41029434 of `plain,losses,forget` | A lost segment was awaited from a former holder. | [It is asked](bugs/lost-segment-was-awaited-from-a-former-holder.md). |
 | 41059160 of `churn,forget` | A segment was called lost while a replica was writing it. | That replica says that it is still to come. |
-| 41063630 and 41069284 of `plain,forget` | Every log was erased, and after `init` a match got a 404. | [It gets a 503](bug-match-with-no-trace-is-denied.md). |
-| 41077262 of `plain,losses,forget` | Hosts took each other for superseded. | [They tell each other](bug-two-superseded-hosts-never-heard-each-other.md). |
+| 41063630 and 41069284 of `plain,forget` | Every log was erased, and after `init` a match got a 404. | [It gets a 503](bugs/match-with-no-trace-is-denied.md). |
+| 41077262 of `plain,losses,forget` | Hosts took each other for superseded. | [They tell each other](bugs/two-superseded-hosts-never-heard-each-other.md). |
 | 41029467 of `plain,losses,forget` | Blank hosts founded a new cell after the loss of the rest had been accepted. | The simulated operator empties the disks of the former cell. |
 | About 30, with damage | A client was rightly told that its turns are lost, which the checks did not know of. | They ask the disks whether that is true. |
 | 41012254 `--officials`, 41056546 of `damage,gray` | A group invited a host that had lost its disk unnoticed, and a second disk was then harmed. It stopped, as it must. | The simulator took the first disk for repaired. It now waits until all hosts know its incarnation, and beside a blank disk no other loses a summary. |
@@ -403,7 +403,7 @@ outside the known issues. Every failure was traced.
 | 340010875 and 340011218 of `restarts,forget,losses` | One host was destroyed and the logs of the other two erased. The operator ran `init`, and a key then made a second match, as the runbook warns. | The check knew only of an `init` after the faults. |
 | 1060022882 of `churn,forget` | All three logs of the key group were erased, and the script then ran `init`, with the same result. | The check knew only of the operator's own `init`. A script's counts too, if no disk has the key group and a host carries it out. An independent review accepted the change, and asked for the second condition. |
 | 90122174 of `plain,losses,forget` | A group went on in a lower era than that of a destroyed host, and was whole. The check took the members from that host's disk. | After an accepted loss it reads only the working disks. |
-| 77100224 of `restarts,forget,losses` | A host kept a damaged segment of an abandoned era. | [It is deleted](bug-a-damaged-segment-of-an-abandoned-era-stays.md). |
+| 77100224 of `restarts,forget,losses` | A host kept a damaged segment of an abandoned era. | [It is deleted](bugs/a-damaged-segment-of-an-abandoned-era-stays.md). |
 
 Two excuses have since been narrowed. A 404 for a group that no disk has is excused by an accepted loss only if that host was one of the group's members. A client
 may be told that turns are lost only if no member can read that match's own block of a segment.

@@ -98,7 +98,7 @@ fn the_last_turn_waits_for_a_snapshot_to_be_named_in_answer_to_the_welcome() {
     name_it_late(450);
 }
 
-/// A known bug: see `journal/bug-an-older-client-is-not-told-of-an-undisputed-withdrawal.md`.
+/// A known bug: see `journal/bugs/an-older-client-is-not-told-of-an-undisputed-withdrawal.md`.
 #[test]
 #[should_panic(expected = "it keeps a withdrawn snapshot")]
 fn a_client_is_told_however_long_after_its_hello_it_names_its_snapshot() {

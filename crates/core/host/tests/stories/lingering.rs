@@ -72,7 +72,7 @@ fn a_client_cannot_keep_an_ended_match_on_a_host_that_is_half_full() {
     assert!(cell.closed.contains(&READER));
 }
 
-/// A known bug: see `journal/bug-a-slow-reader-was-cut-off-after-the-end.md`.
+/// A known bug: see `journal/bugs/a-slow-reader-was-cut-off-after-the-end.md`.
 #[test]
 #[should_panic(expected = "the match is gone")]
 fn an_ended_match_waits_for_a_client_that_is_still_playing_its_buffer() {

@@ -86,7 +86,7 @@ fn a_joiner_who_needs_a_lost_segment_is_told_so() {
     assert_eq!(cell.lost_pages, [0]);
 }
 
-/// A known bug: see `journal/bug-a-returned-segment-was-called-lost.md`.
+/// A known bug: see `journal/bugs/a-returned-segment-was-called-lost.md`.
 #[test]
 #[should_panic(expected = "the joiner is sent away")]
 fn a_joiner_is_not_sent_away_once_a_host_has_restarted_with_the_segment() {

@@ -167,7 +167,7 @@ fn one_order_gives_up_every_group_with_no_trace_but_none_that_is_lost_after_it()
     }
 }
 
-/// A known bug: see `journal/bug-a-cell-that-leaves-nothing-passes-for-a-new-one.md`.
+/// A known bug: see `journal/bugs/a-cell-that-leaves-nothing-passes-for-a-new-one.md`.
 #[test]
 #[should_panic(expected = "left: Err(NoSuchMatch)")]
 fn a_match_is_not_denied_though_nothing_is_left_of_its_cell() {

@@ -171,7 +171,7 @@ fn turns_wait_for_a_scan_that_keeps_failing_but_not_for_ever() {
     }
 }
 
-/// A known bug: see `journal/bug-a-slow-scan-makes-a-flag-late.md`.
+/// A known bug: see `journal/bugs/a-slow-scan-makes-a-flag-late.md`.
 #[test]
 #[should_panic(expected = "the flag is overdue")]
 fn turns_wait_for_a_scan_that_neither_ends_nor_fails() {

@@ -543,7 +543,7 @@ fn a_lone_cheat_never_ends_up_better_off_than_by_playing_on_honestly() {
     });
 }
 
-/// No rule can tell this from an agreed draw: see `journal/bug-an-early-finish-gives-a-draw.md`.
+/// No rule can tell this from an agreed draw: see `journal/bugs/an-early-finish-gives-a-draw.md`.
 #[test]
 #[should_panic(expected = "the loser has a draw")]
 fn a_loser_gets_no_draw_from_a_rival_who_finishes_before_it_is_dropped() {

@@ -149,7 +149,7 @@ fn a_late_outcome_confirms_a_game_that_was_decided_in_play_and_no_other() {
 }
 
 /// The room gets the same from a seat that has lost in the turns after `Ending`: see
-/// `journal/bug-an-outcome-behind-its-final-hash-confirms-nothing.md`.
+/// `journal/bugs/an-outcome-behind-its-final-hash-confirms-nothing.md`.
 #[test]
 #[should_panic(expected = "an honest duel is unconfirmed")]
 fn an_honest_outcome_that_arrives_behind_its_final_hash_confirms_the_result() {

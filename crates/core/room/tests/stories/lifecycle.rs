@@ -151,7 +151,7 @@ fn a_dropped_seat_waits_longer_only_by_the_silence_of_its_rivals_edge_and_never_
     }
 }
 
-/// A known bug: see `journal/bug-a-rivals-slow-answer-lets-a-quitter-back.md`.
+/// A known bug: see `journal/bugs/a-rivals-slow-answer-lets-a-quitter-back.md`.
 #[test]
 #[should_panic(expected = "the quitter is back")]
 fn a_dropped_seat_does_not_get_in_ahead_of_an_answer_that_its_rivals_own_network_holds_up() {

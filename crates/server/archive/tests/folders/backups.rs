@@ -294,7 +294,7 @@ fn a_lost_host_that_reboots_on_a_backup_needs_no_further_order() {
     });
 }
 
-/// A known bug: see `journal/bug-an-old-disk-vouched-for-its-folder.md`.
+/// A known bug: see `journal/bugs/an-old-disk-vouched-for-its-folder.md`.
 #[test]
 #[should_panic(expected = "a replay is denied with no order")]
 fn an_empty_folder_beside_a_backup_that_nobody_knows_to_be_old_denies_no_replay() {

@@ -77,7 +77,7 @@ async fn a_running_host_serves_nothing_until_it_has_heard_of_its_accepted_loss()
     assert_a_lost_host_serves_nothing(&[1, 2]).await;
 }
 
-/// A known bug: see `journal/bug-a-folder-that-returned-was-not-missed.md`.
+/// A known bug: see `journal/bugs/a-folder-that-returned-was-not-missed.md`.
 #[tokio::test]
 #[should_panic(expected = "it serves what would not be missed")]
 async fn a_lost_host_that_is_still_cut_off_serves_nothing() {

@@ -158,7 +158,7 @@ async fn two_folders_that_return_together_give_way_to_a_match_that_is_played_aga
     .await;
 }
 
-// These are known bugs: see `journal/bug-a-returned-folder-keeps-another-version.md`.
+// These are known bugs: see `journal/bugs/a-returned-folder-keeps-another-version.md`.
 
 #[tokio::test]
 #[should_panic(expected = "the later ending is lost")]

@@ -187,7 +187,7 @@ pub struct ReplicaArgs {
     // It keeps a weak host's delay out of most matches' turns; that gain was not measured, and no
     // journal entry weighs it. Off by default, since the other hosts must then lead this one's
     // share. Turn it on for a host that is smaller or farther away than its peers.
-    // journal/bug-an-unreachable-api-stopped-creates.md has the case in which a host does this by
+    // journal/bugs/an-unreachable-api-stopped-creates.md has the case in which a host does this by
     // itself.
     #[arg(long, help_heading = "Tuning")]
     pub avoid_leading: bool,

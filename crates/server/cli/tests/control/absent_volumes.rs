@@ -52,7 +52,7 @@ fn two_volumes_that_go_away_one_after_the_other_need_no_order_when_they_are_back
     [id, later].into_iter().for_each(|id| drop(replay(&lab.api(2), id)));
 }
 
-/// A known bug: see `journal/bug-two-volumes-that-were-replaced-need-an-order.md`.
+/// A known bug: see `journal/bugs/two-volumes-that-were-replaced-need-an-order.md`.
 #[test]
 #[should_panic(expected = "an operator is asked")]
 fn two_volumes_whose_mount_points_were_filled_need_no_order_when_they_are_back() {

@@ -338,7 +338,7 @@ fn a_new_cell_that_has_waited_for_etcd_lets_the_others_write_themselves_back() {
     retry_at_a_new_cell_beside_an_empty_etcd(false);
 }
 
-/// A known bug: see `journal/bug-a-new-cell-passes-for-the-first.md`.
+/// A known bug: see `journal/bugs/a-new-cell-passes-for-the-first.md`.
 #[test]
 #[should_panic(expected = "a second match was made")]
 fn a_cell_that_begins_beside_an_emptied_etcd_does_not_take_itself_for_the_first() {

@@ -56,7 +56,7 @@ fn a_host_on_a_backup_from_before_a_move_does_not_believe_the_old_bucket() {
     assert_the_feed_does_not_end_before(&lab, &cursor, HAS_HEARD);
 }
 
-/// A known bug: see `journal/bug-a-host-that-missed-a-move-used-the-old-bucket.md`.
+/// A known bug: see `journal/bugs/a-host-that-missed-a-move-used-the-old-bucket.md`.
 #[test]
 #[should_panic(expected = "it believes the old bucket")]
 fn a_host_that_stays_cut_off_during_a_move_does_not_believe_the_old_bucket() {

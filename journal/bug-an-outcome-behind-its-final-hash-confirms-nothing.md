@@ -1,26 +1,0 @@
-# An honest outcome that arrives behind its final hash confirms nothing
-
-**State:** no fix is possible. **Found by:** an independent tester of the fixes.
-
-## How it showed
-
-Ann wins a duel, and says so. Bob says the same, but nothing of his reaches the room for 10 s, so the match comes to `Ending`. He connects again, and sends his reports and then his outcome, as the protocol asks.
-The result is `unconfirmed`. So is that of a game which the backend's `end` decides, if its outcome follows its final hash and another turn has closed by then.
-
-## Cause
-
-The room [dates a late outcome](bug-late-outcomes-confirmed-nothing.md) by the reports that follow it, and here none does.
-
-## Fix
-
-None is possible for a client of today's protocol. Take a second duel, in which Ann's claim is false, and Bob loses [in the turns after `Ending`](bug-the-turns-after-ending-decided-a-game.md). He sends the same messages
-at the same times, and only hashes that the room cannot judge differ. Q15 (the agreement of the table) asks for `agreed` in the first, and Q47 (a lone cheat gains nothing) forbids it in the second.
-We keep Q47, because `unconfirmed` costs only a replay, and `adjudicate` then names the true winner. A new message that named the outcome's turn would help only new clients, and has not been tried.
-
-## Test
-
-`an_honest_outcome_that_arrives_behind_its_final_hash_confirms_the_result`, which is expected to fail.
-
-## Cost
-
-None.
