@@ -300,6 +300,20 @@ pub enum CloseReason {
 /// How the detail of an `Unreachable` begins if the client's next turn is on no disk, so that no edge can help.
 pub const TURNS_LOST: &str = "turns lost:";
 
+/// How the detail of an `Ended` begins if the match was cut off. A space and the number of turns that
+/// were kept follow, and then a space and words for people.
+pub const CUT_OFF: &str = "cut off:";
+
+/// The detail of the `Ended` that tells of a match which was cut off with this many `turns`.
+pub fn cut_off_detail(turns: TurnNumber) -> String {
+    format!("{CUT_OFF} {turns} turns were kept, and the match cannot go on")
+}
+
+/// How many turns were kept, if this detail of an `Ended` tells of a cut-off.
+pub fn turns_kept(detail: &str) -> Option<TurnNumber> {
+    detail.strip_prefix(CUT_OFF)?.split_whitespace().next()?.parse().ok()
+}
+
 impl CloseReason {
     /// Whether connecting again, here or elsewhere, can help.
     pub fn is_temporary(self) -> bool {

@@ -13,6 +13,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod client;
+mod cut_off;
 pub mod frame;
 mod ids;
 pub mod limits;
@@ -39,6 +40,7 @@ pub mod ticket;
 #[cfg(feature = "internal")]
 pub mod upstream;
 
+pub use cut_off::{CutOff, CutOffReason};
 #[cfg(feature = "internal")]
 pub use edge_order::{EdgeOrder, alternate_machines};
 #[cfg(feature = "internal")]

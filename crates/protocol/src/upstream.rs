@@ -10,6 +10,7 @@
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
 use crate::client::{Action, SnapshotHeader};
+use crate::format::{Needs, OptionalSince};
 use crate::{
     GroupId, InputSeq, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat, SeatSet,
     TurnNumber,
@@ -49,6 +50,11 @@ pub struct Epoch {
     /// A number that rises with each epoch that this leader issues.
     pub count: u64,
 }
+
+/// Tells one hold of a group from every other. It is random, because a count would repeat after disks
+/// are restored. The default stands for a group that has never been held.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldId(pub u64);
 
 /// Who is waiting for a feed or for old turns. A host serves players before spectators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -96,7 +102,16 @@ pub enum ToHost<'a> {
     /// `Open` at once. `conn` is the edge's id for the connection. `epoch` is `None` unless an
     /// earlier leader gave the connection one.
     /// If the ticket's `generation` is revoked there is no answer but the feed's `Revoked`.
-    Attach { feed: FeedId, seat: Seat, conn: u64, epoch: Option<Epoch>, generation: PassGeneration },
+    Attach {
+        feed: FeedId,
+        seat: Seat,
+        conn: u64,
+        epoch: Option<Epoch>,
+        generation: PassGeneration,
+        /// The turn that the player needs next, unless it starts from a snapshot. Only a held room heeds it.
+        #[serde(default, with = "OptionalSince::<2>")]
+        next_turn: Option<TurnNumber>,
+    },
     /// Says that a seat's connection has closed.
     Detach { feed: FeedId, seat: Seat, conn: u64 },
     /// Asks for old turns, and is answered by one `Page`.
@@ -172,6 +187,9 @@ pub enum ToEdge<'a> {
         era: u64,
         /// If turns are closing, in how many milliseconds turn `head` is due.
         due_in_ms: Option<u16>,
+        /// The group's latest hold. Turns from before another one may have been lost.
+        #[serde(default, with = "OptionalSince::<2>")]
+        hold: HoldId,
     },
     /// The host has closed the feed, or refused to open it.
     Closed { feed: FeedId, why: FeedCloseReason },
@@ -231,6 +249,9 @@ pub enum ToEdge<'a> {
     /// The answer to `Late`: the nodes of the host's cell whose edges ping it and do not say `Late`,
     /// and those whose edges do.
     Paths { prompt: Vec<NodeId>, late: Vec<NodeId> },
+    /// The match is cut off with this many `turns`, for good. A feed is told when that is saved, or
+    /// else just after its `Opened`.
+    CutOff { needs: Needs<2>, feed: FeedId, turns: TurnNumber },
 }
 
 /// Why a host closed a feed.

@@ -78,6 +78,7 @@ impl Edge {
             | ToEdge::Attached { feed, .. }
             | ToEdge::Displaced { feed, .. }
             | ToEdge::Confirmed { feed }
+            | ToEdge::CutOff { feed, .. }
             | ToEdge::Receipt { feed, .. }
             | ToEdge::Page { feed, .. }
             | ToEdge::TurnsLost { feed, .. }
@@ -152,6 +153,7 @@ impl Edge {
                 self.feeds[key].snapshot_lookups.answer(now, before, snapshot);
                 self.wake_waiters(now, key);
             }
+            ToEdge::CutOff { .. } => {}
             ToEdge::Confirmed { .. } => {
                 self.feeds[key].snapshot_lookups.confirmed();
                 self.wake_waiters(now, key);

@@ -158,6 +158,7 @@ impl Edge {
             conn: client.claim.serial,
             epoch,
             generation,
+            next_turn: None,
         });
         player.unsaved.rewind();
         self.release_held_actions(conn);

@@ -4,6 +4,7 @@
 mod archive_check;
 pub mod command;
 pub mod history;
+pub mod hold;
 pub mod idempotency;
 pub mod relays;
 pub mod state;

@@ -323,6 +323,7 @@ impl Rig {
                     ended,
                     era: self.era,
                     due_in_ms: self.due_in_ms,
+                    hold: Default::default(),
                 }
             }
             ToHost::Attach { feed, seat, conn, epoch, .. } => {

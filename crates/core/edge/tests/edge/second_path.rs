@@ -42,7 +42,16 @@ fn open_sibling(rig: &mut Rig, serial: u64) {
     let (spec, bytes) = (rig.spec.clone(), rig.log[0].clone());
     rig.host_says(
         LEADER,
-        &ToEdge::Opened { feed, spec, head: 0, from: 0, ended: false, era: 0, due_in_ms: None },
+        &ToEdge::Opened {
+            feed,
+            spec,
+            head: 0,
+            from: 0,
+            ended: false,
+            era: 0,
+            due_in_ms: None,
+            hold: Default::default(),
+        },
     );
     rig.host_says(LEADER, &ToEdge::Turn { feed, bytes: &bytes });
 }
@@ -153,7 +162,16 @@ fn old_turns_do_not_show_that_a_match_is_running() {
     rig.hosts[LEADER].silent = true;
     rig.host_says(
         LEADER,
-        &ToEdge::Opened { feed, spec, head: 1, from: 0, ended: false, era: 0, due_in_ms: None },
+        &ToEdge::Opened {
+            feed,
+            spec,
+            head: 1,
+            from: 0,
+            ended: false,
+            era: 0,
+            due_in_ms: None,
+            hold: Default::default(),
+        },
     );
     rig.host_says(LEADER, &ToEdge::Turn { feed, bytes: &bytes });
     rig.wait_ms(500);

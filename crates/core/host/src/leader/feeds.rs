@@ -73,9 +73,9 @@ impl Leading<'_> {
         let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());
         let from = head - missed.len() as TurnNumber;
         let era = era(self.consensus.term());
-        self.cx
-            .out
-            .edge(edge, &ToEdge::Opened { feed: id, spec, head, from, ended, era, due_in_ms });
+        let hold = self.state.hold().id;
+        let opened = ToEdge::Opened { feed: id, spec, head, from, ended, era, due_in_ms, hold };
+        self.cx.out.edge(edge, &opened);
         for seat in SeatSet::all(hosted.room.spec().seats).iter() {
             feed.tell_of_revocation(&hosted.room, seat, self.cx);
         }

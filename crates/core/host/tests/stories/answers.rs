@@ -42,6 +42,7 @@ fn attach(cell: &mut Cell, host: NodeId, feed: FeedId) {
             conn: 1,
             epoch: None,
             generation: Default::default(),
+            next_turn: None,
         },
     );
 }

@@ -153,7 +153,10 @@ fn reports_that_are_on_no_disk_cost_neither_the_replay_nor_the_flags_of_other_tu
     let feed = FeedId(1);
     for seat in [0, 1].map(Seat) {
         let (conn, generation) = (seat.0.into(), Default::default());
-        cell.tell(leader, &ToHost::Attach { feed, seat, conn, epoch: None, generation });
+        cell.tell(
+            leader,
+            &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn: None },
+        );
     }
     let report = |cell: &mut Cell, seat, turn, hash: u64| {
         let action = Action::Report { turn, hash: hash.into() };
@@ -269,7 +272,10 @@ fn a_disk_from_an_era_that_every_host_forgot_does_not_pass_for_one_of_the_presen
         let action = Action::Input { seq: 1, payload: &[attempt] };
         let open = ToHost::Open { feed, match_id: id, from, urgency: Urgency::Player };
         cell.tell(leader, &open);
-        cell.tell(leader, &ToHost::Attach { feed, seat, conn: 0, epoch: None, generation });
+        cell.tell(
+            leader,
+            &ToHost::Attach { feed, seat, conn: 0, epoch: None, generation, next_turn: None },
+        );
         cell.run_ms(200);
         cell.tell(leader, &ToHost::Act { feed, seat, action });
         cell.run_ms(7000);

@@ -14,6 +14,7 @@ fn attach(feed: u64, seat: u8) -> ToHost<'static> {
         conn: feed,
         epoch: None,
         generation: Default::default(),
+        next_turn: None,
     }
 }
 
@@ -49,7 +50,10 @@ fn a_player_is_not_displaced_by_its_own_attach_on_a_feed_that_its_edge_has_given
         let (seat, urgency, generation) = (Seat(0), Urgency::Player, Default::default());
         for feed in arrivals {
             cell.tell(leader, &ToHost::Open { feed, match_id, from: None, urgency });
-            cell.tell(leader, &ToHost::Attach { feed, seat, conn: 7, epoch, generation });
+            cell.tell(
+                leader,
+                &ToHost::Attach { feed, seat, conn: 7, epoch, generation, next_turn: None },
+            );
             cell.run_ms(200);
         }
         assert_eq!(cell.displaced, [old]);
@@ -66,7 +70,7 @@ fn a_displaced_connection_has_no_say_at_the_next_leader() {
     let attach_with = |cell: &mut Cell, host, feed, conn, epoch| {
         let feed = FeedId(feed);
         cell.tell(host, &ToHost::Open { feed, match_id, from: None, urgency });
-        cell.tell(host, &ToHost::Attach { feed, seat, conn, epoch, generation });
+        cell.tell(host, &ToHost::Attach { feed, seat, conn, epoch, generation, next_turn: None });
     };
     for conn in [0, 1] {
         attach_with(&mut cell, first, 1000 + conn, conn, None);

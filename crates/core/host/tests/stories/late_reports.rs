@@ -12,7 +12,14 @@ const LEADER: NodeId = NodeId(1);
 
 fn report(cell: &mut Cell, seat: u8, turn: u32, hash: u64) {
     let (feed, seat, generation) = (FeedId(1), Seat(seat), Default::default());
-    let attach = ToHost::Attach { feed, seat, conn: seat.0.into(), epoch: None, generation };
+    let attach = ToHost::Attach {
+        feed,
+        seat,
+        conn: seat.0.into(),
+        epoch: None,
+        generation,
+        next_turn: None,
+    };
     cell.tell(LEADER, &attach);
     let action = Action::Report { turn, hash: hash.into() };
     cell.tell(LEADER, &ToHost::Act { feed, seat, action });

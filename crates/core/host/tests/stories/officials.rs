@@ -22,7 +22,14 @@ fn open(cell: &mut Cell, leader: NodeId, match_id: MatchId) {
 
 fn attach(generation: u32) -> ToHost<'static> {
     let generation = PassGeneration(generation);
-    ToHost::Attach { feed: FEED, seat: SEAT, conn: generation.0.into(), epoch: None, generation }
+    ToHost::Attach {
+        feed: FEED,
+        seat: SEAT,
+        conn: generation.0.into(),
+        epoch: None,
+        generation,
+        next_turn: None,
+    }
 }
 
 fn input(seq: InputSeq) -> ToHost<'static> {
@@ -64,7 +71,10 @@ fn takes_nothing_in_the_substitutes_name(after_a_failover: bool) {
     let (feed, rival) = (FeedId(1001), Seat(1));
     cell.tell(leader, &ToHost::Open { feed, match_id: room, from: None, urgency: Urgency::Player });
     for (seat, generation) in [(SEAT, PassGeneration(1)), (rival, PassGeneration(0))] {
-        cell.tell(leader, &ToHost::Attach { feed, seat, conn: 7, epoch: None, generation });
+        cell.tell(
+            leader,
+            &ToHost::Attach { feed, seat, conn: 7, epoch: None, generation, next_turn: None },
+        );
     }
     let status = |cell: &mut Cell| {
         cell.run_ms(3000);

@@ -26,7 +26,10 @@ fn cell_that_wants_a_snapshot() -> Cell {
     cell.tell(LEADER, &ToHost::Open { feed, match_id, from: Some(0), urgency });
     for seat in (0..8).map(Seat) {
         let (conn, generation) = (seat.0.into(), Default::default());
-        cell.tell(LEADER, &ToHost::Attach { feed, seat, conn, epoch: None, generation });
+        cell.tell(
+            LEADER,
+            &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn: None },
+        );
         cell.tell(LEADER, &ToHost::Act { feed, seat, action: Action::Ready });
     }
     cell.run_ms(100 * TURN + 500);
@@ -72,7 +75,10 @@ fn a_follower_tells_of_a_withdrawal_once_and_ahead_of_the_later_turns_that_it_re
     let all_say = |cell: &mut Cell, action| {
         for seat in [Seat(0), Seat(1)] {
             let conn = seat.0.into();
-            cell.tell(LEADER, &ToHost::Attach { feed, seat, conn, epoch: None, generation });
+            cell.tell(
+                LEADER,
+                &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn: None },
+            );
             cell.tell(LEADER, &ToHost::Act { feed, seat, action });
         }
     };

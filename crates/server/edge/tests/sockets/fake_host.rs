@@ -100,6 +100,7 @@ impl Leader {
                         ended: false,
                         era: 0,
                         due_in_ms: None,
+                        hold: Default::default(),
                     },
                 );
             }
