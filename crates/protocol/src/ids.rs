@@ -1,9 +1,7 @@
-//! Identifiers, sets of seats, and fixed-size hashes. The long ones are hexadecimal strings in
-//! JSON.
+//! Identifiers and fixed-size hashes. The long ones are hexadecimal strings in JSON.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
-use std::ops::{BitAnd, BitOr, Sub};
 use std::str::FromStr;
 
 macro_rules! number {
@@ -200,85 +198,5 @@ impl Seat {
     /// The seat's number, for indexing an array.
     pub fn index(self) -> usize {
         self.0.into()
-    }
-}
-
-/// A set of a match's seats, in which bit `n` stands for seat `n`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SeatSet(pub u8);
-
-impl SeatSet {
-    /// The set with no seats.
-    pub const EMPTY: SeatSet = SeatSet(0);
-
-    /// Every seat of a match that has `seats` of them.
-    pub fn all(seats: u8) -> SeatSet {
-        (0..seats).map(Seat).collect()
-    }
-
-    fn bit(seat: Seat) -> u8 {
-        1u8.checked_shl(seat.0.into()).unwrap_or(0)
-    }
-
-    /// Whether `seat` is in the set.
-    pub fn contains(self, seat: Seat) -> bool {
-        self.0 & Self::bit(seat) != 0
-    }
-
-    /// Adds `seat` to the set.
-    pub fn insert(&mut self, seat: Seat) {
-        self.0 |= Self::bit(seat);
-    }
-
-    /// Takes `seat` out of the set.
-    pub fn remove(&mut self, seat: Seat) {
-        self.0 &= !Self::bit(seat);
-    }
-
-    /// How many seats the set has.
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    /// Whether the set has no seats.
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    /// Whether every seat of `other` is in this set.
-    pub fn covers(self, other: SeatSet) -> bool {
-        (other - self).is_empty()
-    }
-
-    /// The set's seats, lowest first.
-    pub fn iter(self) -> impl Iterator<Item = Seat> {
-        (0..8).map(Seat).filter(move |&seat| self.contains(seat))
-    }
-}
-
-impl FromIterator<Seat> for SeatSet {
-    fn from_iter<I: IntoIterator<Item = Seat>>(seats: I) -> SeatSet {
-        SeatSet(seats.into_iter().fold(0, |set, seat| set | Self::bit(seat)))
-    }
-}
-
-impl BitOr for SeatSet {
-    type Output = SeatSet;
-    fn bitor(self, other: SeatSet) -> SeatSet {
-        SeatSet(self.0 | other.0)
-    }
-}
-
-impl BitAnd for SeatSet {
-    type Output = SeatSet;
-    fn bitand(self, other: SeatSet) -> SeatSet {
-        SeatSet(self.0 & other.0)
-    }
-}
-
-impl Sub for SeatSet {
-    type Output = SeatSet;
-    fn sub(self, other: SeatSet) -> SeatSet {
-        SeatSet(self.0 & !other.0)
     }
 }

@@ -21,6 +21,7 @@ mod node;
 mod pass;
 pub mod replay;
 mod result;
+mod seat_set;
 mod spec;
 mod time;
 pub mod turn;
@@ -49,13 +50,16 @@ pub use identity::{Identity, Mismatch};
 pub use ids::ClusterId;
 pub use ids::{
     CellId, Digest, FoundingId, GroupId, Link, MatchId, NodeId, PackedDigest, PassGeneration, Seat,
-    SeatSet, StateHash,
+    StateHash,
 };
 pub use node::EdgeAddress;
 #[cfg(feature = "internal")]
 pub use node::NodeInfo;
 pub use pass::Pass;
 pub use result::{Agreement, MatchResult, Outcome, Remarks, SeatResult};
+pub use seat_set::SeatSet;
+#[cfg(feature = "internal")]
+pub use seat_set::one_byte;
 pub use spec::{MatchSpec, SpecError};
 pub use time::Time;
 

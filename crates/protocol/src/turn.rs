@@ -3,6 +3,7 @@
 //! The leader encodes a turn once. Those bytes are what is saved, sent and replayed.
 
 use crate::frame::{self, Malformed};
+use crate::seat_set::one_byte;
 use crate::{InputSeq, Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,7 @@ pub enum Event {
     /// Play begins, or begins again after a recorded log.
     Started {
         /// The seats that are in play.
+        #[serde(with = "one_byte")]
         present: SeatSet,
     },
     /// A seat that was missing at the start, or was dropped, is now in play.
@@ -55,11 +57,13 @@ pub enum Event {
     /// The set of seats that are away or far behind has changed.
     Lagging {
         /// The whole set, which replaces that of the last such event.
+        #[serde(with = "one_byte")]
         seats: SeatSet,
     },
     /// The set of seats that ask for a pause has changed.
     PauseAsked {
         /// The whole set, which replaces that of the last such event.
+        #[serde(with = "one_byte")]
         seats: SeatSet,
     },
     /// No turn follows this one until the pause is over.
@@ -69,7 +73,7 @@ pub enum Event {
     /// Players should keep their state as it is after this turn, and vouch for it.
     SnapshotDue,
     /// The seats have reported different hashes for one turn.
-    Diverged(Divergence),
+    Diverged(#[serde(with = "DivergenceInTurn")] Divergence),
     /// The last turn with inputs. Players should report their hash after it at once.
     Ending {
         /// Why the match is ending.
@@ -91,6 +95,46 @@ pub struct Divergence {
     pub minority: SeatSet,
     /// The hashes that were reported. A seat that reported two may appear twice.
     pub hashes: Vec<(Seat, StateHash)>,
+}
+
+/// A [`Divergence`] as a turn holds it, which is the same in every format.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Divergence", rename = "Divergence")]
+struct DivergenceInTurn {
+    turn: TurnNumber,
+    #[serde(with = "one_byte")]
+    minority: SeatSet,
+    hashes: Vec<(Seat, StateHash)>,
+}
+
+/// The kind of item that follows [`Item`]'s own: an event whose set has a seat above 7. It holds the
+/// set's bytes after the first, and then the event with that first byte. So a turn is read without
+/// knowing how many seats its match has.
+const WIDE_EVENT: u8 = 2;
+
+impl Event {
+    /// The event's set of seats. None has two.
+    fn seats_mut(&mut self) -> Option<&mut SeatSet> {
+        match self {
+            Event::Started { present: seats }
+            | Event::Lagging { seats }
+            | Event::PauseAsked { seats }
+            | Event::Diverged(Divergence { minority: seats, .. }) => Some(seats),
+            _ => None,
+        }
+    }
+}
+
+/// Takes one item off the front of a turn's items.
+pub fn take_item<'a>(items: &mut &'a [u8]) -> Result<Item<'a>, Malformed> {
+    let Some(rest) = items.strip_prefix(&[WIDE_EVENT]) else { return frame::take_value(items) };
+    *items = rest;
+    let (higher, mut event): (&[u8], Event) = frame::take_value(items)?;
+    let seats = event.seats_mut().ok_or(Malformed::BadMessage)?;
+    let whole = SeatSet::from_bytes(&[&seats.to_bytes()[..1], higher].concat());
+    let is_shortest = higher.last().is_some_and(|&byte| byte != 0);
+    *seats = whole.filter(|_| is_shortest).ok_or(Malformed::BadMessage)?;
+    Ok(Item::Event(event))
 }
 
 /// Why a match ended.
@@ -150,8 +194,13 @@ impl<'a> TurnWriter<'a> {
     }
 
     /// Adds an event.
-    pub fn event(&mut self, event: Event) {
-        frame::put_value(self.out, &Item::Event(event));
+    pub fn event(&mut self, mut event: Event) {
+        let Some(seats) = event.seats_mut().filter(|seats| seats.bits().is_none()) else {
+            return frame::put_value(self.out, &Item::Event(event));
+        };
+        let (bytes, len) = (seats.to_bytes(), seats.byte_len());
+        *seats = SeatSet::from_bits(bytes[0]);
+        frame::put_value(self.out, &(WIDE_EVENT, &bytes[1..len], event));
     }
 
     /// Chains the turn to `previous`, and returns its own link.
@@ -178,7 +227,7 @@ impl<'a> Turn<'a> {
         let number = frame::take_value(&mut items)?;
         let mut rest = items;
         while !rest.is_empty() {
-            frame::take_value::<Item>(&mut rest)?;
+            take_item(&mut rest)?;
         }
         Ok(Turn { bytes, items, number, link: Link(*link) })
     }
@@ -206,7 +255,7 @@ impl<'a> Turn<'a> {
     /// The turn's inputs and events, in order.
     pub fn items(&self) -> impl Iterator<Item = Item<'a>> + use<'a> {
         let mut rest = self.items;
-        std::iter::from_fn(move || frame::take_value(&mut rest).ok())
+        std::iter::from_fn(move || take_item(&mut rest).ok())
     }
 
     /// The turn's inputs, in order.
@@ -254,6 +303,45 @@ mod tests {
                 forged[at] ^= 1;
                 assert!(!Turn::parse(&forged).is_ok_and(|turn| turn.follows(genesis)));
             }
+        }
+    }
+
+    fn items_of(event: &Event) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        TurnWriter::new(&mut bytes, 0).event(event.clone());
+        bytes.split_off(1)
+    }
+
+    fn parse(items: &[u8]) -> Result<Vec<Event>, Malformed> {
+        Ok(Turn::parse(&[&[0], items, &[0; 8]].concat())?.events().collect())
+    }
+
+    #[test]
+    fn only_a_set_with_a_seat_above_7_makes_an_event_wide() {
+        let lagging =
+            |seats: &[u8]| Event::Lagging { seats: seats.iter().copied().map(Seat).collect() };
+        assert_eq!(items_of(&lagging(&[0, 7])), [1, 4, 0x81]);
+        assert_eq!(items_of(&lagging(&[0, 17])), [2, 2, 0, 2, 4, 1]);
+        for seats in [0, 8, 9, 160, 250].map(SeatSet::all) {
+            for event in [
+                Event::Started { present: seats },
+                Event::Lagging { seats },
+                Event::PauseAsked { seats },
+                Event::Diverged(Divergence { turn: 3, minority: seats, hashes: Vec::new() }),
+            ] {
+                let items = items_of(&event);
+                #[cfg(feature = "internal")]
+                assert_eq!(crate::format::Format::NEWEST.scope(|| items_of(&event)), items);
+                assert_eq!(parse(&items), Ok(vec![event]));
+            }
+        }
+    }
+
+    #[test]
+    fn a_wide_event_has_one_encoding() {
+        let too_long = [&[2, 32][..], &[1; 32], &[4, 1]].concat();
+        for items in [&[2, 0, 4, 1][..], &[2, 2, 1, 0, 4, 1], &[2, 1, 1, 6], &too_long] {
+            assert_eq!(parse(items), Err(Malformed::BadMessage), "{items:?}");
         }
     }
 }

@@ -29,7 +29,7 @@ pub(crate) enum Note {
     /// The oldest turn that may still need a divergence flag. The next leader compares from there.
     Uncompared(Option<TurnNumber>),
     /// A seat has connected, gone away or asked for something.
-    Attendance(Attendance),
+    Attendance(Box<Attendance>),
     /// This much more time has gone by without turns, before the start or in a pause.
     Idled { ms: u32 },
     /// A fact about the match's result or its officials.
@@ -71,7 +71,11 @@ pub(crate) enum ReportEntry {
     /// A seat's hash of the game's state after `turn`.
     Report { turn: TurnNumber, seat: Seat, hash: StateHash },
     /// A `Diverged` event has pointed at `suspects` for `turn`, so it need not be raised again.
-    Flagged { turn: TurnNumber, suspects: SeatSet },
+    Flagged {
+        turn: TurnNumber,
+        #[serde(with = "ironfield_protocol::one_byte")]
+        suspects: SeatSet,
+    },
 }
 
 impl ReportEntry {

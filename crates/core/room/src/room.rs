@@ -9,7 +9,7 @@ use ironfield_protocol::api::{PauseCause, Phase, RoomStatus, SeatStatus};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::registration::{Policy, Registration};
-use ironfield_protocol::turn::{Divergence, Event, Item, Turn};
+use ironfield_protocol::turn::{Divergence, Event, Item, Turn, take_item};
 use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{
     Link, MatchResult, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber, frame,
@@ -187,7 +187,7 @@ impl Room {
         let (mut items, link) = turn.split_last_chunk().ok_or(Malformed::BadMessage)?;
         frame::take_value::<TurnNumber>(&mut items)?;
         while !items.is_empty() {
-            match frame::take_value(&mut items)? {
+            match take_item(&mut items)? {
                 Item::Input(input) => self.state.input(&input),
                 Item::Event(event) => {
                     self.state.event(&event);

@@ -132,7 +132,7 @@ impl MatchState {
             }
             Note::Vouched(seat, claim) => self.snapshot_votes.vouch(seat, claim),
             Note::SnapshotVoteClosed(turn) => self.snapshot_votes.close(turn),
-            Note::Attendance(attendance) => self.attendance = attendance,
+            Note::Attendance(attendance) => self.attendance = *attendance,
             Note::Idled { ms } if self.officials.pause.is_some() => self.officials.spend_pause(ms),
             Note::Idled { ms } if self.phase == Phase::Paused => {
                 self.paused_ms = self.paused_ms.saturating_add(ms);

@@ -89,7 +89,7 @@ impl Format {
 
     /// The format of the innermost [`scope`](Format::scope), or the first outside any. Only the
     /// markers read it. Code that makes a decision is given its format as an argument.
-    fn current() -> Format {
+    pub(crate) fn current() -> Format {
         CURRENT.get()
     }
 

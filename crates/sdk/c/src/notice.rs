@@ -126,7 +126,7 @@ impl From<&Session> for IronfieldStatus {
             jitter_ms: stats.jitter.as_millis() as u32,
             reconnects: stats.reconnects,
             inputs_waiting: stats.inputs_waiting as u32,
-            lagging: stats.lagging.0,
+            lagging: stats.lagging.to_bytes()[0],
             connected: session.edge().is_some(),
             over: session.is_over(),
         }

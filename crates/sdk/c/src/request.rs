@@ -135,7 +135,8 @@ fn flatten_item(item: Item) -> IronfieldItem {
         len: 0,
     };
     let of_seat = |kind, seat: Seat| IronfieldItem { seat: seat.0, ..plain(kind) };
-    let of_seats = |kind, seats: SeatSet| IronfieldItem { seats: seats.0, ..plain(kind) };
+    let of_seats =
+        |kind, seats: SeatSet| IronfieldItem { seats: seats.to_bytes()[0], ..plain(kind) };
     match item {
         Item::Input(input) => IronfieldItem {
             number: input.seq,

@@ -75,7 +75,8 @@ fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
     let diverged =
         Event::Diverged(Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: hashes(&[9, 1]) });
     let in_play = [Event::SnapshotDue, diverged.clone()];
-    let in_recorded_log = [Event::SnapshotDue, diverged, Event::Started { present: SeatSet(3) }];
+    let in_recorded_log =
+        [Event::SnapshotDue, diverged, Event::Started { present: SeatSet::from_bits(3) }];
     let cases = [
         (played(8, &[], &[8, 8]), [Some(5), Some(5)], (0b11, 0)),
         (played(8, &[], &[8, 8]), [Some(5), Some(6)], (0b01, 0b10)),
@@ -85,7 +86,7 @@ fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
         (played(8, &in_recorded_log, &[8, 8]), [Some(5), Some(5)], (0b11, 0)),
     ];
     for (case, (events, outcomes, (honest, dishonest))) in cases.into_iter().enumerate() {
-        let (honest, dishonest) = (SeatSet(honest), SeatSet(dishonest));
+        let (honest, dishonest) = (SeatSet::from_bits(honest), SeatSet::from_bits(dishonest));
         let outcome = Some(Outcome(vec![5]));
         let expected = Ruling { outcome, honest, dishonest, forfeits: dishonest };
         assert_eq!(rule(&replay(events, outcomes)), Ok(expected), "case {case}");
@@ -94,7 +95,7 @@ fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
 
 #[test]
 fn claiming_an_outcome_before_the_game_is_decided_is_dishonest() {
-    let (honest, dishonest) = (SeatSet(0b01), SeatSet(0b10));
+    let (honest, dishonest) = (SeatSet::from_bits(0b01), SeatSet::from_bits(0b10));
     let expected = Ruling { outcome: None, honest, dishonest, forfeits: dishonest };
     assert_eq!(rule(&replay(played(3, &[], &[3, 3]), [None, Some(5)])), Ok(expected));
 }
@@ -105,15 +106,16 @@ fn an_outcome_that_came_true_only_after_it_was_given_is_dishonest() {
     let mut result = replay.result().unwrap().clone();
     result.seats[1].turns_at_outcome = Some(4);
     replay.set_result(Some(result));
-    assert_eq!(rule(&replay).unwrap().dishonest, SeatSet(0b10));
+    assert_eq!(rule(&replay).unwrap().dishonest, SeatSet::from_bits(0b10));
 }
 
 #[test]
 fn the_turns_after_ending_decide_nothing_and_make_no_liar_of_a_seat_that_plays_them() {
-    let first = [Event::Started { present: SeatSet(0b11) }, Event::Dropped { seat: Seat(1) }];
+    let first =
+        [Event::Started { present: SeatSet::from_bits(0b11) }, Event::Dropped { seat: Seat(1) }];
     let mut events = played(4, &first, &[4]);
     events.insert(4, Event::SnapshotDue);
-    let (honest, forfeits) = (SeatSet(0b01), SeatSet(0b10));
+    let (honest, forfeits) = (SeatSet::from_bits(0b01), SeatSet::from_bits(0b10));
     let expected = Ruling { outcome: None, honest, dishonest: SeatSet::EMPTY, forfeits };
     assert_eq!(rule(&replay(events, [Some(5), None])), Ok(expected));
     let in_time = replay(played(5, &first, &[5]), [Some(5), None]);
@@ -127,7 +129,7 @@ fn a_substitute_answers_only_for_the_hashes_of_its_own_turns() {
     for (turns, dishonest) in [(1, 0b01), (2, 0)] {
         let mut replay = replay(events.clone(), [Some(5), Some(5)]);
         replay.set_remarks(Remarks { reissued_at: vec![(Seat(0), turns)] });
-        assert_eq!(rule(&replay).unwrap().forfeits, SeatSet(dishonest));
+        assert_eq!(rule(&replay).unwrap().forfeits, SeatSet::from_bits(dishonest));
     }
 }
 
@@ -141,7 +143,8 @@ fn a_replay_without_its_result_or_its_end_settles_nothing() {
 
 #[test]
 fn a_seat_that_left_the_recorded_log_is_a_quitter_of_the_match_that_goes_on_from_it() {
-    let (seat, started) = (Seat(1), |present| Event::Started { present: SeatSet(present) });
+    let (seat, started) =
+        (Seat(1), |present| Event::Started { present: SeatSet::from_bits(present) });
     let forfeits_of = |player: Option<&str>, events: &[Event]| {
         let mut replay = replay(played(8, events, &[]), [None, None]);
         let mut result = replay.result().unwrap().clone();
@@ -151,8 +154,11 @@ fn a_seat_that_left_the_recorded_log_is_a_quitter_of_the_match_that_goes_on_from
     };
     let forfeits = |events: &[Event]| forfeits_of(Some("bob"), events);
     let (left, dropped) = (|| Event::Left { seat }, || Event::Dropped { seat });
-    assert_eq!(forfeits(&[started(3), left(), started(1)]), SeatSet(0b10));
-    assert_eq!(forfeits(&[started(3), dropped(), left(), started(0), started(1)]), SeatSet(0b10));
+    assert_eq!(forfeits(&[started(3), left(), started(1)]), SeatSet::from_bits(0b10));
+    assert_eq!(
+        forfeits(&[started(3), dropped(), left(), started(0), started(1)]),
+        SeatSet::from_bits(0b10)
+    );
     assert_eq!(forfeits(&[started(3), dropped(), started(3)]), SeatSet::EMPTY);
     // A log with no result names no player, and does not say whom an official removed.
     assert_eq!(forfeits_of(None, &[started(3), left(), started(1)]), SeatSet::EMPTY);

@@ -191,9 +191,10 @@ fn write_log<'a>(spec: &MatchSpec, turns: impl IntoIterator<Item = Vec<Item<'a>>
 fn every_kind_of_item() -> Vec<Vec<Item<'static>>> {
     let input = |seat, seq, payload| Item::Input(Input { seat: Seat(seat), seq, payload });
     let events = |events: &[Event]| events.iter().cloned().map(Item::Event).collect::<Vec<_>>();
-    let (seat, seats) = (Seat(2), SeatSet(0b011));
+    let (seat, seats) = (Seat(2), SeatSet::from_bits(0b011));
     let hashes = vec![(Seat(0), HASH), (Seat(1), HASH), (seat, StateHash([0xee; 8]))];
-    let divergence = Divergence { turn: 0, minority: SeatSet(0b100), hashes: hashes.clone() };
+    let divergence =
+        Divergence { turn: 0, minority: SeatSet::from_bits(0b100), hashes: hashes.clone() };
     vec![
         events(&[Event::Started { present: seats }]),
         vec![],
@@ -237,7 +238,7 @@ fn game(seats: u8, state_bytes: u32) -> Value {
         let seat = Seat((number % usize::from(seats)) as u8);
         let input = |payload| Item::Input(Input { seat, seq: number as u32, payload });
         let event = match number {
-            0 => Some(Event::Started { present: SeatSet(1) }),
+            0 => Some(Event::Started { present: SeatSet::from_bits(1) }),
             1 => Some(Event::Joined { seat }),
             30 => Some(Event::Dropped { seat }),
             39 => Some(Event::Left { seat }),

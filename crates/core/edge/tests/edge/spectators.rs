@@ -121,7 +121,8 @@ fn an_edge_that_cannot_hear_of_a_withdrawal_serves_no_new_joiner_from_its_cache(
 
 /// Withdraws a snapshot that only seat 0 still backs.
 fn withdraw(rig: &mut Rig, turn: TurnNumber) {
-    let (feed, withdrawal) = (rig.hosts[0].feed.unwrap(), Withdrawal { turn, backers: SeatSet(1) });
+    let (feed, withdrawal) =
+        (rig.hosts[0].feed.unwrap(), Withdrawal { turn, backers: SeatSet::from_bits(1) });
     rig.host_says(0, &ToEdge::SnapshotWithdrawn { feed, withdrawal });
 }
 

@@ -151,7 +151,7 @@ fn a_seat_is_told_once_it_is_no_backer_whatever_an_older_notice_says() {
     let mut rig = watched();
     let (client, feed) = (rig.player(0, 99), rig.hosts[0].feed.unwrap());
     rig.says(client, &LOADED);
-    for backers in [1, 0, 1].map(SeatSet) {
+    for backers in [1, 0, 1].map(SeatSet::from_bits) {
         let withdrawal = Withdrawal { turn: SNAPSHOT, backers };
         rig.host_says(0, &ToEdge::SnapshotWithdrawn { feed, withdrawal });
     }

@@ -174,7 +174,9 @@ impl Leading<'_> {
     /// Tells a room whether the edge of the seats that are held through this feed `is_heard`.
     pub fn note_edge(&mut self, feed: Feed, slot: Slot, is_heard: bool) {
         if let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot) {
-            let held = SeatSet(u8::MAX).iter().filter(|&it| subscribers.holder(it) == Some(feed));
+            let held = SeatSet::from_bits(u8::MAX)
+                .iter()
+                .filter(|&it| subscribers.holder(it) == Some(feed));
             held.for_each(|seat| sequencer.note_edge(self.cx.now, seat, is_heard));
         }
     }

@@ -288,7 +288,7 @@ impl Lifecycle {
 
     pub fn save_attendance(&self, record: &mut RecordBuilder) {
         if self.attendance != record.state.attendance {
-            record.note(Note::Attendance(self.attendance));
+            record.note(Note::Attendance(Box::new(self.attendance)));
         }
     }
 
@@ -312,7 +312,7 @@ impl Lifecycle {
 
     /// The seats that are done or have left, or will be so once their inputs are in a turn.
     fn out(&self, state: &MatchState) -> SeatSet {
-        let going = SeatSet(u8::MAX) - self.staying(state);
+        let going = SeatSet::from_bits(u8::MAX) - self.staying(state);
         self.done(state) | (self.goodbyes.unheard & state.played) | going
     }
 
@@ -354,14 +354,14 @@ impl Lifecycle {
 
     /// The seats that have had no connection for at least `span`.
     fn away_for(&self, now: Time, span: Duration) -> SeatSet {
-        let away = (SeatSet(u8::MAX) - self.attached).iter();
+        let away = (SeatSet::from_bits(u8::MAX) - self.attached).iter();
         away.filter(|seat| now >= self.settled_at && now - self.away_since[seat.index()] >= span)
             .collect()
     }
 
     /// The seats that have neither left nor asked to.
     fn staying(&self, state: &MatchState) -> SeatSet {
-        SeatSet(u8::MAX) - self.goodbyes.leaving - self.attendance.leaving - state.left
+        SeatSet::from_bits(u8::MAX) - self.goodbyes.leaving - self.attendance.leaving - state.left
     }
 
     /// The seats that have a say in a pause, and whose hashes are worth waiting for.

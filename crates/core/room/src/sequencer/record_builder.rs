@@ -8,15 +8,15 @@ use crate::state::MatchState;
 use ironfield_protocol::turn::{Event, TurnWriter};
 use ironfield_protocol::{MatchSpec, frame};
 
-/// The capacity that the buffer of notes keeps between records. What a burst adds beyond it is
-/// freed.
-const NOTES_CAPACITY_KEPT: usize = 1024;
+/// How many notes' space is kept between records. What a burst adds beyond it is freed.
+const NOTES_CAPACITY_KEPT: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct RecordBuilder {
     /// The match as it will be once everything written so far is saved.
     pub state: MatchState,
-    notes: Vec<u8>,
+    /// They are encoded only with their record, since the cell's format may change before then.
+    notes: Vec<Note>,
     events: Vec<Event>,
 }
 
@@ -26,7 +26,7 @@ impl RecordBuilder {
     }
 
     pub fn note(&mut self, note: Note) {
-        frame::put_value(&mut self.notes, &note);
+        self.notes.push(note.clone());
         self.state.note(note);
     }
 
@@ -65,7 +65,7 @@ impl RecordBuilder {
     }
 
     fn put_notes(&mut self, out: &mut Vec<u8>) {
-        frame::put_bytes(out, &self.notes);
+        frame::put_with(out, |out| self.notes.iter().for_each(|note| frame::put_value(out, note)));
         self.notes.clear();
         self.notes.shrink_to(NOTES_CAPACITY_KEPT);
     }

@@ -84,7 +84,7 @@ fn a_bad_log_is_refused_by_turn_and_changes_nothing() {
 
 #[test]
 fn a_log_is_refused_if_an_event_names_a_seat_that_the_match_lacks() {
-    let (seat, seats) = (Seat(3), SeatSet(0b1000));
+    let (seat, seats) = (Seat(3), SeatSet::from_bits(0b1000));
     let flag = |minority, hashes| Event::Diverged(Divergence { turn: 0, minority, hashes });
     for event in [
         Event::Left { seat: Seat(200) },

@@ -26,7 +26,7 @@ fn serve(rig: &mut Rig, turn: usize, hash: StateHash, claimed: &[u8], state: &[u
 fn flag(rig: &Rig, turn: usize) -> Event {
     let hash = rig.world_after(turn).hash();
     let hashes = vec![(Seat(0), hash), (Seat(1), StateHash([9; 8])), (Seat(2), hash)];
-    Event::Diverged(Divergence { turn: turn as u32, minority: SeatSet(0b010), hashes })
+    Event::Diverged(Divergence { turn: turn as u32, minority: SeatSet::from_bits(0b010), hashes })
 }
 
 #[test]
