@@ -70,3 +70,19 @@ expire unless all clocks agree would have let one wrong clock fill every disk.
 - Surplus copies are never removed, so a host that returns after a minute leaves some objects with four.
 - A bucket is trusted. Damage in one is found when it is read, and cannot be repaired.
 - While a dead host is still a member, the others cannot finish a comparison for the first minute.
+
+## Zones
+
+An independent review lost one zone of three, and with it a third of the feed, while `health` passed. Copies were counted by machine
+alone. The wrong guess was that the archive inherits its spread from the replicas. A batch of the feed has no replicas, so it went to the
+lowest-numbered hosts, and repair chose by a hash, which undid the spread of replays as disks were replaced.
+
+Writes and repair now choose by one rule, in `crates/core/archive/src/spread.rs`. The options were weighed by reasoning:
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How many zones should have a file? | Three | Two saves the extra copies of old files, but a zone's loss then leaves some files on one disk |
+| When may a match be released? | With two zones, if the cell has three | With any two machines, a short partition would trade replicas in three zones for copies in one |
+| And in a cell of two zones? | With two machines, while the other zone is down | Waiting would fill the disks for as long as the outage lasts, and make nothing safer |
+| Is a silent or full host asked? | For a second zone, not for a third | Each write would wait for a timeout, and one full zone would stop all repair |
+| Are surplus copies deleted? | No | Repair that never deletes cannot lose a file to a wrong answer |

@@ -42,8 +42,7 @@ pub enum Effect<R> {
     /// Store the object durably on `write.host`, and call [`Archiver::on_written`] exactly once.
     Write { write: WriteId, name: Name, content: Content<R> },
     /// An object is on enough machines. If that is fewer than are wanted, repair should add more.
-    /// `is_here` says whether this host has one of the copies.
-    Stored { name: Name, copies: usize, is_here: bool },
+    Stored { name: Name, holders: Vec<NodeId> },
     /// A request is complete. Its match may be released only if `is_safe`, and otherwise the driver
     /// submits it again later.
     Finished { request: RequestId, is_safe: bool },
@@ -145,9 +144,9 @@ impl<R: Clone> Archiver<R> {
         match step {
             Step::WriteTo(hosts) => self.write(id, object, &hosts),
             Step::Wait => self.write(id, object, &[]),
-            Step::Stored { copies } => {
-                let (name, is_here) = (object.name, object.copies.is_here());
-                self.effects.push_back(Effect::Stored { name, copies, is_here });
+            Step::Stored => {
+                let (name, holders) = (object.name, object.copies.holders());
+                self.effects.push_back(Effect::Stored { name, holders });
                 self.on_stored(object.purpose);
             }
             Step::Failed => match object.purpose {

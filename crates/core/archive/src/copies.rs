@@ -1,8 +1,9 @@
 //! Where the copies of one new object go, and how many are enough.
 
+use crate::spread::Spread;
 use ironfield_protocol::NodeId;
 
-/// The number of machines that should have each object.
+/// The number of machines, and of zones, that should have each object.
 pub const COPIES_WANTED: usize = 3;
 
 /// The number of copies with which a write succeeds. It is below `COPIES_WANTED` so that one dead
@@ -24,11 +25,21 @@ pub struct Keeper {
     /// The machine that it runs on. Hosts on one machine fail together, so their copies count as
     /// one.
     pub machine: String,
-    /// Whether it has lately failed to answer, in which case it is tried last.
+    /// Its availability zone. The hosts that name none count as one zone.
+    pub zone: String,
+    /// Whether it has lately failed to answer or had no room, in which case it is tried last.
     pub is_suspect: bool,
     /// Whether an operator has given it up. It is soon to go, so it gets a copy only if no other host
     /// can, and repair does not count the copies that it has.
     pub is_leaving: bool,
+}
+
+impl Keeper {
+    /// A sound host on a machine of its own, with no zone.
+    pub fn alone(id: NodeId) -> Keeper {
+        let (machine, zone) = (id.to_string(), String::new());
+        Keeper { id, machine, zone, is_suspect: false, is_leaving: false }
+    }
 }
 
 /// Counts each host as a machine of its own if the whole cell is on one machine. Such a cell has
@@ -46,40 +57,44 @@ pub enum Step {
     WriteTo(Vec<NodeId>),
     /// Some writes have yet to finish.
     Wait,
-    Stored {
-        copies: usize,
-    },
+    Stored,
     Failed,
 }
 
 /// The writes of one object: to this host, and to others until enough have it. This host's own
 /// folder may fail like any other.
 pub struct Copies {
-    me: NodeId,
+    me: Keeper,
     storage: Storage,
     /// Hosts on other machines that have not been tried, the best first.
     untried: Vec<Keeper>,
-    /// The other hosts that have been written to.
-    tried: Vec<Keeper>,
+    /// The hosts that are being written to.
+    pending: Vec<Keeper>,
+    holders: Vec<Keeper>,
     /// Whether the write to this host has been put off until another has the object.
     is_own_put_off: bool,
-    is_here: bool,
-    pending: usize,
-    stored: usize,
+    /// Whether the cell has so many zones that two are left while one is down.
+    has_spare_zone: bool,
 }
 
 impl Copies {
     /// The caller begins with a write to `me`, or with [`others_first`](Self::others_first). Of the
     /// other hosts, the `preferred` come first.
     pub fn new(me: NodeId, storage: Storage, keepers: &[Keeper], preferred: &[NodeId]) -> Copies {
-        let my_machine = keepers.iter().find(|keeper| keeper.id == me).map(|me| &me.machine);
-        let elsewhere = keepers.iter().filter(|keeper| Some(&keeper.machine) != my_machine);
+        let me = keepers.iter().find(|it| it.id == me).cloned().unwrap_or(Keeper::alone(me));
+        let elsewhere = keepers.iter().filter(|keeper| keeper.machine != me.machine);
         let mut untried: Vec<Keeper> = elsewhere.cloned().collect();
-        untried.sort_by_key(|keeper| {
-            (keeper.is_suspect, keeper.is_leaving, !preferred.contains(&keeper.id))
-        });
-        let (tried, is_own_put_off, is_here) = Default::default();
-        Copies { me, storage, untried, tried, is_own_put_off, is_here, pending: 1, stored: 0 }
+        untried.sort_by_key(|keeper| !preferred.contains(&keeper.id));
+        let zones = Spread::over(keepers.iter().filter(|keeper| !keeper.is_leaving)).zones();
+        Copies {
+            pending: vec![me.clone()],
+            me,
+            storage,
+            untried,
+            holders: Vec::new(),
+            is_own_put_off: false,
+            has_spare_zone: zones > COPIES_NEEDED,
+        }
     }
 
     /// Begins with the other hosts, so that one machine's fault cannot leave a lone copy behind.
@@ -88,51 +103,54 @@ impl Copies {
         self.try_more_hosts()
     }
 
-    pub fn is_here(&self) -> bool {
-        self.is_here
+    pub fn holders(&self) -> Vec<NodeId> {
+        self.holders.iter().map(|keeper| keeper.id).collect()
     }
 
     pub fn on_written(&mut self, host: NodeId, is_durable: bool) -> Step {
-        self.pending -= 1;
-        self.stored += usize::from(is_durable);
-        self.is_here |= host == self.me && is_durable;
-        if let Some(holder) = self.tried.iter().find(|keeper| keeper.id == host && is_durable) {
-            self.untried.retain(|keeper| keeper.machine != holder.machine);
-        }
+        let written = self.pending.extract_if(.., |keeper| keeper.id == host);
+        self.holders.extend(written.filter(|_| is_durable));
         if self.storage == Storage::Bucket {
-            if is_durable { Step::Stored { copies: 1 } } else { Step::Failed }
-        } else if self.pending > 0 {
+            if is_durable { Step::Stored } else { Step::Failed }
+        } else if !self.pending.is_empty() {
             Step::Wait
-        } else if self.is_own_put_off && self.stored > 0 {
-            (self.is_own_put_off, self.pending) = (false, 1);
-            Step::WriteTo(vec![self.me])
-        } else if self.stored >= COPIES_NEEDED {
-            if self.stored == COPIES_NEEDED {
+        } else if self.is_own_put_off && !self.holders.is_empty() {
+            (self.is_own_put_off, self.pending) = (false, vec![self.me.clone()]);
+            Step::WriteTo(vec![self.me.id])
+        } else if self.has_enough() {
+            if self.holders.len() == COPIES_NEEDED {
                 cov_mark::hit!(an_object_was_stored_short_of_a_copy);
             }
-            Step::Stored { copies: self.stored }
+            Step::Stored
         } else {
             self.try_more_hosts()
         }
     }
 
-    /// Chooses the next hosts to write to, each on a different machine, while too few have the object.
+    /// Two machines are needed, in two zones. A cell of two zones makes do with one while the other does not answer,
+    /// since it would otherwise archive nothing until that is back.
+    fn has_enough(&self) -> bool {
+        let spread = Spread::over(&self.holders);
+        let could_widen =
+            |it: &Keeper| !it.is_suspect && !it.is_leaving && spread.is_widened_by(it);
+        let needs_two_zones = self.has_spare_zone || self.untried.iter().any(could_widen);
+        spread.machines() >= COPIES_NEEDED && (spread.zones() >= COPIES_NEEDED || !needs_two_zones)
+    }
+
+    /// Chooses the next hosts to write to, while too few have the object.
     fn try_more_hosts(&mut self) -> Step {
-        let wanted = COPIES_WANTED - self.stored - usize::from(self.is_own_put_off);
-        let mut chosen: Vec<Keeper> = Vec::new();
-        self.untried.retain(|keeper| {
-            let is_chosen =
-                chosen.len() < wanted && chosen.iter().all(|other| other.machine != keeper.machine);
-            chosen.extend(is_chosen.then(|| keeper.clone()));
-            !is_chosen
-        });
-        if chosen.is_empty() {
+        let own = self.is_own_put_off.then_some(&self.me);
+        let mut chosen = Spread::over(self.holders.iter().chain(own)).complete(&self.untried);
+        // A host that would only add a zone is tried in a later round, if that proves to be needed. It may be silent.
+        let room = COPIES_WANTED.saturating_sub(self.holders.len() + usize::from(own.is_some()));
+        chosen.truncate(room.max(1));
+        self.pending = chosen.into_iter().cloned().collect();
+        if self.pending.is_empty() {
             cov_mark::hit!(too_few_machines_took_a_copy);
             return Step::Failed;
         }
-        self.pending = chosen.len();
-        self.tried.extend_from_slice(&chosen);
-        Step::WriteTo(chosen.iter().map(|keeper| keeper.id).collect())
+        self.untried.retain(|keeper| !self.pending.contains(keeper));
+        Step::WriteTo(self.pending.iter().map(|keeper| keeper.id).collect())
     }
 }
 
@@ -143,10 +161,8 @@ mod tests {
     /// Hosts 1, 2 and so on, each on the machine that its letter names.
     fn keepers(machines: &str) -> Vec<Keeper> {
         let keeper = |(id, machine): (u32, char)| Keeper {
-            id: NodeId(id),
             machine: machine.into(),
-            is_suspect: false,
-            is_leaving: false,
+            ..Keeper::alone(NodeId(id))
         };
         with_failure_domains((1..).zip(machines.chars()).map(keeper).collect())
     }
@@ -175,7 +191,8 @@ mod tests {
         copies.on_written(NodeId(3), false);
         assert_eq!(copies.on_written(NodeId(5), false), write_to(&[4, 6]));
         assert_eq!(copies.on_written(NodeId(4), true), Step::Wait);
-        assert_eq!(copies.on_written(NodeId(6), false), Step::Stored { copies: 2 });
+        assert_eq!(copies.on_written(NodeId(6), false), Step::Stored);
+        assert_eq!(copies.holders(), [1, 4].map(NodeId));
     }
 
     #[test]
@@ -195,6 +212,53 @@ mod tests {
         assert_eq!(copies.on_written(NodeId(1), true), write_to(&[5, 2]));
     }
 
+    /// Host 1 writes an object, and the hosts in `down` take none. Returns how that ends, the zones of the copies,
+    /// and the hosts that were tried.
+    fn write(zones: &str, down: u32, are_suspected: bool, is_batch: bool) -> (Step, String, u32) {
+        let is_down = |host: NodeId| down >> (host.0 - 1) & 1 == 1;
+        let keeper = |(id, zone): (u32, char)| Keeper {
+            zone: zone.into(),
+            is_suspect: are_suspected && is_down(NodeId(id)),
+            ..Keeper::alone(NodeId(id))
+        };
+        let keepers = Vec::from_iter((1..).zip(zones.chars()).map(keeper));
+        let (mut copies, mut tried) = (Copies::new(NodeId(1), Storage::Folders, &keepers, &[]), 0);
+        let mut step = if is_batch { copies.others_first() } else { write_to(&[1]) };
+        while let Step::WriteTo(hosts) = step {
+            tried |= hosts.iter().map(|host| 1 << (host.0 - 1)).sum::<u32>();
+            step = hosts.iter().map(|&it| copies.on_written(it, !is_down(it))).last().unwrap();
+        }
+        let mut held = Vec::from_iter(copies.holders.iter().map(|it| &it.zone[..]));
+        held.sort_unstable();
+        (step, held.concat(), tried)
+    }
+
+    #[test]
+    fn an_object_is_stored_in_two_zones_whenever_two_take_it_and_never_in_one_of_three() {
+        let zones = "xxxyyzz";
+        for down in 0..1 << zones.len() {
+            let up = zones.chars().enumerate().filter(|(at, _)| down >> at & 1 == 0);
+            let up = std::collections::BTreeSet::from_iter(up.map(|(_, zone)| zone));
+            for (are_suspected, is_batch) in [false, true].map(|a| [(a, false), (a, true)]).concat()
+            {
+                let (step, held, _) = write(zones, down, are_suspected, is_batch);
+                assert_eq!(step == Step::Stored, up.len() > 1, "{down:07b}");
+                assert!(step == Step::Failed || held[..1] != held[held.len() - 1..], "{down:07b}");
+                assert!(down > 0 || held == "xyz", "{held}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_write_waits_for_a_zone_that_is_known_to_be_down() {
+        for is_batch in [false, true] {
+            let stored = |held: &str, tried| (Step::Stored, held.into(), tried);
+            assert_eq!(write("xxyyzz", 0b110000, true, is_batch), stored("xxy", 0b111));
+            assert_eq!(write("xxxyy", 0b11000, true, is_batch), stored("xxx", 0b111));
+            assert_eq!(write("xxxyy", 0b01000, false, is_batch), stored("xxy", 0b11011));
+        }
+    }
+
     #[test]
     fn a_cell_on_one_machine_copies_between_its_hosts() {
         assert_eq!(from_host_1("aaa").on_written(NodeId(1), true), write_to(&[2, 3]));
@@ -203,7 +267,7 @@ mod tests {
     #[test]
     fn a_bucket_needs_one_write_that_succeeds() {
         let bucket = || Copies::new(NodeId(1), Storage::Bucket, &keepers("abc"), &[]);
-        assert_eq!(bucket().on_written(NodeId(1), true), Step::Stored { copies: 1 });
+        assert_eq!(bucket().on_written(NodeId(1), true), Step::Stored);
         assert_eq!(bucket().on_written(NodeId(1), false), Step::Failed);
     }
 }

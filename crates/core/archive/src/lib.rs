@@ -1,6 +1,6 @@
 //! Decides when an ended match is safe in the archive. Its replicas release it only after that.
 //!
-//! A match is safe once three objects are each on two machines: its replay, its last status, and a
+//! A match is safe once three objects are each on two machines, in two zones: its replay, its last status, and a
 //! batch of the results feed that holds its result. They are stored in that order, so whoever reads
 //! a result can fetch the replay.
 //!
@@ -16,8 +16,10 @@ mod archiver;
 mod copies;
 mod feed;
 mod name;
+mod spread;
 
 pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId};
 pub use copies::{COPIES_NEEDED, COPIES_WANTED, Keeper, Storage, with_failure_domains};
 pub use feed::Batch;
 pub use name::Name;
+pub use spread::missing_copies;

@@ -12,12 +12,7 @@ const STREAM: u64 = 7;
 /// Host 1's archiver, in a cell of five machines.
 fn archiver() -> Archiver<()> {
     let mut archiver = Archiver::new(NodeId(1), Storage::Folders, STREAM);
-    let keeper = |id| Keeper {
-        id: NodeId(id),
-        machine: format!("m{id}"),
-        is_suspect: false,
-        is_leaving: false,
-    };
+    let keeper = |id| Keeper::alone(NodeId(id));
     archiver.set_keepers((1..=5).map(keeper).collect());
     archiver
 }

@@ -1,4 +1,4 @@
-//! Compares this host's folder with the others, and copies whatever too few machines have.
+//! Compares this host's folder with the others, and copies whatever too few machines or zones have.
 //!
 //! Nothing is ever deleted here, so a wrong answer from a peer can cost space but not an object.
 
@@ -8,7 +8,7 @@ use crate::{Archive, Blob, Cell, Difference, Name, Pacer, Result, Summary, block
 use anyhow::Context;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ironfield_core_archive::{COPIES_WANTED, Keeper};
+use ironfield_core_archive::{Keeper, missing_copies};
 use ironfield_protocol::{NodeId, frame};
 use std::time::Duration;
 
@@ -48,7 +48,7 @@ impl Archive {
         Ok(false)
     }
 
-    /// Succeeds once each object that this host had in the partition is on enough machines.
+    /// Succeeds once each object that this host had in the partition is on enough machines and zones.
     pub(crate) async fn restore_copies(
         &self,
         cell: &impl Cell,
@@ -57,6 +57,8 @@ impl Archive {
     ) -> Result<()> {
         let mut missing = self.missing_copies(cell, keepers, partition).await?;
         fastrand::shuffle(&mut missing);
+        // The first failure ends the attempt.
+        missing.sort_by_cached_key(|&(_, host)| self.monitor.is_full(host));
         let pacer = Pacer::default();
         let copies = stream::iter(missing).map(|missing| self.copy(cell, missing, &pacer));
         copies.buffer_unordered(COPIES_AT_ONCE).try_collect().await
@@ -80,10 +82,9 @@ impl Archive {
             Ok((keeper, Some(difference)))
         };
         let mut holdings = try_join_all(keepers.iter().cloned().map(compare)).await?;
-        holdings.sort_by_cached_key(|(keeper, _)| {
-            (self.monitor.is_full(keeper.id), rank(partition, keeper.id))
-        });
-        Ok(blocking(move || Ok(plan(&names, &prints, &holdings))).await?)
+        holdings.sort_by_cached_key(|(keeper, _)| rank(partition, keeper.id));
+        holdings.iter_mut().for_each(|(it, _)| it.is_suspect = self.monitor.is_full(it.id));
+        Ok(blocking(move || Ok(plan(&names, &prints, holdings))).await?)
     }
 
     async fn copy(&self, cell: &impl Cell, (name, host): Missing, pacer: &Pacer) -> Result<()> {
@@ -134,51 +135,15 @@ fn rank(partition: Partition, host: NodeId) -> [u8; 32] {
 
 /// Returns the copies that should be made. `holdings` lists the hosts in the order in which they
 /// get new copies, each with how its folder differs from ours. For this host that is `None`.
-fn plan(names: &[Name], prints: &[u64], holdings: &[(Keeper, Option<Difference>)]) -> Vec<Missing> {
-    let (mut missing, mut machines) = (Vec::new(), Vec::new());
-    for (&name, &fingerprint) in names.iter().zip(prints) {
-        machines.clear();
-        for (keeper, difference) in holdings {
-            let has_it = difference.as_ref().is_none_or(|difference| difference.has(fingerprint));
-            if has_it && !machines.contains(&&keeper.machine) {
-                machines.push(&keeper.machine);
-            }
-        }
-        for (keeper, _) in holdings {
-            if machines.len() < COPIES_WANTED && !machines.contains(&&keeper.machine) {
-                machines.push(&keeper.machine);
-                missing.push((name, keeper.id));
-            }
-        }
-    }
-    missing
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Host 1 has an object, and so do the hosts whose machine has a capital letter.
-    fn new_keepers(machines: &str) -> Vec<u32> {
-        let names = [Name::Batch { stream: 1, number: 0 }];
-        let prints = fingerprints(&names);
-        let summary = Summary::new(Partition::Stream(ironfield_protocol::CellId(0), 1), &prints);
-        let holding = |(id, letter): (u32, char)| {
-            let machine = letter.to_ascii_lowercase().into();
-            let theirs = if letter.is_uppercase() { &names[..] } else { &[] };
-            let keeper = Keeper { id: NodeId(id), machine, is_suspect: false, is_leaving: false };
-            (keeper, (id != 1).then(|| summary.difference(theirs)))
-        };
-        let holdings: Vec<_> = (1..).zip(machines.chars()).map(holding).collect();
-        plan(&names, &prints, &holdings).iter().map(|(_, host)| host.0).collect()
-    }
-
-    #[test]
-    fn copies_are_added_until_three_machines_have_one() {
-        assert_eq!(new_keepers("Abcd"), [2, 3]);
-        assert_eq!(new_keepers("AbcD"), [2]);
-        assert_eq!(new_keepers("AbCD"), [0; 0]);
-        assert_eq!(new_keepers("AAAbbc"), [4, 6]);
-        assert_eq!(new_keepers("Ab"), [2]);
-    }
+fn plan(
+    names: &[Name],
+    prints: &[u64],
+    holdings: Vec<(Keeper, Option<Difference>)>,
+) -> Vec<Missing> {
+    let (keepers, differences): (Vec<_>, Vec<_>) = holdings.into_iter().unzip();
+    let of_object = |(&name, &fingerprint): (&Name, &u64)| {
+        let has_it = |host: usize| differences[host].as_ref().is_none_or(|it| it.has(fingerprint));
+        missing_copies(&keepers, has_it).into_iter().map(move |host| (name, host))
+    };
+    names.iter().zip(prints).flat_map(of_object).collect()
 }

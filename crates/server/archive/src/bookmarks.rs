@@ -83,13 +83,14 @@ impl Archive {
             true => cell.repair(host, name, file.clone(), date).await,
             false => cell.put(host, name, file.clone(), date).await,
         };
-        let puts = join_all(hosts.map(put)).await;
-        let copies = puts.iter().flatten().count();
-        if is_new && copies > 0 {
+        let puts = join_all(hosts.map(async |host| put(host).await.map(|()| host))).await;
+        let holders = Vec::from_iter(puts.into_iter().flatten());
+        if is_new && !holders.is_empty() {
+            self.note_stored(cell, name, &holders);
             self.bookmarks.spend(key);
         }
         let needed = if self.store.is_folder() { COPIES_NEEDED } else { 1 };
-        ensure!(copies >= needed, "cannot save the reader's place in the feed");
+        ensure!(holders.len() >= needed, "cannot save the reader's place in the feed");
         Ok(bookmark)
     }
 

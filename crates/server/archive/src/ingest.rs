@@ -75,18 +75,9 @@ impl Archive {
             while let Some(effect) = core.poll() {
                 match effect {
                     Effect::Write { write, name, content } => writes.push(async move {
-                        let result = self.write(cell, write.host, name, content).await;
-                        if result.is_ok()
-                            && cell.keepers().iter().any(|it| it.id == write.host && it.is_leaving)
-                        {
-                            // That copy does not count, so repair must add another.
-                            self.note_stored(name, 0, true);
-                        }
-                        (write, result)
+                        (write, self.write(cell, write.host, name, content).await)
                     }),
-                    Effect::Stored { name, copies, is_here } => {
-                        self.note_stored(name, copies, is_here)
-                    }
+                    Effect::Stored { name, holders } => self.note_stored(cell, name, &holders),
                     Effect::Finished { request, is_safe } => {
                         let verdict = if is_safe { Ok(()) } else { Err(anyhow!("{last_failure}")) };
                         let reply = replies.remove(&request).expect("a request finishes once");

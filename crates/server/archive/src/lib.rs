@@ -5,7 +5,7 @@
 //!
 //! - `ingest` stores new matches, as the `ironfield-core-archive` core directs.
 //! - `monitor` notices when copies may have been lost, and knows whether they are safe.
-//! - `anti_entropy` compares folders, and copies whatever too few machines have.
+//! - `anti_entropy` compares folders, and copies whatever too few machines or zones have.
 //! - `scrub` reads every object back, replaces damaged ones, and looks for single lost copies.
 //! - `expiry` deletes old objects, by a time that no single host's clock decides.
 //!

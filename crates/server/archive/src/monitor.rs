@@ -18,7 +18,7 @@ use crate::layout::Partition;
 use crate::store::Standing;
 use crate::{Archive, Cell, Name, Result};
 use futures_util::future::join_all;
-use ironfield_core_archive::{COPIES_NEEDED, COPIES_WANTED, Keeper, with_failure_domains};
+use ironfield_core_archive::{COPIES_NEEDED, Keeper, missing_copies, with_failure_domains};
 use ironfield_protocol::{CellId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -102,8 +102,6 @@ struct State {
     reliances: BTreeMap<NodeId, Reliance>,
     /// Partitions that are known or suspected to be short of copies, and how often that was noted.
     short: BTreeMap<Partition, u64>,
-    /// How many machines could have a copy, as of the last round.
-    copies_possible: usize,
     is_sampled: bool,
     is_full: bool,
     folder_failure: Option<String>,
@@ -214,7 +212,6 @@ impl Default for Monitor {
             has_objects: false,
             reliances: BTreeMap::new(),
             short: BTreeMap::new(),
-            copies_possible: COPIES_WANTED,
             is_sampled: false,
             is_full: false,
             folder_failure: None,
@@ -252,6 +249,17 @@ impl Monitor {
     /// The hosts whose copies count, or `None` while that is not known.
     pub fn keepers(&self) -> Option<Vec<Keeper>> {
         self.state().view().as_ref().map(keepers_in)
+    }
+
+    /// Those of these hosts that a new object may have to be copied to. That leaves out a host which was lost at the
+    /// last check and still is, since its return has every object checked.
+    fn counted(&self, mut keepers: Vec<Keeper>) -> Vec<Keeper> {
+        let state = self.state();
+        keepers.retain(|Keeper { id, is_leaving, .. }| {
+            let is_lost = state.peers.get(id).is_some_and(Peer::is_lost);
+            !is_leaving && (!is_lost || state.checked.contains_key(id))
+        });
+        keepers.into_iter().map(|it| Keeper { is_suspect: false, ..it }).collect()
     }
 
     pub fn is_recorded(&self) -> bool {
@@ -364,11 +372,14 @@ impl Archive {
         }
     }
 
-    pub(crate) fn note_stored(&self, name: Name, copies: usize, is_here: bool) {
-        if !self.store.is_folder() || copies >= self.monitor.state().copies_possible {
+    /// Has repair add the copies that a new object lacks.
+    pub(crate) fn note_stored(&self, cell: &impl Cell, name: Name, holders: &[NodeId]) {
+        let keepers = self.monitor.counted(with_failure_domains(cell.keepers()));
+        let missing = missing_copies(&keepers, |index| holders.contains(&keepers[index].id));
+        if !self.store.is_folder() || missing.is_empty() {
             return;
         }
-        if is_here {
+        if holders.contains(&cell.me()) {
             self.monitor.note_short(Partition::of(self.store.cell, name));
         } else {
             // Only the hosts that have it can send it, and a new epoch makes them look.
@@ -468,9 +479,6 @@ impl Archive {
             } else if !state.is_sampled || !state.is_recorded() {
                 return Ok(());
             }
-            let machines: BTreeSet<_> =
-                keepers_in(&view).into_iter().map(|it| it.machine).collect();
-            state.copies_possible = machines.len().min(COPIES_WANTED);
             let is_new_view = view != state.checked || stage != state.checked_at;
             (view, is_new_view, state.short.keys().copied().collect::<BTreeSet<_>>())
         };

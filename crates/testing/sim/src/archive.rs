@@ -68,12 +68,7 @@ impl ArchiveDriver {
     }
 
     pub fn begin(&mut self, status: MatchStatus, turns: Bytes, world: &World) {
-        let keeper = |at| Keeper {
-            id: node(at),
-            machine: format!("m{at}"),
-            is_suspect: false,
-            is_leaving: false,
-        };
+        let keeper = |at| Keeper::alone(node(at));
         self.core.set_keepers((0..world.roster()).map(keeper).collect());
         if self.write_failures < WRITE_FAILURES_MAX && self.rng.bool() {
             self.write_failures += 1;

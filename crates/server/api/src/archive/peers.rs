@@ -44,6 +44,7 @@ impl Cell for Node {
             is_suspect: self.membership.liveness().suspects(&host),
             is_leaving: given_up.contains(&host.id),
             machine: host.machine,
+            zone: host.zone,
         };
         self.own_hosts().into_iter().map(keeper).collect()
     }

@@ -264,12 +264,7 @@ mod tests {
             saved.note(me, folder);
             own.hear(me, NodeId(host), &saved);
         }
-        let keeper = |id| Keeper {
-            id: NodeId(id),
-            machine: id.to_string(),
-            is_suspect: false,
-            is_leaving: false,
-        };
+        let keeper = |id| Keeper::alone(NodeId(id));
         own.history(me, (1..=hosts).map(keeper).collect())
     }
 

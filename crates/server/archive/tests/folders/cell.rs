@@ -205,10 +205,9 @@ impl ironfield_server_archive::Cell for Host<'_> {
     fn keepers(&self) -> Vec<Keeper> {
         let off = self.cell.off.lock().unwrap();
         let keeper = |id| Keeper {
-            id: NodeId(id),
-            machine: id.to_string(),
             is_suspect: off.contains(&(id as usize)),
             is_leaving: off.contains(&(id as usize)),
+            ..Keeper::alone(NodeId(id))
         };
         (0..3).map(keeper).collect()
     }

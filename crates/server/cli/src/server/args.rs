@@ -83,8 +83,8 @@ pub struct NodeArgs {
     /// machine of its own]
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub machine: Option<String>,
-    /// The name of this node's availability zone. A group's replicas go to different zones, where
-    /// there are enough
+    /// The name of this node's availability zone. A group's replicas, and the copies in the archive's
+    /// folders, go to different zones where there are enough
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub zone: Option<String>,
 

@@ -39,3 +39,4 @@ mod stolen_keys;
 mod upgrades;
 mod wiped_hosts;
 mod write_once;
+mod zones;
