@@ -1,15 +1,16 @@
 //! What may happen to hosts and disks, and how much of it the design claims to survive.
 
-use crate::state::{Disk, Id, Incarnation, Log, Loss, Process, Role, State, TWIN, node};
+use crate::state::{Disk, Id, Incarnation, Log, Loss, Process, Role, SEATS, State, TWIN, node};
 use crate::{Draw, Fault, Rule, Source, Spec, require};
 use std::sync::Arc;
 
 impl Spec {
     /// Any number of disks may forget, if some host can tell. A member that is on an old disk
     /// unnoticed must be the only one that has forgotten, and only so many hosts are on such disks.
+    /// With seats, any number may be: the match must survive that, though the log cannot.
     pub(crate) fn is_within_the_assumption(&self, state: &State) -> bool {
         let losers = || state.processes.iter().filter(|it| it.loss.is_some());
-        if losers().count() < 2 {
+        if losers().count() < 2 || self.scenario.returning.is_some() {
             return true;
         }
         let entries: Vec<_> = state.committed.iter().map(|it| it.entry).collect();
@@ -64,6 +65,9 @@ impl Spec {
 
     pub(crate) fn fault(&self, state: &State, id: Id, fault: Fault) -> Option<State> {
         let mut me = state.get(id)?.clone();
+        let is_ready =
+            |it: &Arc<Process>| it.is_active() || !it.disk.log.exists() && it.loss.is_none();
+        require(self.scenario.may_hold || state.processes.iter().all(is_ready))?;
         let mut next = State { has_committed_since_a_fault: false, ..state.clone() };
         let (slot, own) = (me.slot(), me.disk.incarnation);
         let mut successor = |last: Incarnation, draw| {
@@ -95,13 +99,12 @@ impl Spec {
                 me.disk.incarnation.number -= u8::from(source == Source::Empty);
             }
         }
-        (me.register, me.role, me.follows) = (me.disk.register, Role::STARTED, None);
+        (me.register, me.role, me.confirms) = (me.disk.register, Role::STARTED, [None; SEATS]);
         me.disk.has_taken_part &= is_proven;
         if let Fault::Swap(Source::HeardBy(witness), _) = fault {
             next.edit(witness).disk.old_disks[slot] = true;
             // It has known all along, so its earlier answers would have said so.
-            let surveying = next.processes.iter_mut().filter(|it| !it.is_active());
-            surveying.for_each(|it| Arc::make_mut(it).role = Role::STARTED);
+            next.forget_answers();
         }
         if me.disk.log.exists() && !self.keeps(Rule::SurveyAfterAnUnprovenStart) {
             let Disk { log, term, .. } = me.disk.clone();

@@ -6,8 +6,9 @@
 //! `journal/model-checking.md` says what is left out.
 #![forbid(unsafe_code)]
 
+mod commands;
 mod faults;
-mod orders;
+mod hold;
 mod raft;
 mod recovery;
 pub mod scenarios;
@@ -15,7 +16,7 @@ mod state;
 mod walk;
 
 use scenarios::Scenario;
-use state::{Id, Role, State};
+use state::{Body, Id, Role, State};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 /// A rule that is meant to keep a group from forking.
@@ -44,14 +45,23 @@ pub enum Rule {
     KnownLossStopsTheGroup,
     MarkerIsLocked,
     AcceptedLossSupersedes,
-    EraIsDatedByItsOrder,
-    RivalLogStopsTheGroup,
-    OrderWithNoEraIsLogged,
-    BetterLogBeginsAnEra,
-    BetterLogAwaitsAnElection,
+    GroupThatMayHaveLostATurnStops,
+    LostVoterIsInDoubt,
+    LogThatWasGoneOnWithoutIsRefused,
+    RefusedLogIsInDoubt,
+    SealKeepsOnlyCommittedTurns,
+    CutOffIsNoTurn,
+    UnprovenGroupHolds,
+    HoldTakesANewTerm,
+    AnswerCarriesTheHold,
+    VoteCarriesTheHold,
+    HoldCommitsNoTurnByItself,
+    SeatThatIsAheadCutsOff,
+    HoldAwaitsTheOtherSeats,
+    OnlyASeatAtTheEndConfirms,
 }
 
-/// One atomic step. Its first number is the process that takes it, and any second is its peer.
+/// One atomic step. Its first number is the process that takes it, and any second is its peer or a seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Campaign(Id),
@@ -69,15 +79,15 @@ pub enum Step {
     /// Ends the survey, and goes on from the peer's log, or from its own if it names itself.
     Recover(Id, Id),
     Dismiss(Id, Id),
-    /// Begins a survey, on hearing from a peer that is in a later era.
-    Follow(Id, Id),
+
+    Deliver(Id, u8),
+    Attach(Id, u8),
+    EndHold(Id),
 
     /// An operator tells the process that the peer's disk is gone for good.
     AcceptLoss(Id, Id),
-    /// The same, at a host whose clock is far ahead.
-    AcceptLossEarly(Id, Id),
-    /// Ends the survey of a group whose majority is lost, and makes the peer its second voter.
-    Force(Id, Id),
+    /// An operator's `accept-damage` reaches the process.
+    Seal(Id),
 
     Backup(Id),
     Fault(Id, Fault),
@@ -138,15 +148,18 @@ pub struct Spec {
 }
 
 /// What a search found.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Outcome {
     pub states: usize,
     /// The steps from the end of the opening to a fork.
     pub fork: Option<Vec<Step>>,
+    /// The same, to a hold or a cut-off that the scenario's faults do not justify.
+    pub needless_stop: Option<Vec<Step>>,
     pub commits_after_its_faults: bool,
 }
 
 const NO_FORK: &str = "no fork";
+const NO_NEEDLESS_STOP: &str = "no needless hold or cut-off";
 const PROGRESS: &str = "an entry is committed after the last fault";
 
 impl Spec {
@@ -162,6 +175,19 @@ impl Spec {
         let mut allowances = self.scenario.allowances.iter().zip(state.spent);
         state.has_committed_since_a_fault
             && allowances.all(|(it, spent)| spent == it.times || !it.is_of_faults())
+    }
+
+    fn has_forked(&self, state: &State) -> bool {
+        self.scenario.returning.is_none() && state.has_two_logs() || self.has_two_histories(state)
+    }
+
+    fn has_stopped_needlessly(&self, state: &State) -> bool {
+        let mut disks = state.processes.iter().map(|it| &it.disk);
+        let Scenario { may_hold, may_cut_off, .. } = self.scenario;
+        disks.any(|disk| {
+            !may_hold && disk.hold_from > 0
+                || !may_cut_off && disk.log.entries.iter().any(|it| it.body == Body::CutOff)
+        })
     }
 
     fn keeps(&self, rule: Rule) -> bool {
@@ -182,10 +208,11 @@ impl Spec {
             Step::Ask(id, peer) => self.ask(state, id, peer),
             Step::Recover(id, source) => self.recover(state, id, source),
             Step::Dismiss(id, peer) => self.dismiss(state, id, peer),
-            Step::Follow(id, peer) => self.follow(state, id, peer),
+            Step::Deliver(id, seat) => self.deliver(state, id, seat),
+            Step::Attach(id, seat) => self.attach(state, id, seat),
+            Step::EndHold(id) => self.end_hold(state, id),
             Step::AcceptLoss(id, peer) => self.accept_loss(state, id, peer),
-            Step::AcceptLossEarly(id, peer) => self.accept_loss_early(state, id, peer),
-            Step::Force(id, spare) => self.force(state, id, spare),
+            Step::Seal(id) => self.seal(state, id),
             Step::Backup(id) => self.backup(state, id),
             Step::Fault(id, fault) => self.fault(state, id, fault),
             Step::PowerCut => self.power_cut(state),
@@ -198,6 +225,7 @@ fn outcome(checker: impl Checker<Spec>) -> Outcome {
     Outcome {
         states: checker.unique_state_count(),
         fork: checker.discovery(NO_FORK).map(|path| path.into_actions()),
+        needless_stop: checker.discovery(NO_NEEDLESS_STOP).map(|path| path.into_actions()),
         commits_after_its_faults: checker.discovery(PROGRESS).is_some(),
     }
 }
@@ -215,7 +243,7 @@ impl Model for Spec {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        steps.extend(messages(state, &self.scenario.running));
+        steps.extend(self.messages(state, &self.scenario.running));
         for (allowance, spent) in self.scenario.allowances.iter().zip(state.spent) {
             steps.extend(allowance.steps.iter().filter(|_| spent < allowance.times));
         }
@@ -232,7 +260,10 @@ impl Model for Spec {
 
     fn properties(&self) -> Vec<Property<Spec>> {
         vec![
-            Property::always(NO_FORK, |_, state: &State| !state.has_forked()),
+            Property::always(NO_FORK, |spec: &Spec, state| !spec.has_forked(state)),
+            Property::always(NO_NEEDLESS_STOP, |spec: &Spec, state| {
+                !spec.has_stopped_needlessly(state)
+            }),
             Property::sometimes(PROGRESS, |spec: &Spec, state: &State| {
                 spec.has_committed_after_its_faults(state)
             }),
@@ -240,29 +271,34 @@ impl Model for Spec {
     }
 }
 
-/// The steps that no allowance limits, as far as they concern only the `running` processes.
-fn messages(state: &State, running: &[Id]) -> Vec<Step> {
-    let mut steps = Vec::new();
-    let running = running.iter().filter_map(|&id| Some((id, state.get(id)?)));
-    for (id, process) in running.clone() {
-        let peers = running.clone().filter(|(_, peer)| peer.host != process.host);
-        let with_peers = |step: fn(Id, Id) -> Step| peers.clone().map(move |it| step(id, it.0));
-        steps.extend(with_peers(Step::Follow).filter(|_| process.is_active()));
-        match process.role {
-            Role::Surveying(_) => {
-                steps.extend([Step::Accept(id), Step::Recover(id, id)]);
-                steps.extend(with_peers(Step::Ask).chain(with_peers(Step::Recover)));
-            }
-            Role::Follower => {}
-            Role::Candidate { .. } => {
-                steps.extend(with_peers(Step::AskVote).chain([Step::Win(id)]));
-            }
-            Role::Leader { .. } => {
-                steps.extend(with_peers(Step::Append).chain([Step::Commit(id)]));
+impl Spec {
+    /// The steps that no allowance limits, as far as they concern only the `running` processes.
+    fn messages(&self, state: &State, running: &[Id]) -> Vec<Step> {
+        let mut steps = Vec::new();
+        let running = running.iter().filter_map(|&id| Some((id, state.get(id)?)));
+        for (id, process) in running.clone() {
+            let peers = running.clone().filter(|(_, peer)| peer.host != process.host);
+            let with_peers = |step: fn(Id, Id) -> Step| peers.clone().map(move |it| step(id, it.0));
+            match process.role {
+                Role::Surveying(_) => {
+                    steps.extend([Step::Accept(id), Step::Recover(id, id)]);
+                    steps.extend(with_peers(Step::Ask).chain(with_peers(Step::Recover)));
+                }
+                Role::Follower | Role::Sealed => {}
+                Role::Candidate { .. } => {
+                    steps.extend(with_peers(Step::AskVote).chain([Step::Win(id)]));
+                }
+                Role::Leader { .. } => {
+                    steps.extend(with_peers(Step::Append).chain([Step::Commit(id)]));
+                    if let Some(seats) = self.scenario.returning {
+                        steps.extend(seats.iter().map(|&seat| Step::Attach(id, seat)));
+                        steps.push(Step::EndHold(id));
+                    }
+                }
             }
         }
+        steps
     }
-    steps
 }
 
 /// `Some` if the condition holds, so that `?` ends a step that cannot be taken.

@@ -26,7 +26,7 @@ fn main() -> ExitCode {
     let Options { names, without, walks, seed, threads } = Options::parse();
     let mut chosen = [scenarios::small(), scenarios::large()].concat();
     if !names.is_empty() {
-        chosen.extend([scenarios::everything(), scenarios::backups_of_a_smaller_cell()]);
+        chosen.extend(scenarios::limits().into_iter().chain([scenarios::everything()]));
         let known: Vec<_> = chosen.iter().map(|it| it.name).collect();
         if let Some(name) = names.iter().find(|name| !known.contains(&name.as_str())) {
             eprintln!("there is no scenario {name}; there are {}", known.join(", "));
@@ -41,9 +41,10 @@ fn main() -> ExitCode {
             Some(walks) => spec.walk(seed..seed + walks),
             None => spec.search(threads),
         };
-        let failure = match outcome.fork {
-            Some(steps) => Some(format!("a fork, after {steps:?}")),
-            None => (!outcome.commits_after_its_faults).then(|| "nothing is committed".into()),
+        let failure = match (outcome.fork, outcome.needless_stop) {
+            (Some(steps), _) => Some(format!("a fork, after {steps:?}")),
+            (_, Some(steps)) => Some(format!("a needless hold or cut-off, after {steps:?}")),
+            _ => (!outcome.commits_after_its_faults).then(|| "nothing is committed".into()),
         };
         let verdict = failure.as_deref().unwrap_or("no fork");
         println!("{name}: {} states in {:.1?}: {verdict}", outcome.states, began.elapsed());

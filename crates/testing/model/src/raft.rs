@@ -3,14 +3,19 @@
 //! A request and its reply are one step. Acting on the replies is another, so anything may happen
 //! between a vote and the victory, or between an acknowledgement and the commit.
 
-use crate::orders::era;
-use crate::state::{Body, Committed, Entry, HOSTS, Id, Process, Register, Role, State, node};
+use crate::state::{
+    Body, Committed, Entry, HOSTS, Id, Process, Register, Role, SEATS, State, node, turns,
+};
 use crate::{Proposal, Rule, Spec, require};
 
 /// Whether the hosts that `agree` are a majority of the voters, as `process` knows them.
 fn is_majority(process: &Process, agrees: impl Fn(usize) -> bool) -> bool {
     let members = process.disk.log.members();
     members.voters.iter().filter(|voter| agrees(voter.0 as usize)).count() >= members.majority()
+}
+
+fn turn(author: Id, process: &Process) -> Body {
+    Body::Turn { author, incarnation: process.disk.incarnation }
 }
 
 impl Spec {
@@ -24,19 +29,25 @@ impl Spec {
         voter.is_active()
             && self.admits(voter, candidate)
             && (voter.disk.term, voter.disk.vote.is_some()) <= (term, false)
-            && era(voter.disk.term) == era(term)
             && voter.disk.log.last() <= candidate.disk.log.last()
     }
 
-    /// Stands for the next term, if a pre-vote would succeed.
+    /// Stands for the first term in which a pre-vote would succeed. A refusal tells it of a later term
+    /// than its own, and of nothing else.
     pub(crate) fn campaign(&self, state: &State, id: Id) -> Option<State> {
         let me = state.get(id)?;
-        let term = me.disk.term + 1;
-        require(matches!(me.role, Role::Follower | Role::Candidate { .. }))?;
-        require(me.disk.log.members().voters.contains(&node(me.host)))?;
-        let supports = |it: &Process| self.would_vote(it, me, term) && self.admits(me, it);
-        let agrees = |host| state.processes.iter().any(|it| it.slot() == host && supports(it));
-        require(is_majority(me, agrees))?;
+        require(me.is_active() && me.disk.log.members().voters.contains(&node(me.host)))?;
+        let would_win = |&term: &u8| {
+            let supports = |it: &Process| {
+                it.host == me.host || self.would_vote(it, me, term) && self.admits(me, it)
+            };
+            is_majority(me, |host| {
+                state.processes.iter().any(|it| it.slot() == host && supports(it))
+            })
+        };
+        let first = me.disk.term + u8::from(matches!(me.role, Role::Leader { .. }));
+        let heard = state.processes.iter().filter(|it| it.is_active() && it.disk.term >= first);
+        let term = heard.map(|it| it.disk.term + 1).filter(would_win).min()?;
 
         let mut next = state.clone();
         let me = next.edit(id);
@@ -56,6 +67,9 @@ impl Spec {
         next.edit(peer).observe(me.disk.term);
         next.edit(peer).disk.vote = Some(me.host);
         next.edit(id).role = Role::Candidate { votes };
+        if self.keeps(Rule::VoteCarriesTheHold) && self.admits(me, voter) {
+            next.edit(id).disk.hold_from = me.disk.hold_from.max(voter.disk.hold_from);
+        }
         Some(next)
     }
 
@@ -65,8 +79,11 @@ impl Spec {
         require(is_majority(me, |host| votes[host]))?;
 
         let mut next = state.clone();
-        next.edit(id).role = Role::Leader { matched: [0; HOSTS] };
-        self.propose(&next, id, Proposal::Turn)
+        let body = self.opening_entry(me).unwrap_or(turn(id, me));
+        let me = next.edit(id);
+        (me.role, me.confirms) = (Role::Leader { matched: [0; HOSTS] }, [None; SEATS]);
+        me.disk.log.entries.push(Entry { term: me.disk.term, body });
+        Some(next)
     }
 
     /// Appends an entry. Members change one at a time, in any way that the server's leader might
@@ -80,10 +97,8 @@ impl Spec {
         require(proposal == Proposal::Turn || log.entries[log.commit..].iter().all(is_plain))?;
 
         let mut next = state.clone();
-        let order = self.order_to_log(me).filter(|_| proposal == Proposal::Turn);
-        next.edit(id).disk.log.entries.extend(order.map(|body| Entry { term, body }));
         let body = match proposal {
-            Proposal::Turn => Body::Turn { author: id },
+            Proposal::Turn => self.may_close_a_turn(log).then(|| turn(id, me))?,
             Proposal::Invite(peer) => {
                 let spare = state.get(peer)?;
                 require(members.all().count() == 3 && members.leaving.is_none())?;
@@ -120,7 +135,6 @@ impl Spec {
         let Role::Leader { mut matched } = me.role else { return None };
         let log = &me.disk.log;
         require(follower.is_active() && follower.disk.term <= me.disk.term)?;
-        require(era(follower.disk.term) == era(me.disk.term))?;
         require(self.admits(follower, me) && log.members().contains(node(follower.host)))?;
         if self.admits(me, follower) {
             matched[follower.slot()] = log.entries.len() as u8;
@@ -129,7 +143,7 @@ impl Spec {
         let mut next = state.clone();
         next.edit(id).role = Role::Leader { matched };
         if self.admits(me, follower) {
-            next.edit(id).disk.orders.on_heard(follower.slot());
+            next.edit(id).disk.verdicts.on_heard(follower.slot());
         }
         let follower = next.edit(peer);
         follower.observe(me.disk.term);
@@ -155,9 +169,15 @@ impl Spec {
         })?;
 
         let mut next = state.clone();
-        let news = log.entries[..commit].iter().skip(state.committed.len());
-        next.committed.extend(news.map(|&entry| Committed { entry, in_term: term }));
-        next.has_committed_since_a_fault |= commit > state.committed.len();
+        if self.scenario.returning.is_none() {
+            let news = log.entries[..commit].iter().skip(state.committed.len());
+            next.committed.extend(news.map(|&entry| Committed { entry, in_term: term }));
+            next.has_committed_since_a_fault |= commit > state.committed.len();
+        } else {
+            let newest = &log.entries[commit - 1..commit];
+            next.has_committed_since_a_fault |=
+                newest[0].body == Body::CutOff || !turns(newest).is_empty();
+        }
         let me = next.edit(id);
         me.disk.log.commit = commit;
         self.note_invitations(me, commit);

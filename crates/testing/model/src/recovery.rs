@@ -3,8 +3,9 @@
 //! A register learns only what the rules promise that it does. The server's also learns from every
 //! frame and from broadcasts, but those may be lost.
 
-use crate::orders::{era, first_term_at, model_term, next_era, real_term};
-use crate::state::{Disk, Id, Log, Process, Role, State, Tombstone, merge, node};
+use crate::state::{
+    Disk, HOSTS, Id, Incarnation, Log, Process, Role, State, Tombstone, merge, node,
+};
 use crate::{Rule, Spec, require};
 use ironfield_core_host::inspect::{self, Absence, Answer, Extent, Holding, Position, Survey};
 use ironfield_protocol::NodeId;
@@ -41,17 +42,6 @@ impl Spec {
         Some(bury(state, peer, at))
     }
 
-    pub(crate) fn follow(&self, state: &State, id: Id, peer: Id) -> Option<State> {
-        let (me, other) = (state.get(id)?, state.get(peer)?);
-        require(me.is_active() && other.is_active() && self.admits(me, other))?;
-        require(era(me.disk.term) < era(other.disk.term))?;
-
-        let mut next = state.clone();
-        let me = next.edit(id);
-        (me.role, me.follows) = (Role::STARTED, Some(other.host));
-        Some(next)
-    }
-
     /// Gets one host's answer. A host that holds nothing asks only if it is taken for a member.
     pub(crate) fn ask(&self, state: &State, id: Id, peer: Id) -> Option<State> {
         let (me, other) = (state.get(id)?, state.get(peer)?);
@@ -62,18 +52,18 @@ impl Spec {
         require(
             has_begun || me.disk.log.exists() || state.processes.iter().any(|it| counts_me(it)),
         )?;
-        require(self.admits(other, me) && self.admits(me, other))?;
+        // One that hears of a seal seals too, which it may do at any time.
+        require(self.admits(other, me) && self.admits(me, other) && other.role != Role::Sealed)?;
 
         let mut next = state.clone();
         if !has_begun && !self.scenario.surveys_overlap {
-            let others = next.processes.iter_mut().filter(|it| !it.is_active());
-            others.for_each(|it| Arc::make_mut(it).role = Role::STARTED);
+            next.forget_answers();
         }
         let other = next.edit(peer);
         if self.scenario.surveys_fence {
             other.register[me.slot()] = me.disk.incarnation.max(other.register[me.slot()]);
         }
-        other.disk.orders.on_heard(me.slot());
+        other.disk.verdicts.on_heard(me.slot());
         if self.keeps(Rule::AskerIsSavedBeforeTheAnswer) {
             other.save_register();
         }
@@ -95,8 +85,8 @@ impl Spec {
         if self.keeps(Rule::InvitationsJoinTheRegister) {
             merge(&mut me.register, &answer.log.incarnations(answer.log.entries.len()));
         }
-        me.disk.orders.merge(answer.orders);
-        me.disk.orders.on_heard(slot);
+        me.disk.verdicts.merge(answer.verdicts);
+        me.disk.verdicts.on_heard(slot);
         let is_accused = answer.old_disks[me.slot()] && !me.disk.old_disks[me.slot()];
         me.disk.is_in_doubt |= is_accused && self.keeps(Rule::WitnessPutsADiskInDoubt);
         me.disk.old_disks.iter_mut().zip(answer.old_disks).for_each(|(ours, it)| *ours |= it);
@@ -122,10 +112,11 @@ impl Spec {
         require(source.disk.log.exists() && self.admits(me, source) && self.admits(source, me))?;
         require(source.host == me.host || answers[source.slot()].is_some())?;
         require(answers.iter().any(Option::is_some))?;
-        let mut survey = self.survey(me, answers);
-        let prevailing_order = survey.set_aside_earlier_orders(state.unix_s());
+        let mut went_on_without = me.disk.went_on_without;
+        answers.iter().flatten().for_each(|it| merge(&mut went_on_without, &it.went_on_without));
+        let mut survey = self.survey(me, answers, went_on_without);
         let best = survey.best()?;
-        let is_lost = |host: &NodeId| me.disk.orders.is_lost(host.0 as usize);
+        let is_lost = |host: &NodeId| me.disk.verdicts.is_lost(host.0 as usize);
         let absence =
             |it| (it, if is_lost(&it) { Absence::Accepted } else { Absence::Unexplained });
         let cell = (0..self.scenario.roster).filter(|_| self.keeps(Rule::OtherHostsAreAsked));
@@ -135,44 +126,58 @@ impl Spec {
         }
         needed.retain(|host| !survey.answers.contains_key(host));
         require(needed.iter().all(is_lost))?;
-        require(me.follows.is_none_or(|host| answers[usize::from(host)].is_some()))?;
-        let is_excused =
-            survey.known_commit() > best.last && !self.keeps(Rule::TombstoneOutdatesALog);
-        require(!survey.may_lack_a_committed_entry() || is_excused)?;
-        require(!survey.awaits_an_election() || !self.keeps(Rule::BetterLogAwaitsAnElection))?;
-        require(
-            !survey.has_a_rival_log(state.unix_s()) || !self.keeps(Rule::RivalLogStopsTheGroup),
-        )?;
         require(best.members.contains(node(me.host)))?;
         require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;
+        let (last, is_vouched_for) = (best.last, survey.is_vouched_for(best));
+        needed.retain(|&host| best.members.contains(host));
+        for &host in needed.iter().filter(|_| self.keeps(Rule::LostVoterIsInDoubt)) {
+            survey.answers.insert(host, in_doubt());
+        }
+        let is_excused = !self.keeps(Rule::GroupThatMayHaveLostATurnStops)
+            || survey.known_commit() > last && !self.keeps(Rule::TombstoneOutdatesALog);
+        require(!survey.may_lack_a_committed_entry() || is_excused)?;
 
         let keeps_its_own = me.disk.log.exists() && !self.keeps(Rule::BestLogIsCopied);
         let log = if keeps_its_own { &me.disk.log } else { &source.disk.log };
-        let mut term = source.disk.term.max(model_term(survey.highest_term()));
-        if !needed.is_empty() && me.follows.is_none() {
-            term = self.new_era(me, term);
-        } else if !survey.latest_era().admits(log.last()) && self.keeps(Rule::BetterLogBeginsAnEra)
-        {
-            term = next_era(term);
+        let mut term = source.disk.term.max(survey.highest_term() as u8);
+        let heard = answers.iter().flatten().filter(|_| self.keeps(Rule::AnswerCarriesTheHold));
+        let mut hold_from = heard.map(|it| it.hold_from).fold(me.disk.hold_from, u8::max);
+        if !is_vouched_for && self.keeps(Rule::UnprovenGroupHolds) {
+            hold_from = term + 1;
+            term += u8::from(self.keeps(Rule::HoldTakesANewTerm));
         }
-        let term = term.max(prevailing_order.map_or(0, first_term_at));
+        needed.iter().for_each(|host| went_on_without[host.0 as usize] = term);
+
         let mut next = state.clone();
         let me = next.edit(id);
         self.take_part(me, log.clone(), term);
         me.disk.vote = Some(me.host).filter(|_| self.keeps(Rule::VoteIsSpent));
+        (me.disk.hold_from, me.disk.went_on_without) = (hold_from, went_on_without);
         Some(next)
     }
 
-    fn survey(&self, me: &Process, answers: &[Option<Arc<Disk>>]) -> Survey {
+    fn survey(
+        &self,
+        me: &Process,
+        answers: &[Option<Arc<Disk>>],
+        went_on_without: [u8; HOSTS],
+    ) -> Survey {
         let theirs = (0..).zip(answers).filter_map(|(host, it)| Some((host, it.as_deref()?)));
         let disks = theirs.chain([(me.host, &me.disk)]);
         let answer = |(host, disk): (Id, &Disk)| {
+            let slot = usize::from(host);
+            if disk.went_on_without[slot] < went_on_without[slot]
+                && self.keeps(Rule::LogThatWasGoneOnWithoutIsRefused)
+            {
+                let damage = self.keeps(Rule::RefusedLogIsInDoubt).then_some(Extent::UNKNOWN);
+                return (node(host), Answer { damage, ..in_doubt() });
+            }
             let mut holding = disk.log.exists().then(|| Holding {
-                term: real_term(disk.term),
+                term: disk.term.into(),
                 last: disk.log.last(),
                 members: disk.log.possible_members(),
                 committed_voters: disk.log.members().voters,
-                lineage: disk.log.lineage(),
+                lineage: Default::default(),
                 has_taken_part: disk.has_taken_part,
                 is_active: disk.has_taken_part && host != me.host,
             });
@@ -193,7 +198,7 @@ impl Spec {
                 .filter(|_| self.keeps(Rule::DroppedReplicaLeavesATombstone))
                 .map(|it| inspect::Tombstone {
                     at: Position { term: it.at_term, index: it.at_index },
-                    term: real_term(it.term),
+                    term: it.term.into(),
                 });
             let incarnation = disk.incarnation.real();
             let damage = self.damage(disk);
@@ -205,10 +210,8 @@ impl Spec {
     fn damage(&self, disk: &Disk) -> Option<Extent> {
         let lost = disk.lost_entry.filter(|_| self.keeps(Rule::KnownLossStopsTheGroup));
         let (end, commit) = (disk.log.last(), disk.log.commit as u64);
-        let last =
-            lost.map_or(end, |term| Position { term: real_term(term), index: end.index + 1 });
-        let extent =
-            Extent { term: real_term(disk.term), last, commit, open_ended: disk.is_in_doubt };
+        let last = lost.map_or(end, |term| Position { term: term.into(), index: end.index + 1 });
+        let extent = Extent { term: disk.term.into(), last, commit, open_ended: disk.is_in_doubt };
         (disk.is_in_doubt || lost.is_some()).then_some(extent)
     }
 
@@ -216,7 +219,7 @@ impl Spec {
     pub(crate) fn take_part(&self, me: &mut Process, log: Log, term: u8) {
         (me.disk.log, me.disk.term, me.disk.has_taken_part) = (log, term, true);
         (me.disk.is_in_doubt, me.disk.lost_entry) = (false, None);
-        (me.role, me.loss, me.is_written_off, me.follows) = (Role::Follower, None, false, None);
+        (me.role, me.loss) = (Role::Follower, None);
         self.note_invitations(me, me.disk.log.entries.len());
     }
 
@@ -229,15 +232,21 @@ impl Spec {
     }
 }
 
+/// Stands for the answer of a host that may have saved anything.
+fn in_doubt() -> Answer {
+    let incarnation = Incarnation { number: 0, random: i8::MAX }.real();
+    Answer { incarnation, damage: Some(Extent::UNKNOWN), ..Answer::default() }
+}
+
 /// Drops a replica, and leaves a tombstone.
 fn bury(state: &State, id: Id, at: Position) -> State {
     let mut next = state.clone();
     let me = next.edit(id);
-    let Disk { incarnation, register, term, tombstone, old_disks, orders, .. } = me.disk;
+    let Disk { incarnation, register, term, tombstone, old_disks, verdicts, .. } = me.disk;
     let old = tombstone.unwrap_or_default();
     let (at_term, at_index) = (at.term, at.index).max((old.at_term, old.at_index));
     let tombstone = Some(Tombstone { at_term, at_index, term: term.max(old.term) });
-    me.disk = Disk { incarnation, register, tombstone, old_disks, orders, ..Disk::default() };
+    me.disk = Disk { incarnation, register, tombstone, old_disks, verdicts, ..Disk::default() };
     me.role = Role::STARTED;
     next
 }

@@ -26,6 +26,12 @@ pub struct Scenario {
     /// If this is not set, nobody notes the incarnations that ask and answer. That allows more
     /// behaviours in far fewer states, and is safe enough where no host has two processes.
     pub surveys_fence: bool,
+    /// If the match has seats, those that return while it is held. Then only the match must not fork,
+    /// and any number of disks may be old.
+    pub returning: Option<&'static [u8]>,
+    /// If this is not set, a fault waits until the last one is over, and must cause no hold.
+    pub may_hold: bool,
+    pub may_cut_off: bool,
 }
 
 /// Any of these steps may be taken, so many times in all.
@@ -53,6 +59,9 @@ impl Scenario {
             old_disks: 1,
             surveys_overlap: true,
             surveys_fence: true,
+            returning: None,
+            may_hold: true,
+            may_cut_off: true,
         }
     }
 
@@ -92,6 +101,22 @@ impl Scenario {
 
     fn dismissals(self, times: u8) -> Scenario {
         self.allow_any(times, |id| [0, 1, 2, 3, 4, 5, TWIN].map(|peer| Dismiss(id, peer)))
+    }
+
+    fn seals(self, times: u8) -> Scenario {
+        self.allow_any(times, |id| [Seal(id)])
+    }
+
+    fn seats(self, returning: &'static [u8]) -> Scenario {
+        Scenario { returning: Some(returning), ..self }
+    }
+
+    fn never_held(self) -> Scenario {
+        Scenario { may_hold: false, ..self }
+    }
+
+    fn never_cut_off(self) -> Scenario {
+        Scenario { may_cut_off: false, ..self }
     }
 
     /// The cell has only the three founders.
@@ -154,33 +179,25 @@ fn moved() -> Vec<Step> {
     [led(), first_two, last.concat()].concat()
 }
 
-/// Hosts 0 and 1 have gone on without host 2. Then host 2 has gone on without them, beside host 3,
-/// and has the shorter log.
-fn divided(first_order: fn(Id, Id) -> Step) -> Vec<Step> {
-    let first = [
-        vec![first_order(0, 2), Fault(1, Reboot)],
-        vec![Ask(1, 0), Recover(1, 1), Follow(0, 1), Ask(0, 1), Recover(0, 0)],
-        elect(1, 0, &[0]),
-    ];
-    let turns = vec![decide(1, Turn, &[0]); 8].concat();
-    let orders = [Fault(2, Reboot), AcceptLoss(2, 0), AcceptLoss(2, 1), Force(2, 3)];
-    [led(), first.concat(), turns, orders.to_vec(), survey(3, &[2]), elect(2, 3, &[3])].concat()
+fn swapped(id: Id, source: Source) -> Step {
+    Fault(id, Swap(source, High))
 }
 
-/// Host 0 has gone on without hosts 1 and 2, beside host 3. Then those two have gone on without them,
-/// and being a majority that has forgotten nothing, have begun no era. Now all reboot.
-fn outlasted() -> Vec<Step> {
-    let first = vec![Fault(0, Reboot), AcceptLoss(0, 1), AcceptLoss(0, 2), Force(0, 3)];
-    let second = vec![AcceptLoss(1, 3), AcceptLoss(1, 0)];
-    [led(), first, survey(3, &[0]), elect(0, 3, &[3]), second, elect(1, 2, &[2]), vec![PowerCut]]
-        .concat()
+/// Host 0 is cut off, and seat 1 has so many turns that hosts 1 and 2 have saved without it.
+fn deposed(turns: usize) -> Vec<Step> {
+    let later_turns = vec![decide(1, Turn, &[2]); turns - 1].concat();
+    [elect(1, 2, &[2]), later_turns, vec![Deliver(1, 1)]].concat()
 }
 
-/// Hosts 1 and 2 have begun an era without the `lost` hosts, which return before it has a leader.
-fn new_era_without(lost: &[Id]) -> Vec<Step> {
-    let orders = lost.iter().map(|&host| AcceptLoss(2, host));
-    let era = survey(1, &[2]).into_iter().chain([Follow(2, 1), Ask(2, 1), Recover(2, 2)]);
-    orders.chain(era).chain(lost.iter().map(|&host| Fault(host, StartOver))).collect()
+/// Hosts 1 and 2 come back on their backups, and nothing shows it.
+fn restored() -> Vec<Step> {
+    vec![swapped(1, Old), swapped(2, Old)]
+}
+
+/// A cell of three hosts, whose match has seats.
+fn seated(name: &'static str, opening: &[&[Step]], returning: &'static [u8]) -> Scenario {
+    let scenario = Scenario::new(name, &[&led(), &opening.concat()], &[0, 1, 2]);
+    scenario.alone().unfenced().one_survey_at_a_time().seats(returning)
 }
 
 /// A second process of host 1 starts on an empty disk.
@@ -188,6 +205,76 @@ const SECOND: Step = Fault(1, Twin(Empty, High));
 
 /// The scenarios that `cargo test` searches.
 pub fn small() -> Vec<Scenario> {
+    [of_members_and_disks(), of_commands(), of_holds()].concat()
+}
+
+fn of_commands() -> Vec<Scenario> {
+    let (led, new) = (&led()[..], Scenario::new);
+    let three = |name, opening: &[Step]| {
+        new(name, &[led, opening], &[0, 1, 2]).alone().one_survey_at_a_time()
+    };
+    // Hosts 0 and 2 have come to a term that host 1 has not heard of, and have sent no seat anything.
+    let later_term = vec![[elect(2, 0, &[0]), elect(0, 2, &[2])].concat(); 2].concat();
+    let without_0 = [swapped(2, Old), AcceptLoss(2, 0), Ask(2, 1), Recover(2, 2)];
+    let returns = [Fault(0, Reboot)];
+    let confirmed = [Attach(2, 0), Attach(2, 1), EndHold(2)];
+    let played_on =
+        [&elect(2, 1, &[1])[..], &confirmed, &decide(2, Turn, &[1]), &[Deliver(2, 0)]].concat();
+    vec![
+        three("seal", &[]).seals(2).turns(1).elections(1),
+        three("lost-beside-a-wiped", &[])
+            .allow(1, &[AcceptLoss(1, 0)])
+            .allow(1, &[swapped(1, Empty), Fault(1, Reboot)])
+            .turns(1)
+            .elections(1),
+        three("withdrawn-loss", &[AcceptLoss(0, 2), AcceptLoss(1, 2)])
+            .allow(1, &[Fault(2, StartOver)])
+            .allow(1, &[swapped(0, Empty), swapped(0, Old)])
+            .turns(1)
+            .elections(1),
+        three("lost-but-running", &[Fault(2, Reboot), AcceptLoss(2, 0), Ask(2, 1), Recover(2, 2)])
+            .allow(1, &[Fault(0, StartOver)])
+            .allow(1, &[swapped(1, Empty)])
+            .turns(1)
+            .elections(1),
+        seated("lost-host-returns", &[&later_term, &without_0, &played_on, &returns], &[0, 1])
+            .elections(1),
+    ]
+}
+
+fn of_holds() -> Vec<Scenario> {
+    let (led, new) = (&led()[..], Scenario::new);
+    let (ahead, restored) = (&deposed(2)[..], &restored()[..]);
+    let unsaved = &[Propose(0, Turn)][..];
+    let at_the_end = &[Deliver(0, 0)][..];
+    let single_faults = |id| [Reboot, Swap(Empty, High), Swap(Old, High)].map(|it| Fault(id, it));
+    vec![
+        seated("two-backups", &[at_the_end, ahead, restored], &[0, 1]).turns(1).elections(1),
+        seated("three-backups", &[at_the_end, ahead, restored, &[swapped(0, Old)]], &[0, 1])
+            .turns(1)
+            .elections(1),
+        seated("backups-and-a-straggler", &[ahead, restored], &[0]).turns(1).elections(1),
+        seated("backups-beside-an-unsaved-turn", &[unsaved, ahead, restored], &[0, 1])
+            .elections(1)
+            .seals(1),
+        seated("power-cut-with-seats", &[&decide(0, Turn, &[1]), at_the_end, &[PowerCut]], &[0])
+            .never_cut_off()
+            .turns(1)
+            .elections(1),
+        new("rolling-reboot", &[led], &[0, 1, 2])
+            .alone()
+            .unfenced()
+            .never_held()
+            .allow_any(2, single_faults)
+            .elections(1),
+        new("replacing-a-dead-host", &[led], &[0, 1, 3])
+            .never_held()
+            .allow(4, &[Invite(3), Promote(3), Remove(2)].map(|it| Propose(0, it)))
+            .elections(1),
+    ]
+}
+
+fn of_members_and_disks() -> Vec<Scenario> {
     let (led, moved, new) = (&led()[..], &moved()[..], Scenario::new);
     let wiped = |id| Fault(id, Swap(Empty, High));
     let twin_asks = &[SECOND, Ask(TWIN, 0), Ask(TWIN, 2)][..];
@@ -205,23 +292,11 @@ pub fn small() -> Vec<Scenario> {
     // Hosts 0, 1 and 3 are the voters, so each of the twins could make a majority.
     let contest =
         |name, opening: &[&[Step]]| new(name, opening, &[0, 1, 3, TWIN]).turns(1).elections(1);
-    let swapped = |id, source| Fault(id, Swap(source, High));
     // Hosts 0 and 1 have committed a turn that host 2 lacks.
     let ahead = &[led, &decide(0, Turn, &[1])].concat()[..];
     let forgetful = |name, faults: &[Step]| {
         new(name, &[led], &[0, 1, 2]).alone().one_survey_at_a_time().allow(2, faults).elections(1)
     };
-    let meeting = |name, first_order| {
-        let scenario = new(name, &[&divided(first_order), &[PowerCut]], &[0, 2, 3]);
-        Scenario { roster: 4, ..scenario }.one_survey_at_a_time().elections(1)
-    };
-    let left_2 = &[
-        decide(0, Turn, &[1, 2]),
-        invite(0, 1, 3),
-        swap(0, 1, 2, 3),
-        vec![swapped(1, BehindItsMarker)],
-    ]
-    .concat()[..];
     let old_disks = [swapped(0, Old), swapped(1, Old)];
     vec![
         forgetful("two-wiped", &[wiped(0), wiped(1)]).turns(1),
@@ -237,33 +312,6 @@ pub fn small() -> Vec<Scenario> {
             .one_survey_at_a_time()
             .allow(1, &[Propose(0, Turn)])
             .allow(1, &[Campaign(1)]),
-        new("withdrawn-loss", &[led, &[AcceptLoss(0, 2), AcceptLoss(1, 2)]], &[0, 1, 2])
-            .alone()
-            .one_survey_at_a_time()
-            .allow(1, &[Fault(2, StartOver)])
-            .allow(1, &[wiped(0)])
-            .turns(1)
-            .elections(1),
-        meeting("two-accepted-losses", AcceptLoss),
-        meeting("loss-on-a-fast-clock", AcceptLossEarly),
-        Scenario { roster: 4, ..new("later-order-needs-no-era", &[&outlasted()], &[0, 1, 2]) }
-            .one_survey_at_a_time()
-            .allow(1, &[Campaign(1)]),
-        new("early-return", &[ahead, &[wiped(1)], &new_era_without(&[0])], &[0, 1, 2])
-            .alone()
-            .one_survey_at_a_time()
-            .elections(2),
-        Scenario {
-            roster: 4,
-            ..new(
-                "early-return-of-other-voters",
-                &[led, left_2, &new_era_without(&[0, 3])],
-                &[0, 1, 2, 3],
-            )
-        }
-        .one_survey_at_a_time()
-        .allow(1, &[Campaign(0)])
-        .allow(1, &[Campaign(1)]),
         Scenario { old_disks: 2, ..new("two-old-disks", &[moved, &old_disks], &[0, 1, 2, 3, 4]) }
             .unfenced()
             .one_survey_at_a_time()
@@ -305,12 +353,17 @@ pub fn small() -> Vec<Scenario> {
     ]
 }
 
-/// Two former members are rolled back to before the cell had any other hosts, which no design
-/// survives.
-pub fn backups_of_a_smaller_cell() -> Scenario {
-    let faults = [Fault(0, Swap(Old, High)), Fault(1, Swap(Old, High))];
-    let scenario = Scenario::new("backups-of-a-smaller-cell", &[&moved(), &faults], &[0, 1, 2]);
-    Scenario { old_disks: 2, ..scenario }.alone().elections(2)
+/// The scenarios that fork under every rule. `docs/guarantees.md` puts each outside the fault model.
+pub fn limits() -> Vec<Scenario> {
+    let old_disks = [swapped(0, Old), swapped(1, Old)];
+    let smaller = Scenario::new("backups-of-a-smaller-cell", &[&moved(), &old_disks], &[0, 1, 2]);
+    let (ahead, restored) = (&deposed(1)[..], &restored()[..]);
+    let others = [
+        seated("only-an-absent-seat-is-ahead", &[&[Deliver(0, 0)], ahead, restored], &[0]),
+        seated("backups-within-an-unsaved-turn", &[&[Propose(0, Turn)], ahead, restored], &[0, 1]),
+    ];
+    let smaller = Scenario { old_disks: 2, ..smaller }.alone().elections(2);
+    others.map(|it| it.turns(1).elections(1)).into_iter().chain([smaller]).collect()
 }
 
 /// The scenarios that take minutes.
@@ -382,6 +435,7 @@ pub fn everything() -> Scenario {
         .restarts(3)
         .changes(12)
         .dismissals(3)
+        .allow_any(3, |id| [Seal(id), AcceptLoss(id, 0), AcceptLoss(id, 2)])
         .turns(3)
         .elections(6)
 }

@@ -1,11 +1,13 @@
 //! The state of one group in a cell: its processes, their disks, and what has been committed.
 
-use crate::orders::{Orders, era, real_term, unix_s_of};
-use ironfield_core_host::inspect::{self, Change, Lineage, Members, Position};
+use crate::commands::Verdicts;
+use ironfield_core_host::inspect::{self, Change, Members, Position};
 use ironfield_protocol::NodeId;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub const HOSTS: usize = 6;
+pub const SEATS: usize = 2;
 
 /// A host's number. Its first process has the same number, and a second one is [`TWIN`].
 pub type Id = u8;
@@ -29,26 +31,38 @@ impl Incarnation {
 /// The latest known incarnation of each host.
 pub type Register = [Incarnation; HOSTS];
 
-pub fn merge(register: &mut Register, other: &Register) {
-    register.iter_mut().zip(other).for_each(|(ours, theirs)| *ours = *theirs.max(ours));
+/// Keeps the higher of the two values for each host.
+pub fn merge<T: Copy + Ord>(own: &mut [T; HOSTS], other: &[T; HOSTS]) {
+    own.iter_mut().zip(other).for_each(|(ours, theirs)| *ours = *theirs.max(ours));
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Entry {
     pub term: u8,
     pub body: Body,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub fn turns(entries: &[Entry]) -> Vec<Entry> {
+    entries.iter().filter(|it| matches!(it.body, Body::Turn { .. })).copied().collect()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Body {
     /// Hosts 0, 1 and 2 are the voters, invited with their first incarnations.
     Founding,
     /// A turn. Two processes never write the same one.
     Turn {
         author: Id,
+        incarnation: Incarnation,
     },
-    /// The date of each host's accepted loss, or zero if none stands.
-    LossAccepted([u8; HOSTS]),
+    /// Holds the match. Its author knew so many entries to be committed.
+    Hold {
+        known: u8,
+    },
+    PlayOn,
+    CutOff,
+    /// Opens a term in which no turn may be closed.
+    Empty,
     AddLearner(Id, Incarnation),
     Promote(Id, Register),
     Remove(Id),
@@ -67,26 +81,12 @@ impl Log {
     }
 
     pub fn position(&self, index: usize) -> Position {
-        let term = self.entries[..index].last().map_or(0, |entry| real_term(entry.term));
+        let term = self.entries[..index].last().map_or(0, |entry| entry.term.into());
         Position { term, index: index as u64 }
     }
 
     pub fn last(&self) -> Position {
         self.position(self.entries.len())
-    }
-
-    pub fn lineage(&self) -> Lineage {
-        let mut lineage = Lineage::default();
-        for index in 1..=self.entries.len() {
-            lineage.extend(self.position(index), index <= self.commit);
-            if let Body::LossAccepted(dates) = self.entries[index - 1].body
-                && index <= self.commit
-            {
-                let lost = (0..).zip(dates).filter(|&(_, date)| date > 0);
-                lineage.note_order(&lost.map(|it| (node(it.0), unix_s_of(it.1))).collect());
-            }
-        }
-        lineage
     }
 
     /// The members that Raft counts, which are those of the committed entries.
@@ -117,7 +117,7 @@ impl Log {
                 Body::Remove(host) if index <= self.commit => {
                     members.apply(at, &Change::Remove(node(host)));
                 }
-                Body::Remove(_) | Body::Turn { .. } | Body::LossAccepted(_) => {}
+                _ => {}
             }
         }
         members
@@ -167,7 +167,11 @@ pub struct Disk {
     pub lost_entry: Option<u8>,
     /// The hosts that this one knows to be on old disks. If it names itself, it has owned up.
     pub old_disks: [bool; HOSTS],
-    pub orders: Orders,
+    pub verdicts: Verdicts,
+    /// A leader holds the match, unless its log has a hold of this term or a later one.
+    pub hold_from: u8,
+    /// For each host, the last term with which a replica went on without its answer.
+    pub went_on_without: [u8; HOSTS],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -181,6 +185,7 @@ pub enum Role {
     Leader {
         matched: [u8; HOSTS],
     },
+    Sealed,
 }
 
 impl Role {
@@ -203,15 +208,17 @@ pub struct Process {
     pub register: Register,
     pub role: Role,
     pub loss: Option<Loss>,
-    /// Set from when an operator gives up what its disk holds, until it has recovered.
-    pub is_written_off: bool,
-    /// The host whose later era has sent it into its present survey.
-    pub follows: Option<Id>,
+    /// For each seat that this leader has heard in a hold, whether it was at the end of the log.
+    pub confirms: [Option<bool>; SEATS],
 }
 
 impl Process {
     pub fn is_active(&self) -> bool {
-        !matches!(self.role, Role::Surveying(_))
+        !self.is_surveying() && self.role != Role::Sealed
+    }
+
+    pub fn is_surveying(&self) -> bool {
+        matches!(self.role, Role::Surveying(_))
     }
 
     pub fn slot(&self) -> usize {
@@ -244,14 +251,14 @@ pub struct State {
     pub backups: [Option<Arc<Disk>>; HOSTS],
     /// How many incarnations each host has drawn a random number for.
     pub draws: [i8; HOSTS],
-    /// An accepted loss takes out what the survivor lacks.
+    /// This is not kept up in a scenario with seats, where disks may forget it unnoticed.
     pub committed: Vec<Committed>,
-    /// What has been taken out, each entry with its place in the log.
-    pub given_up: Vec<(usize, Entry)>,
-    /// How many losses have been accepted, which stands for the wall clock.
-    pub date: u8,
+    /// The turns that each seat has been sent.
+    pub seats: [Vec<Entry>; SEATS],
+    /// The starts of the match that sealed replicas have stored.
+    pub archived: BTreeSet<Vec<Entry>>,
     /// How often each of the scenario's allowances has been used.
-    pub spent: [u8; 8],
+    pub spent: [u8; 9],
     pub has_committed_since_a_fault: bool,
 }
 
@@ -267,8 +274,7 @@ impl State {
                 register,
                 role: Role::STARTED,
                 loss: None,
-                is_written_off: false,
-                follows: None,
+                confirms: [None; SEATS],
             })
         };
         State {
@@ -276,9 +282,9 @@ impl State {
             backups: Default::default(),
             draws: [0; HOSTS],
             committed: vec![Committed { entry: founding, in_term: 1 }],
-            given_up: Vec::new(),
-            date: 0,
-            spent: [0; 8],
+            seats: Default::default(),
+            archived: BTreeSet::new(),
+            spent: [0; 9],
             has_committed_since_a_fault: false,
         }
     }
@@ -293,21 +299,19 @@ impl State {
 
     /// Whether two entries are committed at one index, or a leader lacks an entry that was committed
     /// by its term.
-    pub fn has_forked(&self) -> bool {
-        self.processes.iter().filter(|it| !it.is_written_off).any(|process| {
+    pub fn has_two_logs(&self) -> bool {
+        self.processes.iter().any(|process| {
             let (disk, leads) = (&process.disk, matches!(process.role, Role::Leader { .. }));
             self.committed.iter().enumerate().any(|(index, committed)| {
                 let must_hold = index < disk.log.commit || leads && committed.in_term <= disk.term;
-                // A replica that has begun another era, and has no entry of it, cannot be elected beside
-                // a log with this entry. It will give way, and may meanwhile hold what an order gave up.
-                let (own, theirs) = (era(disk.term), era(committed.in_term));
-                let last = disk.log.entries.last().map_or(0, |entry| era(entry.term));
-                let is_given_up = |&entry: &Entry| self.given_up.contains(&(index, entry));
-                let is_outranked = own != theirs
-                    && last < own.min(theirs)
-                    && disk.log.entries.get(index).is_some_and(is_given_up);
-                must_hold && !is_outranked && disk.log.entries.get(index) != Some(&committed.entry)
+                must_hold && disk.log.entries.get(index) != Some(&committed.entry)
             })
         })
+    }
+
+    /// Makes every survey begin again.
+    pub fn forget_answers(&mut self) {
+        let surveying = self.processes.iter_mut().filter(|it| it.is_surveying());
+        surveying.for_each(|it| Arc::make_mut(it).role = Role::STARTED);
     }
 }

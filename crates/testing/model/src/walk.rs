@@ -3,7 +3,7 @@
 //! A uniform choice of steps would spend every fault before the group had moved. So most steps are
 //! messages, among a set of processes that changes now and then.
 
-use crate::{Outcome, Spec, messages};
+use crate::{Outcome, Spec};
 use fastrand::Rng;
 use stateright::Model;
 use std::ops::Range;
@@ -14,7 +14,7 @@ impl Spec {
     /// Takes one walk for each seed, until one forks. A state is counted each time it is visited.
     pub fn walk(&self, seeds: Range<u64>) -> Outcome {
         let start = self.init_states().remove(0);
-        let mut outcome = Outcome { states: 0, fork: None, commits_after_its_faults: false };
+        let mut outcome = Outcome::default();
         for mut rng in seeds.map(Rng::with_seed) {
             let (mut state, mut path, mut running) = (start.clone(), Vec::new(), Vec::new());
             for tries in 0..TRIES_PER_WALK {
@@ -22,7 +22,7 @@ impl Spec {
                     running = self.scenario.running.clone();
                     running.retain(|_| rng.u8(..4) > 0);
                 }
-                let mut steps = messages(&state, &running);
+                let mut steps = self.messages(&state, &running);
                 if rng.u8(..6) == 0 {
                     let index = rng.usize(..self.scenario.allowances.len());
                     let allowance = &self.scenario.allowances[index];
@@ -39,7 +39,7 @@ impl Spec {
                 path.push(step);
                 outcome.states += 1;
                 outcome.commits_after_its_faults |= self.has_committed_after_its_faults(&state);
-                if state.has_forked() {
+                if self.has_forked(&state) {
                     return Outcome { fork: Some(path), ..outcome };
                 }
             }

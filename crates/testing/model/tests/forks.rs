@@ -8,7 +8,12 @@ fn no_small_scenario_forks_and_each_commits_after_its_faults() {
     for scenario in scenarios::small() {
         let name = scenario.name;
         let outcome = Spec { scenario, without: None }.search(1);
-        assert!(outcome.fork.is_none() && outcome.commits_after_its_faults, "{name}: {outcome:?}");
+        assert!(
+            outcome.fork.is_none()
+                && outcome.needless_stop.is_none()
+                && outcome.commits_after_its_faults,
+            "{name}: {outcome:?}"
+        );
     }
 }
 
@@ -30,11 +35,15 @@ fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
         KnownLossStopsTheGroup => "damaged-beside-a-backup",
         MarkerIsLocked => "twin-on-a-copy",
         AcceptedLossSupersedes => "withdrawn-loss",
-        EraIsDatedByItsOrder => "two-accepted-losses",
-        RivalLogStopsTheGroup => "loss-on-a-fast-clock",
-        OrderWithNoEraIsLogged => "later-order-needs-no-era",
-        BetterLogBeginsAnEra => "early-return",
-        BetterLogAwaitsAnElection => "early-return-of-other-voters",
+        GroupThatMayHaveLostATurnStops => "two-wiped",
+        LostVoterIsInDoubt => "lost-beside-a-wiped",
+        LogThatWasGoneOnWithoutIsRefused => "lost-host-returns",
+        RefusedLogIsInDoubt => "lost-but-running",
+        SealKeepsOnlyCommittedTurns | CutOffIsNoTurn => "seal",
+        UnprovenGroupHolds | SeatThatIsAheadCutsOff | HoldAwaitsTheOtherSeats => "two-backups",
+        HoldTakesANewTerm | AnswerCarriesTheHold | VoteCarriesTheHold => "two-backups",
+        HoldCommitsNoTurnByItself => "backups-beside-an-unsaved-turn",
+        OnlyASeatAtTheEndConfirms => "backups-and-a-straggler",
         DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",
         // No fork is known without these two. `journal/model-checking.md` says why.
         TombstoneSpendsAnInvitation | LeaderForgetsTheAskersProgress => return None,
@@ -51,9 +60,10 @@ fn a_fork_is_found_when_any_safety_rule_is_taken_out() {
     }
 }
 
-/// This is one of the two limits of the guarantees.
 #[test]
-fn backups_from_before_the_cell_grew_can_bring_a_group_back() {
-    let scenario = scenarios::backups_of_a_smaller_cell();
-    assert!(Spec { scenario, without: None }.search(1).fork.is_some());
+fn each_limit_of_the_fault_model_forks() {
+    for scenario in scenarios::limits() {
+        let name = scenario.name;
+        assert!(Spec { scenario, without: None }.search(1).fork.is_some(), "{name}");
+    }
 }
