@@ -137,7 +137,7 @@ impl Leader {
 
     fn say(&mut self, connection: ConnectionId, message: &ToEdge) {
         if let Some(out) = self.peer_connections.out(connection) {
-            frame::put(out, message);
+            Format::NEWEST.scope(|| frame::put(out, message));
         }
     }
 }
