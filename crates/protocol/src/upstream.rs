@@ -51,11 +51,6 @@ pub struct Epoch {
     pub count: u64,
 }
 
-/// Tells one hold of a group from every other. It is random, because a count would repeat after disks
-/// are restored. The default stands for a group that has never been held.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HoldId(pub u64);
-
 /// Who is waiting for a feed or for old turns. A host serves players before spectators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
@@ -126,8 +121,8 @@ pub enum ToHost<'a> {
     /// Asks a follower for the turns of a feed that is open at another host. A replica that is not
     /// recovering sends `Relayed` turns, from turn `from`, for [`RELAY_LEASE`]. It does so only if
     /// the turns so far are in memory and together no longer than the largest turn. Any other host
-    /// does not answer, and nor does one in another era than the feed's.
-    Relay { feed: FeedId, match_id: MatchId, from: TurnNumber, era: u64 },
+    /// does not answer, and nor does one whose room is held, or whose latest `hold` is not the feed's.
+    Relay { feed: FeedId, match_id: MatchId, from: TurnNumber, hold: u64 },
     /// Asks whether a group has been disbanded. It is answered by `Disbanded` if so, and otherwise
     /// not at all.
     CheckGroup { group: GroupId },
@@ -161,6 +156,9 @@ pub enum ToHost<'a> {
     /// Some of this edge's recent pings were answered late. It goes with each ping for as long as that
     /// is so, and is answered by `Paths`.
     Late,
+    /// How many turns of the match this edge has been told are saved. It follows the `Open` of a feed
+    /// that has been open before, and only a held room heeds it.
+    Had { needs: Needs<2>, feed: FeedId, turns: TurnNumber },
 }
 
 /// A message from a host to an edge.
@@ -177,19 +175,17 @@ pub enum ToEdge<'a> {
     /// it comes to lead later.
     Leads { group: GroupId, term: u64 },
     /// The feed is open. The match has `head` saved turns, and `Turn`s follow from number `from`.
-    /// The group's `era` changes when an operator accepts a loss. Turns of another era may differ.
+    /// It comes again when a hold on the match ends. `hold` is the random id of the group's latest
+    /// hold, and turns from before another one may have been lost.
     Opened {
         feed: FeedId,
         spec: MatchSpec,
         head: TurnNumber,
         from: TurnNumber,
         ended: bool,
-        era: u64,
+        hold: u64,
         /// If turns are closing, in how many milliseconds turn `head` is due.
         due_in_ms: Option<u16>,
-        /// The group's latest hold. Turns from before another one may have been lost.
-        #[serde(default, with = "OptionalSince::<2>")]
-        hold: HoldId,
     },
     /// The host has closed the feed, or refused to open it.
     Closed { feed: FeedId, why: FeedCloseReason },
@@ -249,8 +245,7 @@ pub enum ToEdge<'a> {
     /// The answer to `Late`: the nodes of the host's cell whose edges ping it and do not say `Late`,
     /// and those whose edges do.
     Paths { prompt: Vec<NodeId>, late: Vec<NodeId> },
-    /// The match is cut off with this many `turns`, for good. A feed is told when that is saved, or
-    /// else just after its `Opened`.
+    /// The match is cut off with this many `turns`, for good. It follows an `Opened` and its turns.
     CutOff { needs: Needs<2>, feed: FeedId, turns: TurnNumber },
 }
 

@@ -133,6 +133,16 @@ pub enum Cursor {
     Turn(TurnNumber),
 }
 
+impl Cursor {
+    /// The turn that the client needs next, unless it still waits for a snapshot.
+    pub fn next_turn(self) -> Option<TurnNumber> {
+        match self {
+            Cursor::Welcome(Start::Turn(next)) | Cursor::Turn(next) => Some(next),
+            _ => None,
+        }
+    }
+}
+
 impl Conn {
     pub fn new(now: Time, socket: SocketKind) -> Conn {
         Conn {

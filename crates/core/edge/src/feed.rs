@@ -83,11 +83,14 @@ pub struct Feed {
     /// Where its first client wants turns to start.
     pub first_wanted: Option<TurnNumber>,
 
-    /// The era of the leader that last opened it, to which all that it knows of the turns belongs.
-    pub era: u64,
+    /// The id of its group's latest hold when it was last opened. All that it knows of the turns is
+    /// from since that hold.
+    pub hold: u64,
     /// How many turns the match is known to have saved.
     pub head: TurnNumber,
+    /// Whether no turn will follow, and whether that is because the match was cut off.
     pub ended: bool,
+    pub is_cut_off: bool,
     /// How many turns of the spectator delay have been released since the match ended.
     lifted: TurnNumber,
     pub ring: Ring,
@@ -136,9 +139,10 @@ impl Feed {
             state_since: now,
             spec: None,
             first_wanted,
-            era: 0,
+            hold: 0,
             head: 0,
             ended: false,
+            is_cut_off: false,
             lifted: 0,
             ring: Ring::default(),
             saved_inputs: [None; SEATS],
@@ -235,11 +239,12 @@ impl Feed {
         }
     }
 
-    /// Forgets the turns of any other era, since an operator may have given them up. The clients stay:
-    /// those that have had such turns will see the chain break.
-    pub fn enter_era(&mut self, era: u64) {
-        if std::mem::replace(&mut self.era, era) != era {
-            (self.head, self.ended, self.lifted) = (0, false, 0);
+    /// Forgets the turns from before another hold, since the hosts may have lost them. It forgets a
+    /// cut-off too, since another replica of a sealed group may have kept more.
+    pub fn enter_hold(&mut self, hold: u64) {
+        let was_cut_off = std::mem::take(&mut self.is_cut_off);
+        if std::mem::replace(&mut self.hold, hold) != hold || was_cut_off {
+            (self.head, self.ended, self.lifted, self.running) = (0, false, 0, false);
             self.saved_inputs = [None; SEATS];
             self.ring.restart_at(0);
         }
@@ -254,6 +259,14 @@ impl Feed {
         }
         (self.spec, self.head) = (Some(spec), self.head.max(head));
         self.ended |= ended;
+    }
+
+    /// Records that the match is cut off with this many `turns`. The edge may have had more.
+    pub fn cut_off(&mut self, turns: TurnNumber) {
+        (self.head, self.ended, self.is_cut_off) = (turns, true, true);
+        if self.ring.next() != turns {
+            self.ring.restart_at(turns);
+        }
     }
 
     /// Whether a client that is owed turn `next` can be given the rest of the match without a host.

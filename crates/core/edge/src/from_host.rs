@@ -105,9 +105,9 @@ impl Edge {
         message: ToEdge,
     ) -> Result<(), Malformed> {
         match message {
-            ToEdge::Opened { spec, head, from, ended, era, due_in_ms, .. } => {
+            ToEdge::Opened { spec, head, from, ended, hold, due_in_ms, .. } => {
                 spec.check().map_err(|_| Malformed::BadMessage)?;
-                self.feeds[key].enter_era(era);
+                self.feeds[key].enter_hold(hold);
                 self.feeds[key].first_turn_due =
                     due_in_ms.map(|ms| now + Duration::from_millis(ms.into()));
                 self.on_opened(now, key, route, spec, from..head, ended);
@@ -153,7 +153,7 @@ impl Edge {
                 self.feeds[key].snapshot_lookups.answer(now, before, snapshot);
                 self.wake_waiters(now, key);
             }
-            ToEdge::CutOff { .. } => {}
+            ToEdge::CutOff { turns, .. } => self.feeds[key].cut_off(turns),
             ToEdge::Confirmed { .. } => {
                 self.feeds[key].snapshot_lookups.confirmed();
                 self.wake_waiters(now, key);

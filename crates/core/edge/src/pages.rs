@@ -20,7 +20,7 @@ const FETCH_AHEAD: Duration = Duration::from_secs(2);
 /// exceed the cache's budget.
 const PAGE_OVERHEAD_BYTES: usize = 256;
 
-/// A match, its era, and the page's first turn.
+/// A match, its group's latest hold, and the page's first turn.
 type Key = (MatchId, u64, TurnNumber);
 
 struct Page {
@@ -74,7 +74,7 @@ impl Pages {
 
     fn find(&self, feed: &Feed, turn: TurnNumber) -> Option<&Page> {
         // Pages start anywhere and may overlap, but one that starts at `turn` is always found.
-        let key = |turn| (feed.match_id, feed.era, turn);
+        let key = |turn| (feed.match_id, feed.hold, turn);
         let (_, page) = self.pages.range(key(0)..=key(turn)).next_back()?;
         (turn < page.turns.next()).then_some(page)
     }
@@ -94,7 +94,7 @@ impl Pages {
         }
         while self.bytes + cost(&page) > self.bytes_max && self.forget_oldest() {}
         self.bytes += cost(&page);
-        let key = (feed.match_id, feed.era, from);
+        let key = (feed.match_id, feed.hold, from);
         if let Some(replaced) = self.pages.insert(key, Page { turns: page, came: now }) {
             self.bytes -= cost(&replaced.turns);
             self.arrivals.retain(|&(_, other)| other != key);

@@ -7,7 +7,7 @@ use crate::second_path::RelayRequest;
 use crate::upstream::Upstream;
 use crate::{ConnId, Edge, UpstreamEffect};
 use ironfield_protocol::client::CloseReason;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 
@@ -125,7 +125,11 @@ impl Edge {
         let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
         let (players, standbys) = (feed.players, feed.standbys);
         let urgency = if feed.has_players() { Urgency::Player } else { Urgency::Spectator };
-        self.upstream(route).send_now(&ToHost::Open { feed: route.id, match_id, from, urgency });
+        let (turns, upstream) = (feed.head, self.upstream(route));
+        upstream.send_now(&ToHost::Open { feed: route.id, match_id, from, urgency });
+        if let Some(needs) = Needs::met_by(upstream.format).filter(|_| turns > 0) {
+            upstream.send_now(&ToHost::Had { needs, feed: route.id, turns });
+        }
         self.counts.feeds_opened += 1;
         players.into_iter().flatten().for_each(|conn| self.attach(now, conn));
         standbys.into_iter().flatten().for_each(|conn| self.forward_again(conn));
@@ -158,7 +162,7 @@ impl Edge {
             conn: client.claim.serial,
             epoch,
             generation,
-            next_turn: None,
+            next_turn: client.cursor.next_turn(),
         });
         player.unsaved.rewind();
         self.release_held_actions(conn);

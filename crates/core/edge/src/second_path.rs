@@ -124,6 +124,6 @@ fn relay(feed: &Feed) -> Option<ToHost<'static>> {
         feed: route.id,
         match_id: feed.match_id,
         from: feed.ring.next(),
-        era: feed.era,
+        hold: feed.hold,
     })
 }

@@ -11,7 +11,9 @@ use crate::snapshots::{CacheStatus, Snapshots};
 use crate::sweep::{alive_after, silence_max};
 use crate::upstream::Upstream;
 use crate::{ConnId, Edge, Task};
-use ironfield_protocol::client::{ANY_SNAPSHOT, CloseReason, ServerMessage, Start, Welcome};
+use ironfield_protocol::client::{
+    ANY_SNAPSHOT, CloseReason, ServerMessage, Start, Welcome, cut_off_detail,
+};
 use ironfield_protocol::limits::CHUNK_BYTES_MAX;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, StoredSnapshot, ToHost};
@@ -176,6 +178,10 @@ impl Edge {
             Stop::CaughtUp => client.catching_up_since = None,
             Stop::More => client.queue_catch_up(now, id, &mut self.scheduler),
             Stop::Waiting => _ = feed.waiters.insert(id),
+            Stop::Over(why @ CloseReason::Ended, _) if feed.is_cut_off => {
+                let detail = cut_off_detail(feed.head);
+                self.disconnect(now, id, why, &detail);
+            }
             Stop::Over(why, detail) => self.disconnect(now, id, why, detail),
         }
     }

@@ -3,9 +3,12 @@
 
 mod archive_check;
 pub mod command;
+#[allow(dead_code)]
+pub mod ended_feeds;
 pub mod history;
 pub mod hold;
 pub mod idempotency;
+mod opening;
 pub mod relays;
 pub mod state;
 mod vintage;
@@ -14,6 +17,7 @@ use crate::api::call::{GroupView, RECENT_ELECTIONS, Role};
 use crate::context::Context;
 use crate::group::archive_check::ArchiveCheck;
 use crate::group::command::Command;
+use crate::group::hold::DueHold;
 use crate::group::relays::{RelayRequest, Relays};
 use crate::group::state::{Outcome, SavedTurn, State, read_checkpoint};
 use crate::interface::InArchive;
@@ -50,6 +54,8 @@ pub struct Group {
     leader: Option<Box<Leader>>,
     /// It stands in for `leader` while a new era waits for the archive.
     archive_check: Option<ArchiveCheck>,
+    /// The hold that this replica must log before it leads, and its term as leader.
+    due_hold: Option<(u64, DueHold)>,
     relays: Relays,
     /// When this replica won its recent elections, oldest first.
     elections_won: VecDeque<Time>,
@@ -80,6 +86,7 @@ impl Group {
             uncompacted_bytes: 0,
             leader: None,
             archive_check: None,
+            due_hold: None,
             relays: Relays::default(),
             elections_won: VecDeque::new(),
         })
@@ -116,8 +123,9 @@ impl Group {
     }
 
     /// Takes an edge's request to be sent a room's saved turns by this replica. See [`relays`].
-    pub fn relay(&mut self, request: RelayRequest, room: MatchId, of_era: u64, cx: &mut Context) {
-        if era(self.consensus.term()) == of_era
+    pub fn relay(&mut self, request: RelayRequest, room: MatchId, hold: u64, cx: &mut Context) {
+        if self.state.hold_id() == hold
+            && !self.is_hold_due()
             && !lost_majority::is_unconfirmed(self.consensus.log())
             && self.has_begun_era()
         {
@@ -132,6 +140,23 @@ impl Group {
         } else if let Some(mut leading) = self.leading(cx) {
             leading.on_archive_answer(room, answer);
         }
+    }
+
+    /// Whether a hold is called for that this replica has not applied. It then serves nothing.
+    fn is_hold_due(&self) -> bool {
+        self.state.hold().term < self.consensus.hold_from()
+    }
+
+    /// Goes on towards logging the hold that is due, if one is and this replica has been elected.
+    fn log_due_hold(&mut self, cx: &mut Context) {
+        let term = self.consensus.term();
+        if !self.is_hold_due() || !self.consensus.is_leader() {
+            return self.due_hold = None;
+        }
+        self.due_hold.take_if(|(due_in, _)| *due_in != term);
+        let (_, due) =
+            self.due_hold.get_or_insert((term, DueHold::Applying(self.consensus.committed())));
+        due.advance(self.applied.index, &self.state, &mut self.consensus, cx);
     }
 
     fn has_begun_era(&self) -> bool {
@@ -174,6 +199,8 @@ impl Group {
 
     fn check_role(&mut self, cx: &mut Context) {
         let term = Some(self.consensus.term()).filter(|_| self.consensus.is_leader());
+        self.log_due_hold(cx);
+        let term = term.filter(|_| !self.is_hold_due());
         if self.leader().is_some_and(|leader| Some(leader.term) != term) {
             self.resign(cx);
         }
@@ -223,6 +250,10 @@ impl Group {
     fn apply(&mut self, cx: &mut Context) -> Result<(), FormatError> {
         let mut bytes = 0;
         while self.can_apply() && bytes < APPLY_BYTES_MAX {
+            if self.is_hold_due() {
+                self.relays = Relays::default();
+                self.check_role(cx);
+            }
             let entry = self.consensus.log().get(self.applied.index + 1).cloned();
             let Entry { at, body } = entry.expect("committed entries are in the log");
             self.applied = at;
@@ -255,6 +286,10 @@ impl Group {
             }
             if let Outcome::Released(slot) = outcome {
                 self.relays.release(slot);
+            }
+            if let Outcome::Held = outcome {
+                tracing::warn!(group = %self.consensus.group, "every live match is held");
+                self.relays = Relays::default();
             }
             if let Outcome::SegmentsGivenUp = outcome {
                 cx.segments.set_given_up(self.consensus.group, &self.state.segments_given_up);
@@ -306,7 +341,8 @@ impl Group {
             waits_for_archive: self
                 .archive_check
                 .as_ref()
-                .is_some_and(ArchiveCheck::has_been_held_up),
+                .is_some_and(ArchiveCheck::has_been_held_up)
+                || self.leader().is_some_and(Leader::waits_for_archive),
             turns_lost: rooms
                 .filter(|&id| cx.segments.loss(id) == Some(Loss::Unresolved))
                 .collect(),

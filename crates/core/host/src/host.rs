@@ -229,7 +229,7 @@ impl Host {
     pub fn group_sizes(&self) -> Vec<GroupSize> {
         let sizes = self.replicas.active().map(|group| {
             let (mut seats, mut seat_turns, mut seat_turns_sent) = (0, 0, 0);
-            for (_, hosted) in group.state.rooms().filter(|(_, hosted)| !hosted.room.is_ended()) {
+            for (_, hosted) in group.state.rooms().filter(|(_, hosted)| !hosted.is_over()) {
                 let spec = hosted.room.spec();
                 seats += u32::from(spec.seats);
                 seat_turns += u32::from(spec.seats) * u32::from(spec.turn_hz);

@@ -309,6 +309,7 @@ pub struct Stats {
     pub rooms_led: u64,
     pub rooms_followed: u64,
     pub rooms_unarchived: u64,
+    pub rooms_on_hold: u64,
     pub segments_missing: u64,
     pub snapshot_cache_bytes: u64,
 
@@ -332,6 +333,8 @@ pub struct Stats {
     pub segments_repaired: u64,
     pub replicas_replaced: u64,
     pub matches_archived: u64,
+    /// Matches that were cut off at the end of a hold.
+    pub matches_cut_off: u64,
     pub frames_malformed: u64,
 }
 

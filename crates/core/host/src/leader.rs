@@ -4,6 +4,7 @@
 mod calls;
 mod feeds;
 mod handover;
+mod hold;
 mod maintenance;
 mod officials;
 pub mod pages;
@@ -16,6 +17,7 @@ mod waiters;
 use crate::context::Context;
 use crate::group::command::{self, Command, Slot};
 use crate::group::state::{Hosted, Outcome, SavedTurn, State};
+use crate::leader::hold::Hearing;
 use crate::leader::state::{Leader, Leading, Led, Maintenance, Retirement};
 use crate::leader::subscribers::Subscribers;
 use crate::leader::waiters::Waiters;
@@ -52,6 +54,7 @@ impl Leader {
         let mut leader = Leader {
             term,
             rooms: Vec::new(),
+            hearings: BTreeMap::new(),
             paces: BTreeMap::new(),
             unsaved: VecDeque::new(),
             waiters: Waiters::default(),
@@ -72,6 +75,8 @@ impl Leader {
             // period from then is never too early. After a silent failure the next turn is due at
             // once, and after a handover it is on the old schedule.
             leader.take_on(slot, hosted, closings.last(hosted.room.spec().turn_hz), cx);
+            let hearing = hosted.held.map(|held| (hosted.id, Hearing::new(held.claims, cx.now)));
+            leader.hearings.extend(hearing);
         }
 
         if consensus.handed_over {
@@ -91,7 +96,7 @@ impl Leader {
         let index = slot.0 as usize;
         self.rooms.resize_with(self.rooms.len().max(index + 1), || None);
         let led = self.rooms[index].get_or_insert_with(|| {
-            self.live_rooms += usize::from(!hosted.room.is_ended());
+            self.live_rooms += usize::from(!hosted.is_over());
             Led {
                 sequencer: None,
                 subscribers: Subscribers::default(),
@@ -172,7 +177,8 @@ impl Leader {
         if sequencer.turns_closed() > hosted.room.turns() {
             return Some(Duration::ZERO);
         }
-        let is_running = matches!(hosted.room.phase(), Phase::Playing | Phase::Ending);
+        let is_running =
+            hosted.may_go_on() && matches!(hosted.room.phase(), Phase::Playing | Phase::Ending);
         let pace = self.paces.get(&hosted.room.spec().turn_hz).filter(|_| is_running)?;
         Some(pace.due() - now)
     }
@@ -200,6 +206,7 @@ impl Leading<'_> {
     pub fn tick(&mut self, uncompacted_bytes: usize) {
         self.log_accepted_losses();
         self.close_turns();
+        self.tick_hearings();
         self.tick_calls();
         self.tick_maintenance(uncompacted_bytes);
     }
@@ -222,7 +229,7 @@ impl Leading<'_> {
         for (slot, hosted) in self.state.rooms() {
             let turn_hz = hosted.room.spec().turn_hz;
             if due_rates & 1 << turn_hz != 0
-                && !hosted.room.is_ended()
+                && hosted.may_go_on()
                 && let Some(led) = self.leader.led(slot)
                 && let Some(sequencer) = &mut led.sequencer
             {
@@ -276,6 +283,7 @@ impl Leading<'_> {
                     self.leader.take_on(slot, hosted, start, self.cx);
                 }
             }
+            Outcome::HoldEnded(slot, served) => self.on_hold_ended(slot, served),
             Outcome::Released(slot) => {
                 if let Some(led) = self.leader.rooms[slot.0 as usize].take() {
                     led.subscribers.close_all(FeedCloseReason::NoSuchMatch, self.cx);

@@ -13,6 +13,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod endings;
+mod hold;
 mod officials;
 mod record;
 mod report_log;

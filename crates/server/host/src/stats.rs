@@ -17,13 +17,14 @@ macro_rules! named {
 
 const LEVELS: &[(&str, Read)] = named!("":
     groups_led, groups_followed, groups_recovering, groups_degraded,
-    rooms_led, rooms_followed, rooms_unarchived, segments_missing, snapshot_cache_bytes,
+    rooms_led, rooms_followed, rooms_unarchived, rooms_on_hold, segments_missing,
+    snapshot_cache_bytes,
 );
 
 const COUNTS: &[(&str, Read)] = named!("_total":
     turns_saved, elections, suspicions, handovers, commits, divergences,
     snapshots_accepted, snapshots_rejected, segments_repaired, replicas_replaced,
-    matches_archived, frames_malformed,
+    matches_archived, matches_cut_off, frames_malformed,
 );
 
 /// The place where the replica thread puts the core's statistics for other threads to read.

@@ -213,7 +213,7 @@ fn a_client_that_joins_in_a_new_era_gets_no_turn_that_was_given_up() {
     rig.hosts[0].feed = None;
     rig.log.truncate(10);
     rig.save_empty(25);
-    rig.era = 1;
+    rig.hold = 1;
     rig.elect(1);
     rig.wait_ms(20);
     let newcomer = rig.spectator(Start::Turn(0));
@@ -223,7 +223,7 @@ fn a_client_that_joins_in_a_new_era_gets_no_turn_that_was_given_up() {
         ServerMessage::Turn(bytes) => Some(bytes.to_vec()),
         _ => None,
     });
-    assert!(turns == rig.log, "it got turns of the old era");
+    assert!(turns == rig.log, "it got turns from before the hold");
 }
 
 #[test]

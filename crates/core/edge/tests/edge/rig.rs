@@ -122,7 +122,7 @@ pub struct Rig {
     pub has_every_match: bool,
     /// The clients whose sockets are full after each bulk write.
     pub fills_up: Vec<usize>,
-    pub era: u64,
+    pub hold: u64,
     /// When the hosts say that the next turn is due, as they open a feed.
     pub due_in_ms: Option<u16>,
     leader: usize,
@@ -153,7 +153,7 @@ impl Rig {
             carrier: SocketKind::Dedicated,
             has_every_match: false,
             fills_up: Vec::new(),
-            era: 0,
+            hold: 0,
             due_in_ms: None,
             leader: 0,
             term: 0,
@@ -321,9 +321,8 @@ impl Rig {
                     head,
                     from: head,
                     ended,
-                    era: self.era,
+                    hold: self.hold,
                     due_in_ms: self.due_in_ms,
-                    hold: Default::default(),
                 }
             }
             ToHost::Attach { feed, seat, conn, epoch, .. } => {
@@ -354,7 +353,10 @@ impl Rig {
             }
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
             ToHost::Outcome { .. } | ToHost::Heartbeat | ToHost::Late => return,
-            ToHost::Forward { .. } | ToHost::Relay { .. } | ToHost::CheckGroup { .. } => return,
+            ToHost::Forward { .. }
+            | ToHost::Had { .. }
+            | ToHost::Relay { .. }
+            | ToHost::CheckGroup { .. } => return,
         };
         self.host_says(host, &answer);
         if let (ToEdge::Opened { feed, .. }, Some(seat)) = (answer, self.hosts[host].revoked) {

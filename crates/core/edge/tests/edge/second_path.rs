@@ -42,16 +42,7 @@ fn open_sibling(rig: &mut Rig, serial: u64) {
     let (spec, bytes) = (rig.spec.clone(), rig.log[0].clone());
     rig.host_says(
         LEADER,
-        &ToEdge::Opened {
-            feed,
-            spec,
-            head: 0,
-            from: 0,
-            ended: false,
-            era: 0,
-            due_in_ms: None,
-            hold: Default::default(),
-        },
+        &ToEdge::Opened { feed, spec, head: 0, from: 0, ended: false, hold: 0, due_in_ms: None },
     );
     rig.host_says(LEADER, &ToEdge::Turn { feed, bytes: &bytes });
 }
@@ -162,16 +153,7 @@ fn old_turns_do_not_show_that_a_match_is_running() {
     rig.hosts[LEADER].silent = true;
     rig.host_says(
         LEADER,
-        &ToEdge::Opened {
-            feed,
-            spec,
-            head: 1,
-            from: 0,
-            ended: false,
-            era: 0,
-            due_in_ms: None,
-            hold: Default::default(),
-        },
+        &ToEdge::Opened { feed, spec, head: 1, from: 0, ended: false, hold: 0, due_in_ms: None },
     );
     rig.host_says(LEADER, &ToEdge::Turn { feed, bytes: &bytes });
     rig.wait_ms(500);

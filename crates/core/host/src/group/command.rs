@@ -1,12 +1,12 @@
 //! The commands that a leader puts in its group's log.
 
 use crate::api::keys::{KeyRequest, OtherKeys};
-use crate::group::hold::Hold;
+use crate::group::hold::{Claims, Hold, KnownTurns};
 use crate::ids::SegmentNumber;
 use ironfield_protocol::format::{Needs, REHEARSAL};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::registration::Registration;
-use ironfield_protocol::{CellId, CutOff, Digest, MatchId, MatchSpec, frame};
+use ironfield_protocol::{CellId, CutOffReason, Digest, MatchId, MatchSpec, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -69,10 +69,19 @@ pub enum Command<'a> {
     GiveUpSegments(BTreeSet<SegmentNumber>),
     /// Removes a match whose recorded turns have stopped coming, unless the last has come by now.
     GiveUpLoading(MatchId),
-    /// Holds every live room, because most replicas could not prove their disks.
-    Hold(Needs<2>, Hold),
-    /// Cuts a match off, unless it has ended or been cut off by now.
-    CutOff(Needs<2>, MatchId, CutOff),
+    /// Holds every live room, unless the log has a hold of the term `hold_from` or a later one by now.
+    Hold {
+        needs: Needs<2>,
+        hold: Hold,
+        hold_from: u64,
+        known: KnownTurns,
+    },
+    /// What a held room has heard so far.
+    Heard(Needs<2>, MatchId, Claims),
+    /// Lets a held room go on, with all the turns of its log.
+    PlayOn(Needs<2>, MatchId),
+    /// Cuts a held room off.
+    CutOff(Needs<2>, MatchId, CutOffReason),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

@@ -64,6 +64,9 @@ impl Relays {
     /// each later turn as it is applied.
     pub fn grant(&mut self, request: RelayRequest, room: MatchId, state: &State, cx: &mut Context) {
         let Ok((slot, hosted)) = state.find(room) else { return };
+        if hosted.held.is_some() || hosted.cut_off.is_some() {
+            return;
+        }
         let (leases, until) = (self.leases.entry(slot).or_default(), cx.now + RELAY_LEASE);
         // An edge has one feed for each room, so a request with another feed id replaces the last
         // one.

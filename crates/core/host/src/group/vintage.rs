@@ -8,26 +8,26 @@ use ironfield_protocol::{Digest, MatchId};
 
 const MARK_BYTES: usize = 3;
 
-/// An era of a group, and one hour of the group's age.
+/// The id of a group's latest hold, and one hour of the group's age.
 #[derive(Clone, Copy)]
 pub struct Vintage {
-    era: u64,
+    hold: u64,
     hour: u32,
 }
 
 impl Vintage {
-    pub fn new(era: u64, age_s: u32) -> Vintage {
-        Vintage { era, hour: age_s / KEY_LIFE_S }
+    pub fn new(hold: u64, age_s: u32) -> Vintage {
+        Vintage { hold, hour: age_s / KEY_LIFE_S }
     }
 
     /// The id with this vintage's mark in place of its last random bytes.
     pub fn marked(self, mut id: MatchId) -> MatchId {
-        let digest = Digest::of(&[&self.era.to_be_bytes()[..], &self.hour.to_be_bytes()].concat());
+        let digest = Digest::of(&[&self.hold.to_be_bytes()[..], &self.hour.to_be_bytes()].concat());
         *id.0.last_chunk_mut::<MARK_BYTES>().unwrap() = *digest.0.first_chunk().unwrap();
         id
     }
 
-    /// Whether the id was given out in this era, and in this hour or the one before. That is less
+    /// Whether the id was given out since this hold, and in this hour or the one before. That is less
     /// long ago than released ids are kept.
     pub fn is_recent(self, id: MatchId) -> bool {
         let before = Vintage { hour: self.hour.saturating_sub(1), ..self };

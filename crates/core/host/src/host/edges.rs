@@ -93,6 +93,7 @@ impl Host {
                 | ToHost::Outcome { feed, .. }
                 | ToHost::Close { feed }
                 | ToHost::Confirm { feed }
+                | ToHost::Had { feed, .. }
                 | ToHost::Attach { feed, .. }
                 | ToHost::Detach { feed, .. }
                 | ToHost::Fetch { feed, .. }
@@ -104,9 +105,9 @@ impl Host {
                     cx.out.edge(edge, &ToEdge::Disbanded { group });
                 }
             }
-            Ok(ToHost::Relay { feed, match_id: room, from, era }) => {
+            Ok(ToHost::Relay { feed, match_id: room, from, hold }) => {
                 if let Some(Replica::Active(group)) = self.replicas.wake(room.group()) {
-                    group.relay(RelayRequest { edge, feed, from }, room, era, cx);
+                    group.relay(RelayRequest { edge, feed, from }, room, hold, cx);
                 }
             }
             Ok(ToHost::Open { .. }) | Err(_) => {

@@ -84,6 +84,7 @@ impl Host {
             rooms_led: 0,
             rooms_followed: 0,
             rooms_unarchived: 0,
+            rooms_on_hold: 0,
             segments_missing: cx.segments.missing() as u64,
             snapshot_cache_bytes: cx.snapshots.bytes() as u64,
             ..cx.stats
@@ -102,6 +103,7 @@ impl Host {
                     u64::from(is_short || consensus.stragglers(cx).next().is_some());
                 stats.rooms_led += rooms;
                 stats.rooms_unarchived += leader.unarchived() as u64;
+                stats.rooms_on_hold += leader.rooms_on_hold() as u64;
                 load += leader.load() as u32;
                 turns_per_s += leader.turns_per_s();
                 uploading = uploading.saturating_add(leader.uploading);

@@ -38,6 +38,7 @@ impl Leading<'_> {
     /// Takes the archive's answer about a match whose creation was refused until it came.
     pub fn on_archive_answer(&mut self, id: MatchId, answer: InArchive) {
         match answer {
+            _ if self.leader.hear_archive(self.cx.now, id, answer) => {}
             InArchive::Yes => _ = self.consensus.propose(&Command::FoundInArchive(id), self.cx),
             InArchive::No => _ = self.leader.reserved.insert(id, self.cx.now + RESERVATION),
             InArchive::Unknown => {}
@@ -53,6 +54,15 @@ impl Leading<'_> {
     fn try_call(&mut self, call_id: CallId, call: &Call) -> Result<(), Refusal> {
         if self.leader.waiters.len() >= WAITERS_MAX {
             return Err(Refusal::Full);
+        }
+        if let Call::Officiate(id, _) | Call::End(id) = *call
+            && let Ok((_, hosted)) = self.state.find(id)
+        {
+            match (&hosted.held, &hosted.cut_off) {
+                (Some(_), _) => return Err(Refusal::Unavailable),
+                (_, Some(_)) => return Err(Refusal::NoEffect("the match was cut off".into())),
+                _ => {}
+            }
         }
         let (command, operation) = match *call {
             Call::Claim { key, request, candidate } => {
@@ -225,7 +235,7 @@ impl Leading<'_> {
                 hosted if hosted.loading => {
                     return Err(Refusal::NoEffect("the match is still loading".into()));
                 }
-                hosted if hosted.room.is_ended() => status(hosted),
+                hosted if hosted.has_ended() => status(hosted),
                 _ => return Ok(None),
             },
             Operation::Recording(id) => match find(id)? {
@@ -233,7 +243,7 @@ impl Leading<'_> {
                     return Err(Refusal::TurnsLost);
                 }
                 _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::Unavailable),
-                hosted if hosted.room.is_ended() => Reply::Recording(self.recording(hosted)),
+                hosted if hosted.is_over() => Reply::Recording(self.recording(hosted)),
                 _ => return Err(Refusal::NotEnded),
             },
             Operation::Ordered(id) => match find(id)? {

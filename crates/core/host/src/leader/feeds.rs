@@ -1,30 +1,17 @@
 //! The leader's side of feeds: opening and closing them, and acting on what edges send through them.
 
-use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed, PAGE_BYTES, Page};
+use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed, Page};
 use crate::group::command::Slot;
-use crate::group::history::turns_in_memory;
 use crate::ids::EdgeId;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
-use crate::raft::position::era;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::client::Action;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{MatchId, Seat, SeatSet, TurnNumber};
-use std::time::Duration;
-
-/// A feed that names no turn begins with those of this span, so that its edge can push a standby
-/// what the player has missed while its first edge was being suspected.
-const RECENT: Duration = Duration::from_millis(400);
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
-
-/// How many seconds of missed turns are sent with a feed's opening, which covers a failover. An edge
-/// that was away for longer opens all its feeds together, so it must fetch pages, a few at a time.
-const BACKLOG_SECONDS_MAX: TurnNumber = 3;
-
-/// Edges ask for a few turns more than their first client has missed.
-const BACKLOG_MARGIN_TURNS: TurnNumber = 10;
 
 impl Leading<'_> {
     /// Opens a feed, and sends it the turns from `from` on if they are few and still in memory.
@@ -40,8 +27,9 @@ impl Leading<'_> {
         let Ok((slot, hosted)) = self.state.find(room) else {
             return self.deny_once_confirmed(feed);
         };
-        let due_in_ms =
-            self.leader.due_in(self.cx.now, slot, hosted).map(|it| it.as_millis() as u16);
+        let due_in = self.leader.due_in(self.cx.now, slot, hosted);
+        // An older edge makes no claims, so a held room's players must find another.
+        let can_serve = hosted.held.is_none() || self.cx.out.edge_format(edge) > Format::FIRST;
         self.leader.serial += 1;
         let name = self.leader.serial;
         if urgency == Urgency::Player
@@ -50,7 +38,7 @@ impl Leading<'_> {
             led.subscribers.make_room_for_a_player(self.cx);
         }
         let has_place = |led: &&mut Led| {
-            led.sequencer.is_some() && led.subscribers.feeds.len() < FEEDS_PER_ROOM_MAX
+            can_serve && led.sequencer.is_some() && led.subscribers.feeds.len() < FEEDS_PER_ROOM_MAX
         };
         let Some(led) = self.leader.led(slot).filter(has_place) else {
             return self
@@ -61,30 +49,8 @@ impl Leading<'_> {
         led.subscribers.feeds.push((feed, name));
         self.cx.feeds.rooms.insert(feed, (self.consensus.group, slot));
 
-        let head = hosted.history.len();
-        let spec = hosted.room.spec();
-        let recent = RECENT.div_duration_f32(spec.period()).ceil() as TurnNumber;
-        let backlog_max =
-            BACKLOG_SECONDS_MAX * TurnNumber::from(spec.turn_hz) + BACKLOG_MARGIN_TURNS;
-        let missed = Some(from.unwrap_or(head.saturating_sub(recent)))
-            .filter(|&from| head.saturating_sub(from) <= backlog_max)
-            .and_then(|from| turns_in_memory(&hosted.history, from, PAGE_BYTES))
-            .unwrap_or_default();
-        let (spec, ended) = (hosted.room.spec().clone(), hosted.room.is_ended());
-        let from = head - missed.len() as TurnNumber;
-        let era = era(self.consensus.term());
-        let hold = self.state.hold().id;
-        let opened = ToEdge::Opened { feed: id, spec, head, from, ended, era, due_in_ms, hold };
-        self.cx.out.edge(edge, &opened);
-        for seat in SeatSet::all(hosted.room.spec().seats).iter() {
-            feed.tell_of_revocation(&hosted.room, seat, self.cx);
-        }
-        for withdrawal in led.sequencer.iter().flat_map(Sequencer::withdrawn_snapshots) {
-            self.cx.out.edge(edge, &ToEdge::SnapshotWithdrawn { feed: id, withdrawal });
-        }
-        for bytes in missed {
-            self.cx.out.edge(edge, &ToEdge::Turn { feed: id, bytes });
-        }
+        let withdrawals = led.sequencer.iter().flat_map(Sequencer::withdrawn_snapshots);
+        feed.tell_of_match(self.state, hosted, from, due_in, withdrawals, self.cx);
     }
 
     /// Handles an edge's message about a feed that is open.
@@ -115,7 +81,10 @@ impl Leading<'_> {
                 cov_mark::hit!(leader_ignores_a_revoked_pass);
             }
             ToHost::Forward { seat, action, .. } => return sequencer.act_by_standby(seat, action),
-            ToHost::Attach { seat, conn, epoch, .. } if seat.0 < hosted.room.spec().seats => {
+            ToHost::Attach { seat, conn, epoch, next_turn, .. }
+                if seat.0 < hosted.room.spec().seats =>
+            {
+                self.leader.hear_seat(hosted, seat, next_turn);
                 self.attach(slot, seat, Holder { feed, conn }, epoch);
             }
             ToHost::Attach { seat, conn, .. } => {
@@ -149,6 +118,7 @@ impl Leading<'_> {
                     sequencer.find_snapshot(now, &hosted.room, name, before);
                 }
             }
+            ToHost::Had { turns, .. } => self.leader.hear_edge(hosted, turns),
             ToHost::Confirm { .. } => {
                 self.tell_once_confirmed(feed, slot, ToEdge::Confirmed { feed: id });
             }

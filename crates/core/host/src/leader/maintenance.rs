@@ -134,7 +134,7 @@ impl Leading<'_> {
         let now = self.cx.now;
         let (mut live, mut turns_per_s, mut rates, mut unarchived) = (0, 0, 0u64, 0);
         for (slot, hosted) in self.state.rooms() {
-            if hosted.room.is_ended() {
+            if hosted.is_over() {
                 // An ended room closes no more turns, but a joiner may still be waiting for its
                 // snapshot.
                 self.perform_room_effects(slot);
@@ -168,12 +168,13 @@ impl Leading<'_> {
         let led = self.leader.led(slot)?;
         let pages_apart_max = self.cx.config.linger.saturating_mul(LINGERS_BETWEEN_PAGES_MAX);
         let is_read = led.paged_at.is_some_and(|at| now - at < pages_apart_max);
-        if is_read && led.subscribers.feeds().next().is_some() {
+        // The players of a match that was cut off do not know that it is over, and may come at any time.
+        if is_read && led.subscribers.feeds().next().is_some() || hosted.cut_off.is_some() {
             led.watched_at = now;
         }
         let (retirement, watched_at) = (led.retirement, led.watched_at);
         let next = match retirement {
-            Retirement::Live if hosted.room.is_ended() => {
+            Retirement::Live if hosted.is_over() => {
                 Retirement::Ended { at: now, try_archive_at: now }
             }
             Retirement::Ended { at, try_archive_at }

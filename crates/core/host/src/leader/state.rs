@@ -5,6 +5,7 @@ use crate::cell::decisions::Losses;
 use crate::context::Context;
 use crate::group::command::Slot;
 use crate::group::state::State;
+use crate::leader::hold::Hearing;
 use crate::leader::subscribers::{Receipt, Subscribers};
 use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
@@ -25,6 +26,8 @@ pub struct Leader {
     pub term: u64,
     /// The group's rooms, indexed by slot.
     pub(super) rooms: Vec<Option<Led>>,
+    /// The rooms that are held.
+    pub(super) hearings: BTreeMap<MatchId, Hearing>,
     /// The schedule of turns for each rate that the group's rooms use, by turns a second.
     pub(super) paces: BTreeMap<u8, Pace>,
     /// The index of each entry with turns that is not yet saved, and when it was closed.

@@ -379,7 +379,10 @@ impl Cell {
 
     pub fn ask_for_relay_in_era(&mut self, host: NodeId, room: MatchId, from: usize, era: u64) {
         let (mut body, from) = (Vec::new(), from as u32);
-        frame::put_value(&mut body, &ToHost::Relay { feed: FeedId(0), match_id: room, from, era });
+        frame::put_value(
+            &mut body,
+            &ToHost::Relay { feed: FeedId(0), match_id: room, from, hold: era },
+        );
         self.give(host, Input::Edge { from: EDGE, frame: &body });
     }
 

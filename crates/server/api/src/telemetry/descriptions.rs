@@ -119,6 +119,7 @@ const COUNTERS: &[Description] = &[
         "Damaged or absent segments that were fetched from a peer",
     ),
     ("ironfield_matches_archived_total", "Matches put in the archive"),
+    ("ironfield_matches_cut_off_total", "Matches that were cut off at the end of a hold"),
     (
         "ironfield_archive_objects_damaged_total",
         "Objects in the archive that failed their checksum",
@@ -208,6 +209,10 @@ const GAUGES: &[Description] = &[
     ("ironfield_rooms_led", "Matches whose leader is this host"),
     ("ironfield_rooms_followed", "Matches of which this host is a follower"),
     ("ironfield_rooms_unarchived", "Ended matches that the archive does not have yet"),
+    (
+        "ironfield_rooms_on_hold",
+        "Matches that this host leads and that are held until their players have been heard",
+    ),
     ("ironfield_groups_led", "Groups whose leader is this host"),
     ("ironfield_groups_followed", "Groups of which this host is a follower"),
     (

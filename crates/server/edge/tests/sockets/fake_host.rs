@@ -98,9 +98,8 @@ impl Leader {
                         head,
                         from: head,
                         ended: false,
-                        era: 0,
+                        hold: 0,
                         due_in_ms: None,
-                        hold: Default::default(),
                     },
                 );
             }
