@@ -3,6 +3,7 @@
 
 mod archive_check;
 pub mod command;
+mod due_hold;
 #[allow(dead_code)]
 pub mod ended_feeds;
 pub mod history;
@@ -10,6 +11,7 @@ pub mod hold;
 pub mod idempotency;
 mod opening;
 pub mod relays;
+mod standing;
 pub mod state;
 mod vintage;
 
@@ -17,7 +19,7 @@ use crate::api::call::{GroupView, RECENT_ELECTIONS, Role};
 use crate::context::Context;
 use crate::group::archive_check::ArchiveCheck;
 use crate::group::command::Command;
-use crate::group::hold::DueHold;
+use crate::group::due_hold::DueHold;
 use crate::group::relays::{RelayRequest, Relays};
 use crate::group::state::{Outcome, SavedTurn, State, read_checkpoint};
 use crate::interface::InArchive;

@@ -1,0 +1,49 @@
+//! Logs the hold that a survey has called for. Until that entry is applied no replica leads or relays.
+//!
+//! The entry also commits whatever its leader's log ends with, which no majority may ever have saved. So it
+//! says how many turns each room had at the last entry that was known to be committed at the election.
+
+use crate::context::Context;
+use crate::group::command::Command;
+use crate::group::hold::{Hold, KnownTurns};
+use crate::group::state::State;
+use crate::raft::consensus::Consensus;
+use ironfield_protocol::format::Needs;
+
+/// A hold that this replica must log before it leads in its present term.
+pub(super) enum DueHold {
+    /// The entries up to this index were known to be committed, and are being applied.
+    Applying(u64),
+    Ready(KnownTurns),
+    Proposed,
+}
+
+impl DueHold {
+    /// Takes the next step. Call it before each entry is applied.
+    pub fn advance(
+        &mut self,
+        applied: u64,
+        state: &State,
+        consensus: &mut Consensus,
+        cx: &mut Context,
+    ) {
+        if matches!(*self, DueHold::Applying(committed) if applied >= committed) {
+            let live = state.rooms().map(|(_, hosted)| hosted).filter(|it| !it.is_over());
+            *self = DueHold::Ready(live.map(|it| (it.id, it.turns_served())).collect());
+        }
+        if let (DueHold::Ready(known), Some(needs)) = (&*self, Needs::met_by(cx.formats.in_use)) {
+            let hold = Hold { term: consensus.term(), id: cx.rng.u64(1..) };
+            let (hold_from, known) = (consensus.hold_from(), known.clone());
+            if consensus.propose(&Command::Hold { needs, hold, hold_from, known }, cx).is_some() {
+                *self = DueHold::Proposed;
+            }
+        }
+    }
+}
+
+impl Consensus {
+    /// No survey calls for a hold yet.
+    pub fn hold_from(&self) -> u64 {
+        0
+    }
+}

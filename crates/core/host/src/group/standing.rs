@@ -1,0 +1,51 @@
+//! Whether a match may go on, is held or is over, and which of its turns may be served.
+
+use crate::group::hold::{Claims, Held, KnownTurns};
+use crate::group::state::Hosted;
+use ironfield_protocol::{CutOff, CutOffReason, SeatSet, TurnNumber};
+
+impl Hosted {
+    /// Whether the match has ended, and no hold has put that in doubt.
+    pub fn has_ended(&self) -> bool {
+        self.room.is_ended() && self.held.is_none() && self.cut_off.is_none()
+    }
+
+    /// Whether the match will never have another turn, because it has ended or been cut off.
+    pub fn is_over(&self) -> bool {
+        self.cut_off.is_some() || self.has_ended()
+    }
+
+    /// Whether the match may close turns.
+    pub fn may_go_on(&self) -> bool {
+        !self.room.is_ended() && self.held.is_none() && self.cut_off.is_none()
+    }
+
+    /// How many of its turns may leave the host.
+    pub fn turns_served(&self) -> TurnNumber {
+        let kept = self.cut_off.as_ref().map(|cut_off| cut_off.turns);
+        kept.or(self.held.map(|held| held.known_turns)).unwrap_or(self.history.len())
+    }
+
+    /// Holds the room, unless it was over before the hold. One that is held already hears its seats
+    /// anew, since it may have played on in a history that is lost.
+    pub(super) fn hold(&mut self, known: &KnownTurns) {
+        let known_turns = known.get(&self.id).copied();
+        if self.cut_off.is_some() || known_turns.is_none() && self.has_ended() {
+            return;
+        }
+        let known_turns = known_turns.unwrap_or(0).min(self.turns_served());
+        let earlier = self.held.unwrap_or_default().claims;
+        let claims = Claims { attached: SeatSet::EMPTY, confirming: SeatSet::EMPTY, ..earlier };
+        self.held = Some(Held { known_turns, claims });
+    }
+
+    /// Cuts the match off at the turns that it may serve, unless it is over.
+    pub(super) fn cut(&mut self, reason: CutOffReason) {
+        if !self.is_over() {
+            let turns = self.turns_served();
+            let Claims { ahead, confirming, .. } = self.held.take().unwrap_or_default().claims;
+            let (ahead, confirming) = (ahead.iter().collect(), confirming.iter().collect());
+            self.cut_off = Some(CutOff { turns, reason, ahead, confirming });
+        }
+    }
+}
