@@ -145,7 +145,7 @@ impl Host {
     pub fn tick(&mut self, now: Time) {
         self.cx.now = now;
         let cx = &mut self.cx;
-        cx.formats.review(now, cx.cell.others(), &mut cx.wal, &mut cx.out);
+        cx.formats.review(now, &cx.cell, &mut cx.wal, &mut cx.out);
         self.in_format(|host| host.do_what_is_due(now));
     }
 

@@ -12,8 +12,9 @@
 #[cfg(test)]
 mod tests;
 
-use crate::cell::SILENT_AFTER;
+use crate::cell::register::Register;
 use crate::cell::status::Support;
+use crate::cell::{Cell, SILENT_AFTER};
 use crate::ids::{BatchNumber, EdgeId};
 use crate::outbox::Outbox;
 use crate::raft::members::REPLICAS;
@@ -104,50 +105,52 @@ impl Formats {
         self.adopting = (format, wal.adopt(format));
     }
 
-    /// Adopts or starts to use a newer format, if the time has come. `others` are all other hosts
-    /// of the cell, alive or not.
-    pub fn review(
-        &mut self,
-        now: Time,
-        others: impl Iterator<Item = NodeId>,
-        wal: &mut Wal,
-        out: &mut Outbox,
-    ) {
+    /// Adopts or starts to use a newer format, if the time has come.
+    pub fn review(&mut self, now: Time, cell: &Cell, wal: &mut Wal, out: &mut Outbox) {
         if self.in_use == self.newest && self.adopted == self.newest {
             return;
         }
         if wal.is_logged(self.adopting.1) {
             self.adopted = self.adopting.0;
         }
-        let Some(Support { speaks, adopted }) = self.shared_support(now, others) else {
+        let Some(Support { speaks, adopted }) = self.shared_support(now, cell) else {
             self.unanimous = None;
             return;
         };
         self.advance_to(adopted, wal, out);
-        match self.unanimous {
-            _ if speaks <= self.required() => self.unanimous = None,
-            Some((format, since)) if format == speaks => {
-                if now - since >= ADOPT_AFTER {
-                    tracing::info!(%format, "every node speaks a newer format; adopting it");
-                    cov_mark::hit!(format_adopted);
-                    self.adopt(format, wal);
-                }
-            }
-            _ => self.unanimous = Some((speaks, now)),
+        let earlier = self.unanimous.take().filter(|&(format, _)| format == speaks);
+        if speaks <= self.required() {
+            return;
+        }
+        let (_, since) = *self.unanimous.insert(earlier.unwrap_or((speaks, now)));
+        // A new cell has nothing to roll back to, and neither has one in which a host has adopted it.
+        let is_settled = cell.register.key_group.is_none()
+            || self.peers.values().any(|(support, _)| support.adopted >= speaks);
+        if is_settled || now - since >= ADOPT_AFTER {
+            tracing::info!(format = %speaks, "every node speaks a newer format; adopting it");
+            cov_mark::hit!(format_adopted);
+            self.adopt(speaks, wal);
         }
     }
 
     /// The formats that all hosts support. The result is `None` if a host is silent, since it may
     /// come back as an older build. It is also `None` if this host knows too few others to make a
     /// cell.
-    fn shared_support(&self, now: Time, others: impl Iterator<Item = NodeId>) -> Option<Support> {
-        let (mut shared, mut hosts) = (self.support(), 1);
-        for host in others {
+    fn shared_support(&self, now: Time, cell: &Cell) -> Option<Support> {
+        let mut shared = self.support();
+        for host in awaited(cell) {
             let (support, _) = self.peers.get(&host).filter(|(_, at)| now - *at <= SILENT_AFTER)?;
             shared.speaks = shared.speaks.min(support.speaks);
             shared.adopted = shared.adopted.min(support.adopted);
-            hosts += 1;
         }
-        (hosts >= REPLICAS).then_some(shared)
+        (cell.others().count() + 1 >= REPLICAS).then_some(shared)
     }
+}
+
+/// The other hosts that must speak a format before it is used. One that is lost, or that has never run
+/// in a founded cell, has no disk that counts.
+fn awaited(cell: &Cell) -> impl Iterator<Item = NodeId> {
+    let Register { key_group, incarnations, .. } = &cell.register;
+    cell.others()
+        .filter(move |&it| !cell.is_lost(it) && (key_group.is_none() || incarnations.has(it)))
 }

@@ -4,7 +4,7 @@ use crate::group::Group;
 use crate::group::command::Command;
 use crate::group::state::State;
 use crate::host::state::Host;
-use crate::interface::{Config, Effect};
+use crate::interface::{Config, Effect, Member};
 use crate::raft::consensus::rig::members;
 use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log};
 use crate::raft::position::Position;
@@ -106,14 +106,12 @@ fn an_intact_record_that_cannot_be_read_is_not_taken_for_damage() {
 /// not.
 fn after_hearing(others: &[u32], support: Support, syncs: bool) -> Formats {
     let (mut formats, mut cx) = (Formats::new(NEW), context());
+    let member =
+        |&id: &u32| Member { id: NodeId(id), machine: id.to_string(), zone: String::new() };
+    cx.cell.set_roster(Time::ZERO, others.iter().chain(&[1]).map(member).collect());
     for now in (0..100).map(|step| Time::ZERO + Duration::from_millis(100) * step) {
         others.iter().for_each(|&host| formats.on_support(now, NodeId(host), support));
-        formats.review(
-            now,
-            others.iter().copied().map(NodeId),
-            &mut cx.wal,
-            &mut Default::default(),
-        );
+        formats.review(now, &cx.cell, &mut cx.wal, &mut Default::default());
         cx.wal.flush(now, &mut cx.out);
         while let Some(effect) = cx.out.pop() {
             if let (Effect::Log { batch, .. }, true) = (effect, syncs) {
