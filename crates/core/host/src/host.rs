@@ -206,6 +206,7 @@ impl Host {
             group: group.consensus.group,
             leads: group.consensus.is_leader(),
             log: group.consensus.log(),
+            hold_from: group.consensus.hold_from(),
         })
     }
 

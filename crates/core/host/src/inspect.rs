@@ -10,6 +10,7 @@ pub use crate::raft::log::{Entry, Log};
 pub use crate::raft::members::{Change, Members};
 pub use crate::raft::position::{ERAS_PER_SECOND, Position, TERMS_PER_ERA};
 pub use crate::recovery::answer::{Answer, Holding, Tombstone};
+pub use crate::recovery::caveats::Caveats;
 pub use crate::recovery::damage::Extent;
 pub use crate::recovery::survey::{Absence, Survey};
 pub use crate::wire::{Kind, RaftMessage};
@@ -26,6 +27,8 @@ pub struct ActiveReplica<'a> {
     pub group: GroupId,
     pub leads: bool,
     pub log: &'a Log,
+    /// The term from which the log must have a `Hold`, or 0.
+    pub hold_from: u64,
 }
 
 /// What a host's write-ahead log holds.

@@ -11,6 +11,7 @@
 //! The same steps serve a restart, a wiped disk, a power cut of all and a replacement.
 
 pub mod answer;
+pub mod caveats;
 pub mod damage;
 mod eras;
 pub mod lost_majority;
@@ -163,6 +164,7 @@ pub fn answer(
         owned_up: notes.owned_up(),
         sound_since: cx.wal.doubt().map(|doubt| doubt.since.clone()).unwrap_or_default(),
         forgiven: cx.forgiven.get(&group).cloned().unwrap_or_default(),
+        caveats: notes.caveats(group),
     }
 }
 
@@ -475,6 +477,9 @@ impl Recovery {
         if !is_member && self.log.is_none() {
             return false;
         }
+        if is_member {
+            cx.wal.add_caveats(self.group, &survey.caveats_after());
+        }
         if lost_majority::is_lost_for(survey, best, &cx.cell) {
             self.go_on_without_majority(survey, best.last, cx);
         } else if !is_member {
@@ -577,7 +582,8 @@ impl Recovery {
         (self.repair, self.requested) = (Repair::default(), None);
         // This replica may have voted in the highest term and forgotten it. So it records a vote
         // for itself in that term, which nobody counts and which stops it from voting again.
-        log.hard_state.term = log.hard_state.term.max(self.term);
+        let hold_from = cx.wal.notes.hold_from(self.group);
+        log.hard_state.term = log.hard_state.term.max(self.term).max(hold_from);
         if let Some(ordered_at) = self.after_loss {
             cov_mark::hit!(recovered_after_a_loss);
             cx.forgiven.insert(self.group, self.answered.clone());

@@ -13,11 +13,12 @@ use crate::raft::log::{Entry, Image};
 use crate::raft::members::Members;
 use crate::raft::position::Position;
 use crate::recovery::answer::Answer;
+use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::Remains;
 use crate::storage::doubt::Loss;
 use crate::storage::late_reports_job::LateReportsJob;
 use ironfield_core_room::ScanResult;
-use ironfield_protocol::format::{Format, FormatError};
+use ironfield_protocol::format::{Format, FormatError, Since};
 use ironfield_protocol::{FoundingId, GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -176,6 +177,9 @@ pub struct RaftMessage {
     pub reject: Option<u64>,
     pub handover: bool,
     pub entries: Vec<Entry>,
+    /// The sender's caveats, in a vote or a request for one.
+    #[serde(default, with = "Since::<2>")]
+    pub caveats: Option<Box<Caveats>>,
 }
 
 impl RaftMessage {
@@ -190,6 +194,7 @@ impl RaftMessage {
             reject: message.reject.then_some(message.reject_hint),
             handover: message.context == HANDOVER,
             entries: message.entries.iter().map(Entry::from_raft).collect(),
+            caveats: None,
         })
     }
 

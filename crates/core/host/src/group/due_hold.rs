@@ -40,10 +40,3 @@ impl DueHold {
         }
     }
 }
-
-impl Consensus {
-    /// No survey calls for a hold yet.
-    pub fn hold_from(&self) -> u64 {
-        0
-    }
-}

@@ -70,6 +70,7 @@ pub struct Consensus {
     /// that have come meanwhile.
     backlog: Option<usize>,
     held: VecDeque<Held>,
+    hold_from: u64,
     newest_batch: BatchNumber,
     timer: ElectionTimer,
     last_leader: Option<NodeId>,
@@ -115,6 +116,7 @@ impl Consensus {
             node: RawNode::new(&config, log, &silent).expect("a checked log and a fixed config"),
             members,
             held: VecDeque::new(),
+            hold_from: cx.wal.notes.hold_from(group),
             newest_batch,
             timer: ElectionTimer::new(cx.now, cx.config.failure_timeout),
             last_leader: None,
@@ -139,6 +141,12 @@ impl Consensus {
 
     pub fn term(&self) -> u64 {
         self.node.raft.term
+    }
+
+    /// A leader must log a `Hold` before it serves anything, unless the log has one of this term or a
+    /// later one. It is 0 if none is needed, and never above the leader's own term.
+    pub fn hold_from(&self) -> u64 {
+        self.hold_from
     }
 
     pub fn is_leader(&self) -> bool {
@@ -184,6 +192,10 @@ impl Consensus {
                 Body::Members(_) | Body::LossAccepted(_) => size_of::<Entry>(),
             };
             *backlog += message.entries.iter().map(size).sum::<usize>();
+        }
+        if let Some(caveats) = message.caveats.take().filter(|it| it.hold_from <= message.term) {
+            cx.wal.add_caveats(self.group, &caveats.except_of(cx.me()));
+            self.hold_from = cx.wal.notes.hold_from(self.group);
         }
         if message.kind == Kind::TakeOver {
             self.commit_if_held(message.commit);
@@ -612,6 +624,9 @@ impl Consensus {
                 if ours.kind == Kind::TakeOver {
                     // With this the successor can apply the whole log before it is elected.
                     ours.commit = self.log().before(self.node.raft.raft_log.committed + 1);
+                }
+                if matches!(ours.kind, Kind::AskVote | Kind::Vote) && self.hold_from > 0 {
+                    ours.caveats = Some(Box::new(cx.wal.notes.caveats(self.group)));
                 }
                 let to = NodeId(message.to as u32);
                 if ours.kind == Kind::Append {

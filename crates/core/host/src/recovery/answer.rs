@@ -5,8 +5,10 @@ use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::raft::lineage::Lineage;
 use crate::raft::members::Members;
 use crate::raft::position::Position;
+use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::Extent;
 use ironfield_protocol::NodeId;
+use ironfield_protocol::format::Since;
 use serde::{Deserialize, Serialize};
 
 /// All that one host knows of one group. A host that never heard of the group has only an
@@ -27,6 +29,8 @@ pub struct Answer {
     /// If the host began the group's era, the incarnations that had answered it. An operator has
     /// accepted the loss of whatever their disks had forgotten by then.
     pub forgiven: Incarnations,
+    #[serde(default, with = "Since::<2>")]
+    pub caveats: Caveats,
 }
 
 impl Answer {

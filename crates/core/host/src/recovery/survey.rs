@@ -7,6 +7,7 @@ use crate::raft::lineage::Lineage;
 use crate::raft::members::Members;
 use crate::raft::position::{NUMBER_MAX, Position, era};
 use crate::recovery::answer::{Answer, Holding};
+use crate::recovery::caveats::Caveats;
 use ironfield_protocol::NodeId;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -125,6 +126,25 @@ impl Survey {
         let tombstones = self.answers.values().filter_map(|answer| answer.tombstone);
         let valid = tombstones.filter(|tombstone| era(tombstone.at.term) >= era(self.log_term()));
         valid.map(|tombstone| tombstone.at).max().unwrap_or_default()
+    }
+
+    /// All that the answers say of earlier recoveries.
+    pub fn caveats(&self) -> Caveats {
+        let mut all = Caveats::default();
+        self.answers.values().for_each(|answer| all.merge(&answer.caveats));
+        all
+    }
+
+    /// The caveats of a replica that goes on from this complete survey.
+    ///
+    /// If no majority vouches for the best log, every disk may be a backup, so the group must hold. The
+    /// term is a new one, which deposes a leader that has been running all along.
+    pub fn caveats_after(&self) -> Caveats {
+        let mut caveats = self.caveats();
+        if self.best().is_some_and(|best| !self.is_vouched_for(best)) {
+            caveats.hold_from = caveats.hold_from.max(self.highest_term()) + 1;
+        }
+        caveats
     }
 
     /// The highest term of any intact log.

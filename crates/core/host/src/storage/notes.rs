@@ -11,6 +11,8 @@ use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
 use crate::ids::BatchNumber;
 use crate::recovery::answer::Tombstone;
+use crate::recovery::caveats::Caveats;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{FoundingId, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -58,6 +60,8 @@ pub enum Note {
     Tombstone(GroupId, Tombstone),
     /// An age to add to the register, this host's own or a peer's. It is in the summary too.
     Aged(NodeId, Incarnation, Age),
+    /// The replica's caveats. It follows each `Base`, and is written again when they change.
+    Caveats(Needs<2>, GroupId, Caveats),
 }
 
 /// What a host remembers that belongs to no group.
@@ -84,6 +88,7 @@ pub struct Notes {
     by_founding: Vec<(FoundingId, Stamp)>,
     pub(super) host: HostNote,
     pub(super) took_part: BTreeMap<GroupId, Incarnation>,
+    pub(super) caveats: BTreeMap<GroupId, Caveats>,
     pub(crate) tombstones: BTreeMap<GroupId, Tombstone>,
 }
 
@@ -138,6 +143,19 @@ impl Notes {
             && !self.has_taken_part(group)
     }
 
+    pub fn caveats(&self, group: GroupId) -> Caveats {
+        self.caveats.get(&group).cloned().unwrap_or_default()
+    }
+
+    pub fn hold_from(&self, group: GroupId) -> u64 {
+        self.caveats.get(&group).map_or(0, |caveats| caveats.hold_from)
+    }
+
+    pub(super) fn forget(&mut self, group: GroupId) {
+        self.took_part.remove(&group);
+        self.caveats.remove(&group);
+    }
+
     pub fn tombstone(&self, group: GroupId) -> Option<Tombstone> {
         self.tombstones.get(&group).copied()
     }
@@ -179,6 +197,9 @@ impl FoundNotes {
                 notes.host.register.ages.note(host, incarnation, age);
             }
             Note::TookPart(group, incarnation) => _ = notes.took_part.insert(group, incarnation),
+            Note::Caveats(_, group, caveats) => {
+                notes.caveats.entry(group).or_default().merge(&caveats);
+            }
             Note::Tombstone(group, tombstone) => {
                 notes.tombstones.entry(group).or_default().merge(tombstone);
             }

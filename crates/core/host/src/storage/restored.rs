@@ -192,7 +192,7 @@ impl Restored {
             Record::Tombstones(groups) => self.tombstones.extend(groups),
             Record::Forget(group) => {
                 self.groups.remove(&group);
-                self.notes.notes.took_part.remove(&group);
+                self.notes.notes.forget(group);
             }
             Record::Damaged(group, damage) => {
                 let (rest, damage) = (&mut self.group(group).rest, damage.into_owned());

@@ -16,10 +16,11 @@ use crate::outbox::Outbox;
 use crate::raft::log::{Entry, HardState, Image, Log};
 use crate::raft::position::Position;
 use crate::recovery::answer::Tombstone;
+use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::{Damage, Extent};
 use crate::storage::doubt::{Doubt, Loss};
 use crate::storage::notes::{Note, Notes, Stamp};
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{GroupId, NodeId, Time, frame};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -146,6 +147,7 @@ impl Wal {
         if let Some(&incarnation) = self.notes.took_part.get(&group) {
             self.note(Note::TookPart(group, incarnation));
         }
+        self.note_caveats(group);
         self.note_host();
         batch
     }
@@ -251,7 +253,7 @@ impl Wal {
     pub fn forget(&mut self, group: GroupId) {
         self.write(group, &Record::Forget(group), None);
         self.bases.remove(&group);
-        self.notes.took_part.remove(&group);
+        self.notes.forget(group);
     }
 
     /// Begins a run with the notes of the last one.
@@ -292,6 +294,25 @@ impl Wal {
     /// Notes that the replica takes part in its group from its next `Base` on.
     pub fn take_part(&mut self, group: GroupId) {
         self.notes.took_part.insert(group, self.notes.host.incarnation);
+    }
+
+    /// Adds to the replica's caveats, unless the cell uses format 1, which has no holds.
+    pub fn add_caveats(&mut self, group: GroupId, caveats: &Caveats) {
+        let before = self.notes.caveats(group);
+        let mut merged = before.clone();
+        merged.merge(caveats);
+        if merged != before && Needs::<2>::met_by(self.format).is_some() {
+            self.notes.caveats.insert(group, merged);
+            self.note_caveats(group);
+        }
+    }
+
+    fn note_caveats(&mut self, group: GroupId) {
+        if let Some((format, caveats)) =
+            Needs::met_by(self.format).zip(self.notes.caveats.get(&group))
+        {
+            self.note(Note::Caveats(format, group, caveats.clone()));
+        }
     }
 
     pub fn set_register(&mut self, register: Register) {

@@ -66,6 +66,7 @@ pub struct Cell {
     /// What the wall clock showed at the start.
     pub unix_s: u64,
     pub disks: BTreeMap<NodeId, Disk>,
+    pub zones: BTreeMap<NodeId, String>,
     pub cut_off: BTreeSet<NodeId>,
     /// These hosts avoid leading from their next start.
     pub avoid_leading: BTreeSet<NodeId>,
@@ -187,7 +188,8 @@ impl Cell {
         };
         self.configure.inspect(|configure| configure(&mut config));
         let mut host = Host::new(config, restored, self.now);
-        let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: String::new() };
+        let zone = |id| self.zones.get(&id).cloned().unwrap_or_default();
+        let member = |&id: &NodeId| Member { id, machine: id.to_string(), zone: zone(id) };
         host.handle(self.now, Input::Roster(self.disks.keys().map(member).collect()));
         host.handle(
             self.now,
@@ -244,6 +246,12 @@ impl Cell {
         let leads =
             |host: &Host| host.active_replicas().any(|it| it.group == id.group() && it.leads);
         self.hosts.iter().filter(|(_, host)| leads(host)).map(|(&id, _)| id).collect()
+    }
+
+    /// The term from which that host's active replica takes a hold to be due, or 0.
+    pub fn hold_from(&self, host: NodeId, id: MatchId) -> Option<u64> {
+        let replica = self.hosts.get(&host)?.active_replicas().find(|it| it.group == id.group());
+        replica.map(|it| it.hold_from)
     }
 
     pub fn possible_members(&self, host: NodeId, id: MatchId) -> Vec<NodeId> {

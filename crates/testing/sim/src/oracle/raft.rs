@@ -79,7 +79,7 @@ impl Raft {
         replica: &ActiveReplica,
         checked: &mut Checked,
     ) -> Verdict {
-        let (host, ActiveReplica { group, leads, log }) = (node(machine), *replica);
+        let (host, ActiveReplica { group, leads, log, .. }) = (node(machine), *replica);
         let known_commit = checked.0.insert(group, log.hard_state.commit);
         if known_commit.is_none() && log.checkpoint.key_group {
             self.key_groups.insert(group);

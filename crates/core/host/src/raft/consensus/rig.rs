@@ -47,7 +47,7 @@ pub fn log(checkpoint: Position, terms: &[u64]) -> Log {
 
 pub fn message(kind: Kind, term: u64, at: Position) -> RaftMessage {
     let (commit, entries) = Default::default();
-    RaftMessage { kind, term, at, commit, reject: None, handover: false, entries }
+    RaftMessage { kind, term, at, commit, reject: None, handover: false, entries, caveats: None }
 }
 
 /// Host `me` of a cell of three, in which nobody is ever given up.
