@@ -4,6 +4,7 @@
 mod calls;
 mod feeds;
 mod handover;
+mod hearing;
 mod hold;
 mod maintenance;
 mod officials;
@@ -17,7 +18,7 @@ mod waiters;
 use crate::context::Context;
 use crate::group::command::{self, Command, Slot};
 use crate::group::state::{Hosted, Outcome, SavedTurn, State};
-use crate::leader::hold::Hearing;
+use crate::leader::hearing::Hearing;
 use crate::leader::state::{Leader, Leading, Led, Maintenance, Retirement};
 use crate::leader::subscribers::Subscribers;
 use crate::leader::waiters::Waiters;

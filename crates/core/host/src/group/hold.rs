@@ -2,7 +2,7 @@
 //!
 //! If most replicas cannot prove their disks, their log may be a backup's. So the next leader first
 //! logs a hold (`due_hold.rs`), and each live room then closes no turn until its players have been
-//! heard (`leader/hold.rs`).
+//! heard (`leader/hearing.rs`).
 
 use ironfield_protocol::{MatchId, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};

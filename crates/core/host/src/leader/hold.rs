@@ -1,94 +1,13 @@
-//! Hears the players of each held room, and decides whether it plays on or is cut off.
-//!
-//! The claims are logged, so they outlast this leader. Its timers do not, so a change of leader can
-//! put a verdict off but never bring one forward.
+//! Takes the claims about each held room to its hearing, and logs them and the verdict.
 
 use crate::group::command::{Command, Slot};
-use crate::group::hold::Claims;
 use crate::group::state::Hosted;
 use crate::interface::InArchive;
+use crate::leader::hearing::{Hearing, Verdict};
 use crate::leader::state::{Leader, Leading, Led};
-use ironfield_core_room::{Room, Sequencer};
+use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::{CutOffReason, MatchId, Seat, Time, TurnNumber};
-use std::time::Duration;
-
-/// How long the other seats have to object, once one has confirmed the log or if none need do so.
-const OBJECTIONS_WITHIN: Duration = Duration::from_secs(30);
-
-/// How long a room waits for a confirming seat.
-const UNCONFIRMED_FOR_MAX: Duration = Duration::from_secs(600);
-
-/// How long a room that will be cut off still hears its other seats. The league needs their claims to
-/// tell a loss from a lie.
-const LAST_CLAIMS_WITHIN: Duration = Duration::from_secs(2);
-
-const ASK_ARCHIVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
-
-/// What becomes of a held room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verdict {
-    PlayOn,
-    CutOff(CutOffReason),
-    /// The match was archived in a history that this log has lost.
-    Release,
-}
-
-/// This leader's hearing of one held room.
-pub(super) struct Hearing {
-    claims: Claims,
-    /// The claims as they were last proposed.
-    logged: Claims,
-    began: Time,
-    confirmed_at: Option<Time>,
-    ahead_at: Option<Time>,
-    /// The archive's last answer about the match, and when to ask if that was not final.
-    in_archive: Option<InArchive>,
-    ask_archive_at: Time,
-    is_decided: bool,
-}
-
-impl Hearing {
-    pub fn new(claims: Claims, now: Time) -> Hearing {
-        Hearing {
-            claims,
-            logged: claims,
-            began: now,
-            confirmed_at: None,
-            ahead_at: None,
-            in_archive: None,
-            ask_archive_at: now,
-            is_decided: false,
-        }
-    }
-
-    fn needs_the_archive(&self) -> bool {
-        self.claims.confirming.is_empty() && self.in_archive != Some(InArchive::No)
-    }
-
-    fn verdict(&mut self, now: Time, room: &Room) -> Option<Verdict> {
-        let has_heard_all = self.claims.attached.covers(room.seats_to_hear());
-        if self.in_archive == Some(InArchive::Yes) {
-            return Some(Verdict::Release);
-        }
-        if self.claims.is_anyone_ahead() {
-            let waited = now - *self.ahead_at.get_or_insert(now);
-            let is_due = has_heard_all || waited >= LAST_CLAIMS_WITHIN;
-            return is_due.then_some(Verdict::CutOff(CutOffReason::Ahead));
-        }
-        if !self.claims.confirming.is_empty() {
-            self.confirmed_at.get_or_insert(now);
-        }
-        let objections_from =
-            if room.may_be_deserted() { Some(self.began) } else { self.confirmed_at };
-        if has_heard_all || objections_from.is_some_and(|from| now - from >= OBJECTIONS_WITHIN) {
-            // Nobody returns to a match that has ended, so an old backup could end it again.
-            return (!self.needs_the_archive()).then_some(Verdict::PlayOn);
-        }
-        let is_hopeless = objections_from.is_none() && now - self.began >= UNCONFIRMED_FOR_MAX;
-        is_hopeless.then_some(Verdict::CutOff(CutOffReason::Unconfirmed))
-    }
-}
+use ironfield_protocol::{MatchId, Seat, Time, TurnNumber};
 
 impl Leader {
     /// How many of the group's rooms are held.
@@ -98,8 +17,7 @@ impl Leader {
 
     /// Whether some held room cannot go on because the archive is unreadable.
     pub fn waits_for_archive(&self) -> bool {
-        let waits = |it: &Hearing| it.needs_the_archive() && it.in_archive.is_some();
-        self.hearings.values().any(waits)
+        self.hearings.values().any(Hearing::waits_for_archive)
     }
 
     /// Notes the claim of a seat that attaches, if its room is held.
@@ -118,10 +36,7 @@ impl Leader {
 
     /// Takes the archive's answer, and returns whether it is about a held room.
     pub(super) fn hear_archive(&mut self, now: Time, id: MatchId, answer: InArchive) -> bool {
-        let Some(hearing) = self.hearings.get_mut(&id) else { return false };
-        (hearing.in_archive, hearing.ask_archive_at) =
-            (Some(answer), now + ASK_ARCHIVE_AGAIN_AFTER);
-        true
+        self.hearings.get_mut(&id).map(|hearing| hearing.on_archive_answer(now, answer)).is_some()
     }
 }
 
@@ -147,7 +62,7 @@ impl Leading<'_> {
                     Verdict::Release => Command::FoundInArchive(id),
                 };
                 hearing.is_decided = consensus.propose(&command, cx).is_some();
-            } else if hearing.needs_the_archive() && cx.now >= hearing.ask_archive_at {
+            } else if hearing.should_ask_archive(cx.now) {
                 cx.ask_archive(id, leader.term);
             }
         }

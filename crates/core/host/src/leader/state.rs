@@ -5,7 +5,7 @@ use crate::cell::decisions::Losses;
 use crate::context::Context;
 use crate::group::command::Slot;
 use crate::group::state::State;
-use crate::leader::hold::Hearing;
+use crate::leader::hearing::Hearing;
 use crate::leader::subscribers::{Receipt, Subscribers};
 use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
