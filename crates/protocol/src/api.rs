@@ -1,12 +1,12 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
-use crate::format::Format;
+use crate::format::{Format, Needs, Since};
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, PassGeneration, Seat, StateHash, TurnNumber};
-use crate::{MatchResult, Remarks};
+use crate::{CutOff, MatchResult, Remarks};
 use crate::{MatchSpec, NodeInfo};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 pub use crate::Pass;
 
@@ -33,6 +33,9 @@ pub struct MatchStatus {
     pub policy: Policy,
     /// The players, times and outcomes so far. It is `None` if an older server wrote this status.
     pub result: Option<MatchResult>,
+    /// Where and why the match was cut off, if it was. Its phase is then [`Phase::CutOff`].
+    #[serde(default, with = "Since::<2>")]
+    pub cut_off: Option<CutOff>,
 }
 
 /// The part of a match's status that follows from its saved turns.
@@ -76,7 +79,7 @@ pub enum PauseCause {
 
 /// The stages of a match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum Phase {
     /// The match was created from a recorded log, which is still being saved.
     Loading,
@@ -90,6 +93,37 @@ pub enum Phase {
     Ending,
     /// The last turn is saved.
     Ended,
+    /// The match may have lost a saved turn, so it has stopped for good, with no result. It can go on as a
+    /// new match, from its replay.
+    CutOff,
+}
+
+impl Phase {
+    /// Whether the match will never have another turn, and so has a replay.
+    pub fn is_over(self) -> bool {
+        matches!(self, Phase::Ended | Phase::CutOff)
+    }
+
+    fn check_format(self, is_self_describing: bool) -> Result<Phase, String> {
+        if self == Phase::CutOff {
+            Needs::<2>::check(is_self_describing)?;
+        }
+        Ok(self)
+    }
+}
+
+impl Serialize for Phase {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.check_format(to.is_human_readable()).map_err(ser::Error::custom)?;
+        Phase::serialize(self, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Phase {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Phase, D::Error> {
+        let is_self_describing = from.is_human_readable();
+        Phase::deserialize(from)?.check_format(is_self_describing).map_err(de::Error::custom)
+    }
 }
 
 /// One seat of a match's status.
@@ -416,7 +450,6 @@ pub struct FeedPage {
 /// One event of the results feed. Each is delivered at least once, so a reader must deduplicate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
-#[expect(clippy::large_enum_variant, reason = "nearly every event is a result")]
 pub enum FeedEvent {
     /// The match is over, and its replay is in the archive.
     Result {
@@ -431,6 +464,12 @@ pub enum FeedEvent {
         label: String,
         /// The turn and the hashes that differ.
         divergence: Divergence,
+    },
+    /// The match was cut off, and a replay of the turns that were kept is in the archive. Only a reader that
+    /// asks gets these. A result of the same match outranks it, and so does a cut-off with more turns.
+    CutOff {
+        /// The match's last status, whose `cut_off` is set.
+        status: MatchStatus,
     },
 }
 

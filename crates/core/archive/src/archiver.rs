@@ -28,7 +28,7 @@ pub enum Content<R> {
     Json(Bytes),
 }
 
-/// An ended match that is to be archived.
+/// A match that is to be archived, because it has ended or been cut off.
 pub struct Ended<R> {
     pub status: MatchStatus,
     /// The file of that status, if some host has stored it already. New copies must equal it.
@@ -109,9 +109,9 @@ impl<R: Clone> Archiver<R> {
         self.unix_s = unix_s;
     }
 
-    /// Begins to archive an ended match. Archiving it twice only repeats its result in the feed.
+    /// Begins to archive a match. Archiving it twice only repeats its result, or its cut-off, in the feed.
     pub fn archive(&mut self, Ended { mut status, status_file, replay }: Ended<R>) -> RequestId {
-        let (request, name) = (RequestId(self.new_id()), Name::Replay(status.id));
+        let (request, [name, _]) = (RequestId(self.new_id()), Name::of_match(&status));
         let replicas = std::mem::take(&mut status.replicas);
         status.leader = None;
         let ended = Match { request, status: Box::new(status), status_file, replicas };
@@ -170,7 +170,10 @@ impl<R: Clone> Archiver<R> {
             Purpose::Replay(ended) => self.store_status(ended),
             Purpose::Status(Match { request, status, .. }) => {
                 let mut events = self.feed.unannounced(&status);
-                events.push(FeedEvent::Result { status: *status });
+                events.push(match status.cut_off {
+                    Some(_) => FeedEvent::CutOff { status: *status },
+                    None => FeedEvent::Result { status: *status },
+                });
                 self.announce(request, events);
             }
             Purpose::Batch => self.finish_batch(true),
@@ -179,7 +182,8 @@ impl<R: Clone> Archiver<R> {
 
     fn store_status(&mut self, mut ended: Match<R>) {
         let content = ended.status_file.take().map_or_else(|| json(&ended.status), Content::File);
-        self.store(Name::Status(ended.status.id), content, Purpose::Status(ended));
+        let [_, name] = Name::of_match(&ended.status);
+        self.store(name, content, Purpose::Status(ended));
     }
 
     fn announce(&mut self, request: RequestId, events: Vec<FeedEvent>) {

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 /// The most divergences to remember as announced. Forgetting one only announces it again.
 const ANNOUNCED_MAX: usize = 100_000;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Batch {
     /// Its own name, which shows a file that has been put in another batch's place.
     pub name: Option<Name>,
@@ -23,6 +23,9 @@ pub struct Batch {
     #[serde(default)]
     pub previous_unix_s: u64,
     pub events: Vec<FeedEvent>,
+    /// The `cut_off` events, which are apart so that a build of format 1 can read the others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cut_offs: Vec<FeedEvent>,
 }
 
 /// Events, and the requests that are complete once those events are stored.
@@ -79,11 +82,12 @@ impl FeedWriter {
         if self.writing.is_some() || self.queued.requests.is_empty() {
             return None;
         }
-        let events = self.writing.insert(std::mem::take(&mut self.queued)).events.clone();
+        let events = self.writing.insert(std::mem::take(&mut self.queued)).events.iter().cloned();
+        let (cut_offs, events) = events.partition(|it| matches!(it, FeedEvent::CutOff { .. }));
         let name = Name::Batch { stream: self.stream, number: self.next_number };
         let (previous, stored_at) = self.last_stored.unzip();
         let previous_unix_s = stored_at.unwrap_or_default();
-        Some((name, Batch { name: Some(name), previous, previous_unix_s, events }))
+        Some((name, Batch { name: Some(name), previous, previous_unix_s, events, cut_offs }))
     }
 
     /// Returns the requests that were waiting for the batch.

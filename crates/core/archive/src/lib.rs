@@ -2,7 +2,8 @@
 //!
 //! A match is safe once three objects are each on two machines, in two zones: its replay, its last status, and a
 //! batch of the results feed that holds its result. They are stored in that order, so whoever reads
-//! a result can fetch the replay.
+//! a result can fetch the replay. A match that was cut off is stored in the same way, under names
+//! that leave room for a longer prefix, or for its true result, to turn up later.
 //!
 //! This crate does no I/O and reads no clock. The server (`ironfield-server-archive`) and the
 //! simulator both drive an [`Archiver`]: they carry out its [`Effect`]s and tell it how each write

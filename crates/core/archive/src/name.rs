@@ -1,6 +1,8 @@
 //! The kinds of object that the archive holds.
 
-use ironfield_protocol::{CellId, MatchId};
+use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::{CellId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
 
 /// Names one object in a cell's archive.
@@ -20,9 +22,37 @@ pub enum Name {
         stream: u64,
         number: u64,
     },
+    /// A replay of this many turns of a match that was cut off. Replicas that are sealed apart may each
+    /// store one of another length.
+    Prefix(Needs<2>, MatchId, TurnNumber),
+    /// The status that goes with that prefix, as JSON.
+    CutOffStatus(Needs<2>, MatchId, TurnNumber),
 }
 
 impl Name {
+    /// The names of the replay and of the status of a match that is over.
+    pub fn of_match(status: &MatchStatus) -> [Name; 2] {
+        match &status.cut_off {
+            Some(cut_off) => Name::of_cut_off(status.id, cut_off.turns),
+            None => [Name::Replay(status.id), Name::Status(status.id)],
+        }
+    }
+
+    /// The same for a match that was cut off with this many turns.
+    pub fn of_cut_off(id: MatchId, turns: TurnNumber) -> [Name; 2] {
+        // An older build passes over these files, and is never told their names.
+        let needs = Needs::met_by(Format::NEWEST).expect("this build speaks format 2");
+        [Name::Prefix(needs, id, turns), Name::CutOffStatus(needs, id, turns)]
+    }
+
+    /// How many turns were kept, if this is one of a cut-off's objects.
+    pub fn turns_kept(self) -> Option<TurnNumber> {
+        match self {
+            Name::Prefix(.., turns) | Name::CutOffStatus(.., turns) => Some(turns),
+            _ => None,
+        }
+    }
+
     /// The name that the cell `reader` has for a batch of the cell `writer`.
     pub fn batch(reader: CellId, writer: CellId, stream: u64, number: u64) -> Name {
         match reader == writer {
@@ -33,7 +63,11 @@ impl Name {
 
     /// The match whose replay or status this is.
     pub fn match_id(self) -> Option<MatchId> {
-        if let Name::Replay(id) | Name::Status(id) = self { Some(id) } else { None }
+        match self {
+            Name::Replay(id) | Name::Status(id) => Some(id),
+            Name::Prefix(_, id, _) | Name::CutOffStatus(_, id, _) => Some(id),
+            Name::Batch { .. } | Name::InheritedBatch { .. } => None,
+        }
     }
 
     /// The name under which the object was written, and which it bears inside.

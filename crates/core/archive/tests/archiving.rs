@@ -40,6 +40,7 @@ fn status(id: u8) -> MatchStatus {
         leader: Some(NodeId(1)),
         replicas: [1, 4, 5].map(NodeId).into(),
         turns_lost: false,
+        cut_off: None,
         room,
     }
 }
@@ -73,6 +74,7 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
                     let letter = |event: &FeedEvent| match event {
                         FeedEvent::Divergence { .. } => 'D',
                         FeedEvent::Result { .. } => 'R',
+                        FeedEvent::CutOff { .. } => 'C',
                     };
                     outcome.batches.push((previous, events.iter().map(letter).collect()));
                 }

@@ -2,6 +2,7 @@
 //! and may lead.
 
 mod archive_check;
+mod archiving;
 pub mod command;
 mod due_hold;
 #[allow(dead_code)]

@@ -69,7 +69,7 @@ impl<const N: u8> OptionalSince<N> {
 ///
 /// The only way to get one is to show a format that has the variant, so the sender cannot forget
 /// to check. An earlier format neither writes nor reads it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Needs<const N: u8>(());
 
 impl<const N: u8> Needs<N> {
@@ -77,23 +77,28 @@ impl<const N: u8> Needs<N> {
     pub fn met_by(format: Format) -> Option<Needs<N>> {
         (format >= Format(N)).then_some(Needs(()))
     }
+
+    /// Fails unless the variant may be written or read. It serves by itself for a variant that can have
+    /// no field, because it is a plain string in JSON.
+    pub(crate) fn check(is_self_describing: bool) -> Result<(), String> {
+        match is_present(N, is_self_describing) {
+            true => Ok(()),
+            false => Err(format!("a variant of format {N} is used")),
+        }
+    }
 }
 
 impl<const N: u8> Serialize for Needs<N> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        match is_present(N, to.is_human_readable()) {
-            true => to.serialize_unit(),
-            false => Err(ser::Error::custom(format_args!("a variant of format {N} is used"))),
-        }
+        Self::check(to.is_human_readable()).map_err(ser::Error::custom)?;
+        to.serialize_unit()
     }
 }
 
 impl<'de, const N: u8> Deserialize<'de> for Needs<N> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Needs<N>, D::Error> {
-        match is_present(N, from.is_human_readable()) {
-            true => <()>::deserialize(from).map(Needs),
-            false => Err(de::Error::custom(format_args!("a variant of format {N} is used"))),
-        }
+        Self::check(from.is_human_readable()).map_err(de::Error::custom)?;
+        <()>::deserialize(from).map(Needs)
     }
 }
 

@@ -9,8 +9,8 @@ use crate::{Error, Node, Result};
 use futures_util::future::{join_all, try_join};
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};
 use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase};
-use ironfield_protocol::{CellId, MatchId, NodeInfo};
-use ironfield_server_archive::{Name, read_json};
+use ironfield_protocol::{CellId, CutOff, MatchId, NodeInfo};
+use ironfield_server_archive::{Part, read_json};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -61,7 +61,7 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
             Ok(Err(refusal)) => gone(refusal),
             Err(error) => error,
         };
-        let json = node.find_archived(Name::Status(id), otherwise).await?;
+        let json = node.find_archived(id, Part::Status, otherwise).await?;
         read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
     };
     without_a_stale_denial(lookup, || archive.has_checked_founding()).await
@@ -78,6 +78,17 @@ async fn without_a_stale_denial<T>(
         true => Error::unavailable("this host is starting"),
         false => error,
     })
+}
+
+/// Refuses a request that needs the match to go on, if it has been cut off.
+pub fn unless_cut_off(status: MatchStatus) -> Result<MatchStatus> {
+    match status.cut_off {
+        Some(CutOff { turns, .. }) => Err(Error::conflict(format_args!(
+            "the match was cut off after {turns} turns, and has no result; to go on, send its replay to \
+             POST /v1/matches/from-replay"
+        ))),
+        None => Ok(status),
+    }
 }
 
 /// The error to give if a match is not on its replicas, and turns out not to be in the archive

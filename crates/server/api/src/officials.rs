@@ -6,7 +6,7 @@
 //! an order that is too early by itself: once sent, a copy could arrive when it no longer is.
 
 use crate::leader::{AtLeader, status_in};
-use crate::matches::{End, Inspect};
+use crate::matches::{End, Inspect, unless_cut_off};
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, passes};
 use ironfield_core_host::{Call, Order, OrderError, Refusal};
@@ -86,14 +86,14 @@ impl Node {
     }
 
     pub(crate) async fn end(&self, id: MatchId) -> Result<MatchStatus> {
-        if self.call_cell(self.cell_to_read(id), &Inspect(id)).await?.room.phase == Phase::Loading {
+        if self.status_past(id, &[]).await?.room.phase == Phase::Loading {
             return Err(Error::conflict("the match is still loading"));
         }
-        self.call_cell(self.cell_to_read(id), &End(id)).await
+        self.call_cell(self.cell_to_read(id), &End(id)).await.and_then(unless_cut_off)
     }
 
     async fn officiate(&self, id: MatchId, order: Order) -> Result<MatchStatus> {
-        self.call_cell(self.cell_to_read(id), &Officiate(id, order)).await
+        self.call_cell(self.cell_to_read(id), &Officiate(id, order)).await.and_then(unless_cut_off)
     }
 
     /// The count that an order to pause or resume must name: the caller's, or else the present one.
@@ -115,7 +115,8 @@ impl Node {
 
     /// The status of a match that is past the phases in which an order would be too early.
     async fn status_past(&self, id: MatchId, too_early: &[Phase]) -> Result<MatchStatus> {
-        let status = self.call_cell(self.cell_to_read(id), &Inspect(id)).await?;
+        let status =
+            self.call_cell(self.cell_to_read(id), &Inspect(id)).await.and_then(unless_cut_off)?;
         if too_early.contains(&status.room.phase) {
             return Err(Error::conflict(OrderError::NotStarted));
         }

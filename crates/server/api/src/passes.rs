@@ -2,7 +2,7 @@
 
 use crate::admission::{Demand, RequestId};
 use crate::edge_list::edges;
-use crate::matches::Inspect;
+use crate::matches::{Inspect, unless_cut_off};
 use crate::overflow::{Sharing, cells_to_ask};
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
@@ -79,7 +79,8 @@ impl Node {
         if request.seat.is_none() && request.spectators == 0 {
             return Err(Error::bad_request("ask for a `seat`, for `spectators`, or for both"));
         }
-        let status = self.call_cell(self.cell_to_read(id), &Inspect(id)).await?;
+        let status =
+            self.call_cell(self.cell_to_read(id), &Inspect(id)).await.and_then(unless_cut_off)?;
         if status.replicas.is_empty() {
             return Err(Error::conflict("the match has gone to the archive; fetch its replay"));
         }

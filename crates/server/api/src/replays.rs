@@ -1,4 +1,4 @@
-//! Finds an ended match's replay for a download: in the archive, or still on the match's replicas.
+//! Finds the replay of a match that is over: in the archive, or still on the match's replicas.
 
 use crate::leader::{AtLeader, status_in, unexpected};
 use crate::matches::{Inspect, gone};
@@ -6,11 +6,11 @@ use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::api::{Phase, ProblemCode};
+use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::replay::{Codec, stream};
 use ironfield_protocol::{MatchId, MatchResult, Remarks};
 use ironfield_server_archive::streaming::Waiter;
-use ironfield_server_archive::{Blob, Lookup, Name};
+use ironfield_server_archive::{Blob, Lookup, Name, Part};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::time::{Duration, Instant};
@@ -37,6 +37,18 @@ impl Node {
         with_result: bool,
     ) -> Result<ReplayFile> {
         let (download, cell) = (&Download(id), self.cell_to_read(id));
+        // The archive keeps the result in the match's status, beside a file of version 1. The status is read
+        // first, so that a cut-off's prefix is never given a result that has only just turned up.
+        let result = match with_result {
+            true => {
+                let status = self.call_cell(cell, &Inspect(id)).await?;
+                if !status.room.phase.is_over() {
+                    return Err(Refusal::NotEnded.into());
+                }
+                Some((status.result.unwrap_or_default(), status.room.remarks))
+            }
+            false => None,
+        };
         let found = if self.is_host_of(cell) {
             download.clone().handle(self, None).await
         } else {
@@ -47,14 +59,6 @@ impl Node {
         if codec == Codec::Zstd && !with_result {
             return Ok(ReplayFile { reader: Box::new(blob.reader()), len: Some(blob.size()) });
         }
-        // The archive keeps the result in the match's status, beside a file of version 1.
-        let result = match with_result {
-            true => {
-                let status = self.call_cell(cell, &Inspect(id)).await?;
-                Some((status.result.unwrap_or_default(), status.room.remarks))
-            }
-            false => None,
-        };
         let waiter = Waiter::default();
         let whole = waiter.guard(blob.reader());
         let reader = tokio::task::spawn_blocking(move || {
@@ -115,7 +119,7 @@ impl Transfer for Download {
             if let Some(error) = silence.take() {
                 return Err(crate::archive::failed(error));
             }
-            match node.find_archived(name, otherwise).await {
+            match node.find_archived(self.0, Part::Replay, otherwise).await {
                 Err(error)
                     if error.code() == ProblemCode::Unavailable && Instant::now() < deadline =>
                 {
@@ -133,7 +137,7 @@ impl Transfer for Download {
 
 async fn from_replicas(node: &Node, id: MatchId) -> Result<Option<Blob>> {
     let status = status_in(AtLeader(Call::Inspect(id)).handle(node).await?.map_err(gone)?)?;
-    if status.room.phase != Phase::Ended {
+    if !status.room.phase.is_over() {
         return Err(Refusal::NotEnded.into());
     }
     let leader = status.leader.and_then(|leader| node.own_host(leader)).ok_or_else(unexpected)?;

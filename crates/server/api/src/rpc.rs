@@ -18,7 +18,7 @@ use crate::{Error, Node, Result};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use ironfield_protocol::api::ProblemCode;
-use ironfield_protocol::format::{Format, Inexpressible};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, Identity, NodeInfo};
 use ironfield_server_membership::Liveness;
 use ironfield_server_net::Keys;
@@ -138,11 +138,21 @@ impl Node {
 
     /// Calls the node at `to`, in the newest format that both ends speak.
     pub(crate) async fn call_at<R: Rpc>(&self, to: &Target, request: &R) -> Result<R::Response> {
+        let too_old = || format!("{} is too old; finish upgrading the cluster first", to.url);
+        self.call_unless_too_old(to, request).await?.ok_or_else(|| Error::unavailable(too_old()))
+    }
+
+    /// The same, with `None` if either end is older than this call.
+    pub(crate) async fn call_unless_too_old<R: Rpc>(
+        &self,
+        to: &Target,
+        request: &R,
+    ) -> Result<Option<R::Response>> {
         let url = &to.url;
         let mut format = self.membership.versions().newest();
         loop {
             if format < R::SINCE {
-                return Err(Error::unavailable(Inexpressible(format)));
+                return Ok(None);
             }
             let request = format.try_tagged(request).map_err(Error::unavailable)?;
             let sent = self.exchange(to, &path::<R>(), request).await;
@@ -150,10 +160,13 @@ impl Node {
             let body =
                 sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
             // A node that is older than this call has no route for it.
-            let body = body.ok_or_else(|| Error::unavailable(format_args!("{url} is too old")))?;
-            match format.read_tagged(&body).map_err(|error| Error::caused_by(url, error))? {
+            let Some(body) = body else { return Ok(None) };
+            match format
+                .read_tagged::<Result<_>>(&body)
+                .map_err(|error| Error::caused_by(url, error))?
+            {
                 (theirs, _) if theirs < format => format = theirs,
-                (_, answer) => return answer,
+                (_, answer) => return answer.map(Some),
             }
         }
     }

@@ -24,8 +24,8 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A request that sends a file, gets one back, or both. Every transfer is safe to repeat.
 pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static {
-    /// Its name in the URL. Requests are always sent in the first format, so one that changes shape
-    /// needs a new name.
+    /// Its name in the URL. A request is sent in the oldest format that can say it, whatever the other
+    /// node speaks. So it may gain a variant, but needs a new name for any other change.
     const NAME: &str;
 
     /// Whether the file that comes back may take the caller's reserve of disk space.
@@ -92,7 +92,8 @@ impl Node {
         sent: Option<Blob>,
     ) -> Result<Option<Blob>> {
         let url = &to.url;
-        let path = path::<T>() + &BASE64.encode(Format::FIRST.tagged(request));
+        let encoded = Format::all().find_map(|format| format.try_tagged(request).ok());
+        let path = path::<T>() + &BASE64.encode(encoded.expect("the newest format says anything"));
         let stream = |blob| reqwest::Body::wrap_stream(streaming::chunks(blob));
         let exchange = async {
             let body = sent.map(stream).unwrap_or_default();

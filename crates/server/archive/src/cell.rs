@@ -81,6 +81,10 @@ pub trait Cell: Sync {
         ids: Vec<MatchId>,
     ) -> impl Future<Output = Result<Versions>> + Send;
 
+    /// [`Store::cut_offs`](crate::Store::cut_offs).
+    fn cut_offs(&self, host: NodeId, id: MatchId)
+    -> impl Future<Output = Result<Vec<Name>>> + Send;
+
     /// [`Store::checksum_of`](crate::Store::checksum_of).
     fn checksum_of(
         &self,

@@ -10,9 +10,9 @@
 use crate::streaming::Waiter;
 use crate::{Blob, Name, Result};
 use anyhow::Context;
-use ironfield_protocol::MatchId;
 use ironfield_protocol::replay::stream::{self, StreamError, Turns};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, ReplayError};
+use ironfield_protocol::{CutOff, MatchId, TurnNumber};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
@@ -63,10 +63,13 @@ pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
 /// damage too. A replay, which may be large, is read through `reader`.
 pub fn check(name: Name, blob: &Blob, reader: impl Read) -> Option<Checksum> {
     let hash = match name {
-        Name::Replay(id) => {
-            verify_replay(reader, blob.size()).ok()?.filter(|_| may_be_replay_of(id, blob))
-        }
-        Name::Status(_) | Name::Batch { .. } | Name::InheritedBatch { .. } => {
+        Name::Replay(id) | Name::Prefix(_, id, _) => verify_replay(reader, blob.size())
+            .ok()?
+            .filter(|_| may_be_replay_of(id, name.turns_kept(), blob)),
+        Name::Status(_)
+        | Name::CutOffStatus(..)
+        | Name::Batch { .. }
+        | Name::InheritedBatch { .. } => {
             let file = read_all(blob).ok()?;
             verify_json(&file).filter(|_| may_be_named(name.as_written(), &file))
         }
@@ -83,10 +86,17 @@ fn verify_replay(mut reader: impl Read, len: u64) -> io::Result<Option<blake3::H
 }
 
 /// A replay that this version cannot parse may be a newer one's, and so is given the benefit.
-fn may_be_replay_of(id: MatchId, blob: &Blob) -> bool {
-    let body = stream::unpack(blob.reader(), blob.size());
-    match body.and_then(|body| Ok(Turns::new(body, BODY_BYTES_MAX)?)) {
-        Ok(turns) => turns.header().match_id == id,
+fn may_be_replay_of(id: MatchId, turns_kept: Option<TurnNumber>, blob: &Blob) -> bool {
+    let read = || {
+        let mut turns = Turns::new(stream::unpack(blob.reader(), blob.size())?, BODY_BYTES_MAX)?;
+        let mut count = 0;
+        while turns_kept.is_some() && turns.next_turn()?.is_some() {
+            count += 1;
+        }
+        Ok(turns.header().match_id == id && turns_kept.is_none_or(|kept| kept == count))
+    };
+    match read() {
+        Ok(is_right) => is_right,
         Err(StreamError::Io(_) | StreamError::Replay(ReplayError::Packing)) => false,
         Err(StreamError::Replay(_)) => true,
     }
@@ -97,11 +107,16 @@ fn may_be_named(name: Name, json: &[u8]) -> bool {
     #[derive(Default, Deserialize)]
     struct Members {
         id: Option<MatchId>,
+        cut_off: Option<CutOff>,
         name: Option<Name>,
         events: Option<IgnoredAny>,
     }
     let members: Members = serde_json::from_slice(json).unwrap_or_default();
-    match members.name.or(members.id.map(Name::Status)) {
+    let of_status = |id| match members.cut_off {
+        Some(cut_off) => Name::of_cut_off(id, cut_off.turns)[1],
+        None => Name::Status(id),
+    };
+    match members.name.or(members.id.map(of_status)) {
         Some(own) => own == name,
         None => members.events.is_none() || matches!(name, Name::Batch { .. }),
     }

@@ -2,7 +2,7 @@
 
 mod versions;
 
-use crate::layout::{self, FEED, Partition, REPLAYS};
+use crate::layout::{self, CUT_OFFS, FEED, Partition, REPLAYS};
 use crate::stamp::Stamp;
 use crate::store::{FOLDERS, FOREIGN_FOLDER};
 use crate::{Blob, Home, Lookup, Name};
@@ -183,7 +183,13 @@ impl Folder {
         };
         let path = self.root.join(partition.path());
         match partition {
-            Partition::Group(..) => for_each_entry(&path, add)?,
+            Partition::Group(..) => {
+                for_each_entry(&path, add)?;
+                for_each_entry(&path.join(CUT_OFFS), |file_name, _| {
+                    names.extend(partition.name_of_cut_off(self.cell, file_name));
+                    Ok(())
+                })?;
+            }
             Partition::Stream(..) => {
                 for_each_entry(&path, |_, shelf| for_each_entry(&shelf.path(), &mut add))?;
             }

@@ -91,9 +91,8 @@ impl Archive {
                 continue;
             };
             // The batch before it is still read if it exists, and is not waited for if it does not.
-            let (previous, events) = (number.checked_sub(1), Vec::new());
-            let empty =
-                Batch { name: Some(name.as_written()), previous, previous_unix_s: 0, events };
+            let previous = number.checked_sub(1);
+            let empty = Batch { name: Some(name.as_written()), previous, ..Batch::default() };
             let file = checksum::with_checksum(&serde_json::to_vec(&empty)?);
             let date = self.date_of_new_object()?;
             let hosts = self.other_keepers(cell, |_| true).chain([cell.me()]);

@@ -6,6 +6,7 @@
 
 use crate::Name;
 use crate::layout::Partition;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::frame;
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +60,7 @@ pub fn fingerprints(names: &[Name]) -> Vec<u64> {
         frame::put_value(&mut encoded, name);
         u64::from_le_bytes(*blake3::hash(&encoded).as_bytes().first_chunk().expect("it has 32"))
     };
-    names.iter().map(fingerprint).collect()
+    Format::NEWEST.scope(|| names.iter().map(fingerprint).collect())
 }
 
 fn bucket(fingerprint: u64, buckets: usize) -> Option<usize> {

@@ -3,6 +3,8 @@
 //! ```text
 //! replays/<cell>/<group>/<match>.replay
 //! replays/<cell>/<group>/<match>.json          its last status
+//! replays/<cell>/<group>/cut-off/<match>.<turns>.cut    a replay of the turns that a cut-off kept
+//! replays/<cell>/<group>/cut-off/<match>.<turns>.json   the status that goes with it
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed, or in stream 0 a reader's bookmark
 //! cells/<cell>/mark                            in a bucket: what tells it from another
 //! cells/<cell>/marks/<cluster>                 in a folder: whose it is
@@ -12,10 +14,12 @@
 //! ```
 
 use crate::Name;
-use ironfield_protocol::{CellId, GroupId};
+use ironfield_protocol::{CellId, GroupId, MatchId};
 use serde::{Deserialize, Serialize};
 
 pub const REPLAYS: &str = "replays";
+/// A group's cut-offs are in a subfolder, because they can only be found by listing it.
+pub const CUT_OFFS: &str = "cut-off";
 pub const FEED: &str = "feed";
 pub const CELLS: &str = "cells";
 pub const SUPERSEDED: &str = "superseded";
@@ -34,7 +38,10 @@ impl Partition {
     /// An archive of the cell `own` also holds the objects of the retired cells that it has inherited.
     pub fn of(own: CellId, name: Name) -> Partition {
         match name {
-            Name::Replay(id) | Name::Status(id) => Partition::Group(id.cell(), id.group()),
+            Name::Replay(id)
+            | Name::Status(id)
+            | Name::Prefix(_, id, _)
+            | Name::CutOffStatus(_, id, _) => Partition::Group(id.cell(), id.group()),
             Name::Batch { stream, .. } => Partition::Stream(own, stream),
             Name::InheritedBatch { cell, stream, .. } => Partition::Stream(cell, stream),
         }
@@ -59,6 +66,14 @@ impl Partition {
         };
         (Partition::of(own, name) == self).then_some(name)
     }
+
+    /// The same for a file among this partition's [`CUT_OFFS`].
+    pub fn name_of_cut_off(self, own: CellId, file_name: &str) -> Option<Name> {
+        let mut parts = file_name.split('.');
+        let names = Name::of_cut_off(parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        let found = format!("{}/{CUT_OFFS}/{file_name}", self.path());
+        names.into_iter().find(|&name| path(own, name) == found)
+    }
 }
 
 pub fn mark_path(cell: CellId) -> String {
@@ -77,11 +92,17 @@ pub fn tokens_path(cell: CellId) -> String {
     format!("{CELLS}/{cell}/tokens")
 }
 
+pub fn cut_offs_path(id: MatchId) -> String {
+    format!("{}/{CUT_OFFS}", Partition::Group(id.cell(), id.group()).path())
+}
+
 pub fn path(cell: CellId, name: Name) -> String {
     let partition = Partition::of(cell, name).path();
     match name {
         Name::Replay(id) => format!("{partition}/{id}.replay"),
         Name::Status(id) => format!("{partition}/{id}.json"),
+        Name::Prefix(_, id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.cut"),
+        Name::CutOffStatus(_, id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.json"),
         Name::Batch { number, .. } | Name::InheritedBatch { number, .. } => {
             format!("{partition}/{}/{number}.json", number / BATCHES_PER_SHELF)
         }
@@ -92,6 +113,10 @@ pub fn path(cell: CellId, name: Name) -> String {
 pub fn name_at(own: CellId, path: &str) -> Option<Name> {
     let partition = match Vec::from_iter(path.split('/'))[..] {
         [REPLAYS, cell, group, _] => Partition::Group(cell.parse().ok()?, group.parse().ok()?),
+        [REPLAYS, cell, group, CUT_OFFS, file_name] => {
+            let partition = Partition::Group(cell.parse().ok()?, group.parse().ok()?);
+            return partition.name_of_cut_off(own, file_name);
+        }
         [FEED, cell, stream, _, _] => Partition::Stream(cell.parse().ok()?, stream.parse().ok()?),
         _ => return None,
     };

@@ -1,9 +1,9 @@
 //! Archives a match at most once, however often and in whatever state it is offered.
 //!
-//! A match is offered again after a failover, and a group that went on from an old log may offer
-//! another version of it. Whatever the archive already has of the match prevails, and only the
-//! missing objects and copies are added. So its result may be repeated in the feed, but never
-//! changed.
+//! A match is offered again after a failover, and by each replica of a sealed group. Whatever the
+//! archive already has of the match prevails, and only the missing objects and copies are added. So its
+//! result may be repeated in the feed, but never changed. A cut-off is stored only if nothing that is
+//! found outranks it.
 
 use crate::{Archive, Blob, Cell, Lookup, Name, Result, blocking, read_json};
 use anyhow::{bail, ensure};
@@ -39,7 +39,33 @@ impl Archive {
         let may_go_on = self.store.is_folder() || !stored.is_partly_unreadable();
         ensure!(may_go_on, "cannot tell whether the bucket has the match already");
         let offered = Ended { status, status_file: None, replay };
-        self.ingest(reconcile(stored, Some(offered)).await?).await
+        // A replay that has no status yet is left to the replica that knows the result.
+        let best = match (&offered.status.cut_off, &stored.status) {
+            (Some(_), Lookup::Absent | Lookup::Unreadable) => {
+                self.longest(cell, &others, offered).await?
+            }
+            _ => reconcile(stored, Some(offered)).await?,
+        };
+        self.ingest(best).await
+    }
+
+    /// A stored cut-off that is at least as long as the one that is `offered`, or else that one.
+    async fn longest(
+        &self,
+        cell: &impl Cell,
+        others: &[NodeId],
+        offered: Ended<Blob>,
+    ) -> Result<Ended<Blob>> {
+        let longest = self.list_cut_offs(cell, offered.status.id).await.longest_whole();
+        let Some(names) = longest.filter(|names| *names >= Name::of_match(&offered.status)) else {
+            return Ok(offered);
+        };
+        match self.look_at(cell, others, names).await {
+            stored @ Stored { status: Lookup::Found(_), replay: Lookup::Found(_) } => {
+                reconcile(stored, Some(offered)).await
+            }
+            _ => Ok(offered),
+        }
     }
 
     /// Returns whether the archive has any of this match, and if so makes it as safe as
@@ -55,7 +81,14 @@ impl Archive {
         match self.look_for(cell, &others, id).await {
             Stored { status: Lookup::Absent, replay: Lookup::Absent } => {
                 ensure!(self.has_asked_all(cell, &others).await, "a host has yet to be asked");
-                Ok(false)
+                let listed = self.list_cut_offs(cell, id).await;
+                let Some(names) = listed.latest() else {
+                    ensure!(listed.has_heard_all_but(lost), "a host cannot list its cut-offs");
+                    return Ok(false);
+                };
+                let stored = self.look_at(cell, &others, names).await;
+                ensure!(matches!(stored.status, Lookup::Found(_)), "its cut-off is out of reach");
+                self.ingest(reconcile(stored, None).await?).await.map(|()| true)
             }
             stored if stored.is_partly_unreadable() => {
                 bail!("part of it is damaged or out of reach")
@@ -68,8 +101,12 @@ impl Archive {
         if self.store.is_folder() {
             self.hear_news(cell).await;
         }
-        let find = |name| self.find_prevailing(cell, others, name);
-        let (status, replay) = tokio::join!(find(Name::Status(id)), find(Name::Replay(id)));
+        self.look_at(cell, others, [Name::Replay(id), Name::Status(id)]).await
+    }
+
+    async fn look_at(&self, cell: &impl Cell, others: &[NodeId], names: [Name; 2]) -> Stored {
+        let [replay, status] = names.map(|name| self.find_prevailing(cell, others, name));
+        let (replay, status) = tokio::join!(replay, status);
         Stored { status, replay }
     }
 }
@@ -147,7 +184,7 @@ impl Outline {
             pause_orders: 0,
             remarks: Default::default(),
         };
-        let (leader, replicas, policy, result) = Default::default();
-        MatchStatus { id, label, spec, leader, replicas, turns_lost: false, room, policy, result }
+        let (leader, replicas, turns_lost, policy, result, cut_off) = Default::default();
+        MatchStatus { id, label, spec, leader, replicas, turns_lost, room, policy, result, cut_off }
     }
 }

@@ -392,13 +392,28 @@ impl Store {
         stream::iter(streams).map(list).buffer_unordered(LISTINGS_AT_ONCE).try_collect().await
     }
 
+    /// The objects of a match's cut-offs, sound or not. Its result's status is listed too, if it is here.
+    pub async fn cut_offs(&self, id: MatchId) -> Result<Vec<Name>> {
+        self.reach_own()?;
+        let partition = Partition::Group(id.cell(), id.group());
+        let files = self.entries(layout::cut_offs_path(id)).await?;
+        let names = files.iter().filter_map(|file| partition.name_of_cut_off(self.cell, file));
+        let mut names = Vec::from_iter(names.filter(|name| name.match_id() == Some(id)));
+        if !matches!(self.read(Name::Status(id), 0).await?, Lookup::Absent) {
+            names.push(Name::Status(id));
+        }
+        ensure!(self.is_in_place().await?, "the archive is not in its place");
+        Ok(names)
+    }
+
     async fn numbers_in(&self, path: String, suffix: &str) -> Result<Vec<u64>> {
         self.reach_own()?;
         self.list_numbers(path, suffix).await
     }
 
-    async fn list_numbers(&self, path: String, suffix: &str) -> Result<Vec<u64>> {
-        let names = match self.reach()? {
+    /// The names of the files and subfolders at this path.
+    async fn entries(&self, path: String) -> Result<Vec<String>> {
+        Ok(match self.reach()? {
             Place::Folder(..) => self.in_folder(move |folder| folder.entries(&path)).await?,
             Place::Bucket(bucket) => {
                 let listed = bucket.objects.list_with_delimiter(Some(&path.into())).await?;
@@ -406,7 +421,11 @@ impl Store {
                 let paths = listed.common_prefixes.iter().chain(files);
                 paths.filter_map(|path| Some(path.filename()?.to_owned())).collect()
             }
-        };
+        })
+    }
+
+    async fn list_numbers(&self, path: String, suffix: &str) -> Result<Vec<u64>> {
+        let names = self.entries(path).await?;
         let number = |name: &String| name.strip_suffix(suffix)?.parse().ok();
         let mut numbers: Vec<u64> = names.iter().filter_map(number).collect();
         numbers.sort_unstable();

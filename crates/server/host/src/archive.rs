@@ -11,7 +11,7 @@ pub(crate) type Archiver = Arc<dyn Fn(ArchiveJob) + Send + Sync>;
 
 /// Work for the archive.
 pub enum ArchiveJob {
-    /// Store an ended match. The same match may come more than once.
+    /// Store a match that has ended or been cut off. The same match may come more than once.
     Store {
         status: Box<MatchStatus>,
         /// The finished replay file, checked to be whole. There is none if some of the match's

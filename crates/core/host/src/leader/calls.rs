@@ -1,7 +1,7 @@
 //! The HTTP API's calls on a group. Each is answered only once an entry that was proposed after it
 //! is saved. So a leader that has been deposed, and does not know it yet, answers none.
 
-use crate::api::call::{Call, CallId, LABEL_BYTES_MAX, Recording, Refusal, Reply};
+use crate::api::call::{Call, CallId, LABEL_BYTES_MAX, Refusal, Reply};
 use crate::feeds::Feed;
 use crate::group::command::{self, Command, Slot};
 use crate::group::state::{Hosted, Outcome};
@@ -235,7 +235,7 @@ impl Leading<'_> {
                 hosted if hosted.loading => {
                     return Err(Refusal::NoEffect("the match is still loading".into()));
                 }
-                hosted if hosted.has_ended() => status(hosted),
+                hosted if hosted.is_over() => status(hosted),
                 _ => return Ok(None),
             },
             Operation::Recording(id) => match find(id)? {
@@ -243,7 +243,9 @@ impl Leading<'_> {
                     return Err(Refusal::TurnsLost);
                 }
                 _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::Unavailable),
-                hosted if hosted.is_over() => Reply::Recording(self.recording(hosted)),
+                hosted if hosted.is_over() => {
+                    Reply::Recording(hosted.recording(self.status(hosted)))
+                }
                 _ => return Err(Refusal::NotEnded),
             },
             Operation::Ordered(id) => match find(id)? {
@@ -258,24 +260,6 @@ impl Leading<'_> {
 
     /// A match's status, as the HTTP API reports it.
     pub fn status(&self, hosted: &Hosted) -> MatchStatus {
-        MatchStatus {
-            id: hosted.id,
-            label: hosted.label.clone(),
-            spec: hosted.room.spec().clone(),
-            leader: Some(self.cx.me()),
-            replicas: self.consensus.members.voters.clone(),
-            turns_lost: self.cx.segments.has_lost_turns(hosted.id, &self.cx.cell),
-            room: hosted.room.status(),
-            policy: hosted.room.policy(),
-            result: Some(hosted.room.result()),
-        }
-    }
-
-    /// Where all of a match's turns are, for making its replay.
-    pub(super) fn recording(&self, hosted: &Hosted) -> Box<Recording> {
-        let (segments, warm) = hosted.history.blocks_from(0);
-        let tail = warm.iter().map(|block| &block.turns[..]).chain([hosted.history.uncompacted()]);
-        let tail = tail.collect::<Vec<_>>().concat().into();
-        Box::new(Recording { status: self.status(hosted), segments, tail })
+        hosted.status(&self.consensus.members.voters, self.cx)
     }
 }

@@ -6,10 +6,8 @@ use crate::cell::decisions::Losses;
 use crate::cell::placement;
 use crate::group::command::{Command, Slot};
 use crate::group::state::Hosted;
-use crate::interface::Job;
 use crate::leader::state::{Leading, Retirement};
 use crate::raft::members::{Change, REPLICAS};
-use crate::storage::segments::Loss;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, NodeId, Time};
@@ -179,11 +177,8 @@ impl Leading<'_> {
             }
             Retirement::Ended { at, try_archive_at }
                 if now >= try_archive_at
-                    && self.cx.segments.loss(hosted.id) != Some(Loss::Unresolved)
-                    && self.cx.pending.begin_archiving(hosted.id) =>
+                    && self.cx.archive(hosted, &self.consensus.members.voters, None) =>
             {
-                let recording = self.recording(hosted);
-                self.cx.out.job(Job::Archive(recording));
                 Retirement::Ended { at, try_archive_at: now + ARCHIVE_RETRY_AFTER }
             }
             Retirement::Archived { ended_at } if self.has_lingered(ended_at, watched_at) => {

@@ -9,8 +9,8 @@ pub use acceptance::{AcceptGaps, ListGaps, Loss, ReadLoss};
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Reply};
 use ironfield_protocol::api::ProblemCode;
-use ironfield_protocol::{NodeId, NodeInfo};
-use ironfield_server_archive::{Blob, Lookup, Name};
+use ironfield_protocol::{MatchId, NodeId, NodeInfo};
+use ironfield_server_archive::{Blob, Lookup, Part};
 
 /// Turns a failure of the archive into an error that is worth another try.
 pub fn failed(error: impl Into<anyhow::Error>) -> Error {
@@ -18,11 +18,16 @@ pub fn failed(error: impl Into<anyhow::Error>) -> Error {
 }
 
 impl Node {
-    /// Finds an object in the archive, or fails with `otherwise`. "Not found" is final for a
+    /// Finds a match's replay or status in the archive, or fails with `otherwise`. "Not found" is final for a
     /// caller, so it is said only if every host that might have the object has looked, and
     /// none has found a damaged copy.
-    pub(crate) async fn find_archived(&self, name: Name, otherwise: Error) -> Result<Blob> {
-        match self.host()?.archive.find(self, name).await {
+    pub(crate) async fn find_archived(
+        &self,
+        id: MatchId,
+        part: Part,
+        otherwise: Error,
+    ) -> Result<Blob> {
+        match self.host()?.archive.find_match(self, id, part).await {
             Lookup::Found(blob) => Ok(blob),
             Lookup::Unreadable if otherwise.code() == ProblemCode::NotFound => {
                 Err(Error::unavailable(

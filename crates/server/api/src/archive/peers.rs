@@ -8,6 +8,7 @@ use crate::{Error, Node, Result};
 use futures_util::future::try_join_all;
 use ironfield_core_host::{Call, Listing, Reply};
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
     Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, News, ProbeAnswer, Summary,
@@ -106,6 +107,15 @@ impl Cell for Node {
 
     async fn versions(&self, host: NodeId, ids: Vec<MatchId>) -> anyhow::Result<Versions> {
         Ok(self.call(&self.keeper(host)?, &VersionsOf(ids)).await?)
+    }
+
+    async fn cut_offs(&self, host: NodeId, id: MatchId) -> anyhow::Result<Vec<Name>> {
+        if host == self.info.id {
+            return Ok(CutOffsOf(id).handle(self).await?);
+        }
+        // No match is cut off until every host has been upgraded.
+        let to = self.target(&self.keeper(host)?)?;
+        Ok(self.call_unless_too_old(&to, &CutOffsOf(id)).await?.unwrap_or_default())
     }
 
     async fn checksum_of(&self, host: NodeId, name: Name) -> anyhow::Result<Lookup<Checksum>> {
@@ -213,6 +223,19 @@ impl Rpc for VersionsOf {
 
     async fn handle(self, node: &Node) -> Result<Versions> {
         node.host()?.archive.versions(node, self.0).await.map_err(failed)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CutOffsOf(MatchId);
+
+impl Rpc for CutOffsOf {
+    const NAME: &str = "archive-cut-offs";
+    const SINCE: Format = Format(2);
+    type Response = Vec<Name>;
+
+    async fn handle(self, node: &Node) -> Result<Vec<Name>> {
+        node.host()?.archive.store().cut_offs(self.0).await.map_err(failed)
     }
 }
 

@@ -147,6 +147,7 @@ fn rpcs() -> Vec<Route> {
         route::<peers::VersionsOf>(),
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),
+        route::<peers::CutOffsOf>(),
         route::<peers::Locate>(),
         route::<peers::Probe>(),
         route::<removal::Testify>(),

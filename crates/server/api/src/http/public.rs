@@ -275,6 +275,9 @@ struct ResultsQuery {
     #[serde(default)]
     cursor: String,
     search: Option<String>,
+    /// Whether the reader knows the event `cut_off`.
+    #[serde(default)]
+    cut_off: bool,
 }
 
 async fn results(
@@ -283,7 +286,7 @@ async fn results(
     Query(query): Query<ResultsQuery>,
 ) -> Result<impl IntoResponse> {
     let cell = query.cell.unwrap_or(node.info.cell);
-    let request = ReadResults::from_cursor(cell, &query.cursor, key.to_string())?;
+    let request = ReadResults::from_cursor(cell, &query.cursor, key.to_string(), query.cut_off)?;
     let mut page = node.call_cell(node.membership.view().heir_of(cell), &request).await?;
     if let Some(search) = query.search {
         page = crate::results::narrow(&page, &search)?;

@@ -9,6 +9,7 @@ use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{CellId, NodeId};
 use ironfield_server_archive::{
     Batch, COPIES_NEEDED, Cell, Comparers, Name, Positions, with_failure_domains,
@@ -34,11 +35,19 @@ pub struct ReadResults {
     cursor: Cursor,
     /// The name of the reader's key, which pays for any bookmark.
     key: String,
+    /// Whether the reader wants `cut_off` events. A host of format 1 has none.
+    #[serde(default, with = "OptionalSince::<2>")]
+    wants_cut_offs: bool,
 }
 
 impl ReadResults {
-    pub fn from_cursor(cell: CellId, text: &str, key: String) -> Result<ReadResults> {
-        Ok(ReadResults { cell, cursor: Cursor::parse(text)?, key })
+    pub fn from_cursor(
+        cell: CellId,
+        text: &str,
+        key: String,
+        wants_cut_offs: bool,
+    ) -> Result<ReadResults> {
+        Ok(ReadResults { cell, cursor: Cursor::parse(text)?, key, wants_cut_offs })
     }
 }
 
@@ -49,9 +58,31 @@ impl Rpc for ReadResults {
     async fn handle(self, node: &Node) -> Result<Bytes> {
         let _slot = node.limits.take(Resource::Survey).await?;
         let deadline = Instant::now() + PAGE_TIME;
-        let (ReadResults { cell, cursor, key }, own) = (self, node.info.cell);
-        let mut place = cursor.open(node).await?;
-        let cursor = &mut place.positions;
+        let mut place = self.cursor.clone().open(node).await?;
+        loop {
+            let before = place.positions.clone();
+            let (events, streams) = self.read(node, &mut place.positions, deadline).await?;
+            // Batches that hold nothing for this reader do not show that it has caught up.
+            let has_moved =
+                |(stream, &next): (_, &u64)| next > before.get(stream).copied().unwrap_or(0);
+            if !events.is_empty() || !place.positions.iter().any(has_moved) {
+                let cursor = place.into_text(node, &self.key, &streams).await?;
+                let page = serde_json::to_vec(&FeedPage { events, cursor });
+                return Ok(page.expect("events serialise").into());
+            }
+        }
+    }
+}
+
+impl ReadResults {
+    /// Reads the next few batches of each stream, and advances `cursor`. Returns their events, and the streams.
+    async fn read(
+        &self,
+        node: &Node,
+        cursor: &mut Positions,
+        deadline: Instant,
+    ) -> Result<(Vec<FeedEvent>, BTreeSet<u64>)> {
+        let (cell, own) = (self.cell, node.info.cell);
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.
         let cells = if cell == own { [vec![own], node.inherited()].concat() } else { vec![cell] };
         let (archive, keepers) = (&node.host()?.archive, node.archive_keepers());
@@ -79,7 +110,11 @@ impl Rpc for ReadResults {
         for ((stream, cell), numbers) in listed {
             let fetch = |number, date| async move {
                 let name = Name::batch(own, cell, stream, number);
-                archive.find_batch(node, name, date).await.map_err(failed)
+                let mut batch = archive.find_batch(node, name, date).await.map_err(failed)?;
+                if let Some(batch) = batch.as_mut().filter(|_| self.wants_cut_offs) {
+                    batch.events.append(&mut batch.cut_offs);
+                }
+                Ok(batch)
             };
             let next = cursor.entry(stream).or_default();
             held_up = held_up.and(read_stream(fetch, numbers, next, &mut events, deadline).await);
@@ -93,8 +128,7 @@ impl Rpc for ReadResults {
             ensure_nothing_is_hidden(node, &silent).await?;
             ensure_others_are_current(node, &silent, &lists).await?;
         }
-        let page = FeedPage { events, cursor: place.into_text(node, &key, &streams).await? };
-        Ok(serde_json::to_vec(&page).expect("events serialise").into())
+        Ok((events, streams))
     }
 }
 
@@ -103,7 +137,7 @@ pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
     let mut page: FeedPage = serde_json::from_slice(page).map_err(Error::unavailable)?;
     page.events.retain(|event| match event {
         FeedEvent::Divergence { label, .. } => label.contains(search),
-        FeedEvent::Result { status } => {
+        FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
             let seats = status.result.iter().flat_map(|result| &result.seats);
             let mut names = seats.flat_map(|seat| &seat.player).chain([&status.label]);
             names.any(|name| name.contains(search))
@@ -247,13 +281,13 @@ mod tests {
             let divergence = Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: vec![] };
             let (match_id, label) = (MatchId::default(), number.to_string());
             let events = vec![FeedEvent::Divergence { match_id, label, divergence }];
-            Ok(Some(Batch { name: None, previous, previous_unix_s: 0, events }))
+            Ok(Some(Batch { previous, events, ..Batch::default() }))
         };
         let (mut next, mut events) = (0, Vec::new());
         read_stream(fetch, [0, 3].into(), &mut next, &mut events, Instant::now() + time).await.ok();
         let label = |event| match event {
             FeedEvent::Divergence { label, .. } => label,
-            FeedEvent::Result { .. } => unreachable!(),
+            _ => unreachable!(),
         };
         (next, events.into_iter().map(label).collect())
     }

@@ -68,7 +68,8 @@ impl Store {
         if let Err(error) = created {
             let _alone = if self.is_folder() { Some(self.repairing.lock().await) } else { None };
             match (self.verified(name, 0).await?.map(|(_, old)| old), self.is_folder()) {
-                (Lookup::Found(old), _) if old != new => {
+                // Two replicas that keep the same turns may give different reasons. Either is true.
+                (Lookup::Found(old), _) if old != new && name.turns_kept().is_none() => {
                     bail!("the archive already has another version of {name:?}")
                 }
                 // The write that put the file there may have failed before its last sync.

@@ -169,6 +169,12 @@ impl Host<'_> {
         self.cell.root.join(self.index.to_string()).join(match name {
             Name::Replay(id) => format!("replays/0/{}/{id}.replay", id.group()),
             Name::Status(id) => format!("replays/0/{}/{id}.json", id.group()),
+            Name::Prefix(_, id, turns) => {
+                format!("replays/0/{}/cut-off/{id}.{turns}.cut", id.group())
+            }
+            Name::CutOffStatus(_, id, turns) => {
+                format!("replays/0/{}/cut-off/{id}.{turns}.json", id.group())
+            }
             Name::Batch { stream, number } => format!("feed/0/{stream}/0/{number}.json"),
             Name::InheritedBatch { .. } => unreachable!("no cell is retired here"),
         })
@@ -234,6 +240,10 @@ impl ironfield_server_archive::Cell for Host<'_> {
     async fn versions(&self, host: NodeId, ids: Vec<MatchId>) -> Result<Versions> {
         assert!(!self.cell.off.lock().unwrap().contains(&(host.0 as usize)), "the call hangs");
         self.cell.reach(host)?.versions(&self.cell.host(host.0 as usize), ids).await
+    }
+
+    async fn cut_offs(&self, host: NodeId, id: MatchId) -> Result<Vec<Name>> {
+        self.cell.reach(host)?.store().cut_offs(id).await
     }
 
     async fn checksum_of(&self, host: NodeId, name: Name) -> Result<Lookup<Checksum>> {

@@ -3,6 +3,7 @@
 mod backups;
 mod bookmarks;
 mod cell;
+mod cut_offs;
 mod damage;
 #[path = "../../../storage/tests/platter/mod.rs"]
 mod platter;

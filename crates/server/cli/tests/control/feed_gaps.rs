@@ -204,7 +204,7 @@ fn the_feed_takes_its_cursor_however_many_restarts_there_were() {
             }
             labels.extend(page.events.into_iter().filter_map(|event| match event {
                 FeedEvent::Divergence { label, .. } => Some(label),
-                FeedEvent::Result { .. } => None,
+                _ => None,
             }));
         }
         labels

@@ -43,7 +43,7 @@ fn feed(lab: &Lab, query: &str) -> (Vec<MatchId>, String) {
     let page: FeedPage = until("a page", || lab.api(12).try_get(&format!("/v1/feed?{query}")));
     let result = |event| match event {
         FeedEvent::Result { status } => Some(status.id),
-        FeedEvent::Divergence { .. } => None,
+        _ => None,
     };
     (page.events.into_iter().filter_map(result).collect(), page.cursor)
 }

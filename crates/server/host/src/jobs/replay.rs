@@ -48,8 +48,14 @@ impl Reader {
         frame::put(&mut header, &Header { match_id: status.id, label, spec });
         body.write_all(&header)?;
         let mut append = |turns: &[u8]| -> Result<(), Failure> {
-            frame::each(turns).try_for_each(|turn| chain.push(turn?).map(drop))?;
-            Ok(body.write_all(turns)?)
+            // A match that was cut off may have turns beyond those that are kept.
+            let mut rest = turns;
+            while chain.turn_count() < status.room.turns
+                && let Some(turn) = frame::take(&mut rest, usize::MAX).map_err(ReplayError::from)?
+            {
+                chain.push(turn)?;
+            }
+            Ok(body.write_all(&turns[..turns.len() - rest.len()])?)
         };
         for &number in segments {
             if let Some(block) = self.block(status.id, number).map_err(Failure::Segment)? {

@@ -44,6 +44,7 @@ impl Oracle {
         let (part, ids) = match name {
             Name::Replay(id) => (Part::Replay, vec![id]),
             Name::Status(id) => (Part::Status, vec![id]),
+            Name::Prefix(..) | Name::CutOffStatus(..) => return,
             Name::Batch { .. } | Name::InheritedBatch { .. } => {
                 (Part::Result, self.results_in(name, bytes))
             }
@@ -70,7 +71,7 @@ impl Oracle {
         let batch: Batch = serde_json::from_slice(json).expect("a batch is JSON");
         let result = |event| match event {
             FeedEvent::Result { status } => Some(status.id),
-            FeedEvent::Divergence { .. } => None,
+            FeedEvent::Divergence { .. } | FeedEvent::CutOff { .. } => None,
         };
         batch.events.into_iter().filter_map(result).collect()
     }

@@ -1,0 +1,79 @@
+//! Describes a match for the API and for the archive. Any replica can, since a sealed group has no leader.
+
+use crate::api::call::Recording;
+use crate::context::Context;
+use crate::group::state::Hosted;
+use crate::interface::Job;
+use crate::storage::segments::Loss;
+use ironfield_protocol::api::{MatchStatus, Phase};
+use ironfield_protocol::{CutOff, NodeId};
+
+impl Hosted {
+    /// The match's status, as this host reports it.
+    pub fn status(&self, replicas: &[NodeId], cx: &Context) -> MatchStatus {
+        let mut status = MatchStatus {
+            id: self.id,
+            label: self.label.clone(),
+            spec: self.room.spec().clone(),
+            leader: Some(cx.me()),
+            replicas: replicas.into(),
+            turns_lost: cx.segments.has_lost_turns(self.id, &cx.cell),
+            room: self.room.status(),
+            policy: self.room.policy(),
+            result: Some(self.room.result()),
+            cut_off: None,
+        };
+        if let Some(cut_off) = self.cut_off.clone() {
+            cut(&mut status, cut_off);
+        }
+        status
+    }
+
+    /// Where all of the match's turns are, for making its replay.
+    pub fn recording(&self, status: MatchStatus) -> Box<Recording> {
+        let (segments, warm) = self.history.blocks_from(0);
+        let tail = warm.iter().map(|block| &block.turns[..]).chain([self.history.uncompacted()]);
+        Box::new(Recording { status, segments, tail: tail.collect::<Vec<_>>().concat().into() })
+    }
+}
+
+/// Makes a status that of a match which was cut off, and takes out what only the later turns said.
+fn cut(status: &mut MatchStatus, cut_off: CutOff) {
+    let (room, turns) = (&mut status.room, cut_off.turns);
+    (room.phase, room.turns, room.paused_by, room.end_reason) = (Phase::CutOff, turns, None, None);
+    room.final_hashes.clear();
+    room.snapshots.retain(|&turn| turn < turns);
+    room.divergences.retain(|divergence| divergence.turn < turns);
+    if let Some(result) = &mut status.result {
+        (result.agreement, result.ended_unix_s) = (None, None);
+        for seat in result.seats.iter_mut().filter(|it| it.turns_at_outcome > Some(turns)) {
+            (seat.finished, seat.outcome, seat.turns_at_outcome) = (false, None, None);
+        }
+    }
+    status.cut_off = Some(cut_off);
+}
+
+impl Context {
+    /// Begins to archive a match, which [`Done::Archived`](crate::Done::Archived) answers. One that is not
+    /// over is stored as cut off by `cut_off`.
+    ///
+    /// Returns false if it cannot begin yet: too many jobs for the archive are unfinished, or some of the
+    /// match's turns are missing and nobody has accepted that.
+    pub fn archive(
+        &mut self,
+        hosted: &Hosted,
+        replicas: &[NodeId],
+        cut_off: Option<CutOff>,
+    ) -> bool {
+        let may_begin = self.segments.loss(hosted.id) != Some(Loss::Unresolved)
+            && self.pending.begin_archiving(hosted.id);
+        if may_begin {
+            let mut status = hosted.status(replicas, self);
+            if let Some(cut_off) = cut_off.filter(|_| !hosted.is_over()) {
+                cut(&mut status, cut_off);
+            }
+            self.out.job(Job::Archive(hosted.recording(status)));
+        }
+        may_begin
+    }
+}

@@ -1,0 +1,106 @@
+//! Chooses among what the archive has of one match: its result, or else its longest cut-off.
+//!
+//! Each replica of a sealed group stores the turns that it knows to be committed, whenever it turns up. So a
+//! match can have prefixes of several lengths, and a result besides. All of them are true, and none is ever
+//! replaced. They are ranked when they are read.
+
+use crate::{Archive, Blob, Cell, Keeper, Lookup, Name};
+use futures_util::future::join_all;
+use ironfield_core_archive::COPIES_NEEDED;
+use ironfield_protocol::{MatchId, NodeId};
+
+/// One of the two objects of a match that is over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Replay,
+    Status,
+}
+
+impl Part {
+    fn of_result(self, id: MatchId) -> Name {
+        match self {
+            Part::Replay => Name::Replay(id),
+            Part::Status => Name::Status(id),
+        }
+    }
+
+    /// This part of the longest of these cut-offs that has it.
+    fn of_longest(self, names: &[Name]) -> Option<Name> {
+        let is_mine = |name: &Name| match self {
+            Part::Replay => matches!(name, Name::Prefix(..)),
+            Part::Status => matches!(name, Name::CutOffStatus(..)),
+        };
+        names.iter().copied().filter(is_mine).max_by_key(|name| name.turns_kept())
+    }
+}
+
+/// What the hosts have listed of one match's cut-offs.
+#[derive(Default)]
+pub(crate) struct Listed {
+    names: Vec<Name>,
+    heard: Vec<NodeId>,
+    silent: Vec<NodeId>,
+}
+
+impl Listed {
+    /// The objects of the longest cut-off that has both.
+    pub(crate) fn longest_whole(&self) -> Option<[Name; 2]> {
+        let of_cut_off = |name: &Name| Some(Name::of_cut_off(name.match_id()?, name.turns_kept()?));
+        let whole = self.names.iter().filter_map(of_cut_off);
+        whole.filter(|both| both.iter().all(|name| self.names.contains(name))).max()
+    }
+
+    /// The objects of the longest cut-off that has a status.
+    pub(crate) fn latest(&self) -> Option<[Name; 2]> {
+        let status = Part::Status.of_longest(&self.names)?;
+        Some(Name::of_cut_off(status.match_id()?, status.turns_kept()?))
+    }
+
+    pub(crate) fn has_heard_all_but(&self, lost: &[NodeId]) -> bool {
+        self.silent.iter().all(|host| lost.contains(host))
+    }
+}
+
+impl Archive {
+    /// Finds a match's replay or its status: that of its result, or else that of its longest cut-off.
+    pub async fn find_match(&self, cell: &impl Cell, id: MatchId, part: Part) -> Lookup<Blob> {
+        let of_result = self.find(cell, part.of_result(id)).await;
+        if let Lookup::Found(_) = of_result {
+            return of_result;
+        }
+        let Listed { names, heard, silent } = self.list_cut_offs(cell, id).await;
+        // A result whose turns are lost has no replay, and a prefix would pass for it.
+        let has_result = names.contains(&Name::Status(id));
+        let Some(name) = part.of_longest(&names).filter(|_| !has_result) else {
+            let is_sure = silent.is_empty() && !(has_result && part == Part::Status);
+            return if is_sure { of_result } else { Lookup::Unreadable };
+        };
+        // A reader that has seen a result, or a longer prefix, must not be given this one after it.
+        let lost = cell.lost().await;
+        let are_too_few = silent.len() < COPIES_NEEDED && heard.contains(&cell.me());
+        let is_best = are_too_few || silent.iter().all(|host| lost.contains(host));
+        if !is_best {
+            return Lookup::Unreadable;
+        }
+        self.find(cell, name).await.found().map_or(Lookup::Unreadable, Lookup::Found)
+    }
+
+    /// Asks each host that has just answered another call. Any other would take a second to fail again.
+    pub(crate) async fn list_cut_offs(&self, cell: &impl Cell, id: MatchId) -> Listed {
+        let others =
+            |is_suspect| self.other_keepers(cell, move |it: &Keeper| it.is_suspect == is_suspect);
+        let mut listed = Listed { silent: others(true).collect(), ..Listed::default() };
+        let hosts = Vec::from_iter(others(false).chain([cell.me()]));
+        let answers = join_all(hosts.iter().map(|&host| cell.cut_offs(host, id))).await;
+        for (host, answer) in hosts.into_iter().zip(answers) {
+            match answer {
+                Ok(names) => {
+                    listed.names.extend(names);
+                    listed.heard.push(host);
+                }
+                Err(_) => listed.silent.push(host),
+            }
+        }
+        listed
+    }
+}
