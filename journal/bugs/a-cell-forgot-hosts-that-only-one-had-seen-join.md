@@ -29,7 +29,7 @@ A host that waits keeps its part in the groups that it belongs to already.
 A waiting host could also be a new group's absent voter, and make a majority with the founder while the second voter, which had just died, knew of neither. Now a host that is not admitted is the absent voter only
 if it is lost or has never been heard. The group then names no incarnation that it can run as, so it counts only once both other voters have saved its name.
 
-Two ways are known to stay open, and are in the known issues. First, a host that missed an `accept-loss` takes the returning host for one that was merely wiped. Closing it would make every wiped host wait for two others.
+Two ways stayed open, until [ids showed who issued them](../issued-ids.md). First, a host that missed an `accept-loss` takes the returning host for one that was merely wiped. Closing it would make every wiped host wait for two others.
 `remove` is refused while a host that holds anything is silent, and the runbook has every host started before `accept-loss`.
 
 Second, only a host that has heard of a removal begins the next life. The disks of two removed hosts still say that both are admitted, and two hosts can found a group. If they start while every other host is down,
@@ -41,7 +41,7 @@ so closing it would take a majority of the cell for each founding. That was not 
 `no_match_is_denied_after_the_only_host_that_saw_the_cell_grow_is_wiped` and `new_hosts_get_no_result_that_two_absent_hosts_would_never_look_for`.
 For ids that return, `no_match_is_denied_after_the_only_host_that_saw_a_removed_one_return_is_wiped` and `no_match_is_denied_after_the_only_host_that_saw_a_lost_one_return_is_wiped`.
 Also `hosts_that_have_yet_to_hear_of_a_removal_do_not_admit_the_removed_host_again`, `a_waiting_host_makes_no_majority_as_the_third_voter_of_a_new_group` and `a_host_takes_no_object_for_its_folder_until_it_is_admitted`.
-`no_match_is_denied_after_a_lost_host_returns_to_one_that_missed_the_order` and `no_match_is_denied_after_two_removed_hosts_have_run_alone_on_their_old_disks` are expected to fail.
+`no_match_is_denied_after_a_lost_host_returns_to_one_that_missed_the_order` and `no_match_is_denied_after_two_removed_hosts_have_run_alone_on_their_old_disks` hold those two.
 `new_hosts_need_no_order_while_one_host_of_three_is_down` and `new_hosts_wait_until_a_second_earlier_host_is_back_or_all_others_are_lost` show the cost.
 
 ## Cost

@@ -1,6 +1,6 @@
 # A match gets a 404 if nothing is left of the hosts that held it
 
-**State:** fixed where the archive is left, and open otherwise. **Found by:** an independent review.
+**State:** fixed. **Found by:** an independent review.
 
 ## How it showed
 
@@ -16,12 +16,12 @@ Each founding leaves an object in the archive. A host that finds another's there
 `accept-damage --untraced`. That covers machines with local disks that are lost together, under a bucket or archive volumes that are not.
 
 If the archive is gone too, every byte that the hosts can read is as at a first start. The same holds for hosts that joined, took a group and were wiped while no other host
-heard them. A new cell must deny an id that it never issued, so it denies these too. Only the id could tell them apart, by a proof that this cluster issued it. Ids have no room for
-one, and clients rely on their form.
+heard them. A new cell must deny an id that it never issued, so it denies these too. Only the id could tell them apart, by a proof that this cluster issued it. We first thought that
+ids had no room for one. [They have](../issued-ids.md).
 
 ## Test
 
-`a_cell_that_is_founded_again_on_its_archive_denies_no_match_until_that_is_accepted`. `a_match_is_not_denied_though_nothing_is_left_of_its_cell` is expected to fail.
+`a_cell_that_is_founded_again_on_its_archive_denies_no_match_until_that_is_accepted` and `a_match_is_not_denied_though_nothing_is_left_of_its_cell`.
 
 ## Cost
 

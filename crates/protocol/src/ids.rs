@@ -98,8 +98,8 @@ bytes! {
     FoundingId(6)
 }
 bytes! {
-    /// The id of a Raft group: a set of rooms that share three replicas. It is drawn at random, so
-    /// no id is ever used twice.
+    /// The id of a Raft group: a set of rooms that share three replicas. No cell uses
+    /// one twice.
     GroupId(6)
 }
 bytes! {

@@ -13,6 +13,7 @@ pub mod decisions;
 pub mod failure_detector;
 pub mod formats;
 pub mod incarnation;
+mod issuer;
 pub mod placement;
 pub mod reach;
 pub mod register;
@@ -25,6 +26,7 @@ use crate::api::call::{Health, HostView};
 use crate::cell::contact::{Contact, Probe};
 use crate::cell::decisions::Verdict;
 use crate::cell::incarnation::Incarnation;
+use crate::cell::issuer::Issuer;
 use crate::cell::register::Register;
 use crate::cell::status::Status;
 use crate::cell::tombstones::Tombstones;
@@ -94,6 +96,7 @@ pub struct Cell {
     pub me: NodeId,
     /// A number that distinguishes this run of the process from all others.
     run: u64,
+    issuer: Issuer,
     replace_after: Duration,
     /// Every host of the cell, including this one.
     hosts: BTreeMap<NodeId, Peer>,
@@ -113,6 +116,7 @@ impl Cell {
         Cell {
             me: config.id,
             run: config.seed,
+            issuer: Issuer { cluster: config.cluster, cell: config.cell },
             replace_after: config.replace_after,
             hosts: BTreeMap::new(),
             listed: BTreeSet::new(),
@@ -325,9 +329,11 @@ impl Cell {
     }
 
     /// The same, unless an operator has written that host or the group off, or the host is `asking` for
-    /// the group after disks have forgotten together.
+    /// a group that it may have forgotten.
     pub fn possible_holder(&self, group: GroupId, asking: NodeId) -> Option<NodeId> {
-        let has_forgotten = |host| host == asking && !self.register.untraced.losses.is_empty();
+        let has_forgotten = |host| {
+            host == asking && (self.stands_by(group) || !self.register.untraced.losses.is_empty())
+        };
         self.last_leader(group)
             .filter(|&host| !self.unheld.contains(&group) && !has_forgotten(host))
     }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::Urgency;
-use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId, TurnNumber};
+use ironfield_protocol::{CellId, ClusterId, FoundingId, GroupId, MatchId, NodeId, TurnNumber};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,6 +32,7 @@ pub const FAILURE_TIMEOUT_MAX: Duration = Duration::from_millis(400);
 #[derive(Clone, Debug)]
 pub struct Config {
     pub id: NodeId,
+    pub cluster: ClusterId,
     pub cell: CellId,
     /// The founding that the host's data directory names, if it names one.
     pub founding: Option<FoundingId>,
@@ -76,6 +77,7 @@ impl Config {
     pub fn new(id: NodeId, cell: CellId, seed: u64) -> Config {
         Config {
             id,
+            cluster: ClusterId::default(),
             cell,
             founding: None,
             seed,

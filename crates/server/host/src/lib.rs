@@ -95,7 +95,7 @@ pub fn start(
 ) -> Result<Handle, StartError> {
     let Config { mut replica, data, listener, membership, keys, faults, tuning } = config;
     let me = membership.view().me().identity();
-    replica.founding = me.founding;
+    (replica.cluster, replica.founding) = (me.cluster, me.founding);
     let dir = Arc::new(DataDir::open_speaking(&data, me, disk(&faults), replica.format_max)?);
     let (mut restored, wal) = restore(&dir)?;
     replica.seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;

@@ -143,9 +143,9 @@ pub enum Refusal {
         "group {0} and its matches have stopped: the latest part of its log may be damaged or gone on every disk that saved it; see `ironfield admin health`"
     )]
     LogLost(GroupId),
-    /// No host knows the group, but it may have been on two disks that forgot together.
+    /// No host knows the group, but the cell issued its id, or two disks have forgotten together.
     #[error(
-        "no disk has a trace of group {0}, but two disks that were wiped or restored together may have held it; to give its matches up, run `ironfield admin accept-damage {0}`, or `accept-damage --untraced` for all such groups"
+        "no disk has a trace of group {0}, but disks that were lost, wiped or restored may have held it; bring one back, or give its matches up with `ironfield admin accept-damage {0}`"
     )]
     NoTrace(GroupId),
     #[error(

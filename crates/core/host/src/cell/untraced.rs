@@ -2,17 +2,21 @@
 //!
 //! A group may be on two disks only. If both forget it, nothing is left to stand still and ask for an
 //! order. So from then on the cell cannot say of any group that it never existed, until an operator has
-//! accepted that.
+//! accepted that. Ids that [show who issued them](super::issuer) need no such record.
 
 use ironfield_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+/// The last series of group ids never ends, so its groups can only be given up one by one.
+pub const SERIES_MAX: u8 = 3;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Untraced {
     /// A random number for each time that disks have forgotten together.
     pub losses: BTreeSet<u64>,
-    /// Those of them that an operator has accepted, whichever groups they took.
+    /// Those of them that an operator has accepted, whichever groups they took. It also has the number of
+    /// each series of ids that has ended, which no random number will equal.
     accepted: BTreeSet<u64>,
     /// The unknown groups whose loss an operator has accepted.
     pub given_up: BTreeSet<GroupId>,
@@ -21,6 +25,11 @@ pub struct Untraced {
 impl Untraced {
     pub fn may_include(&self, group: GroupId) -> bool {
         !self.losses.is_subset(&self.accepted) && !self.given_up.contains(&group)
+    }
+
+    /// The series in which group ids are issued.
+    pub fn series(&self) -> u8 {
+        self.accepted.range(..u64::from(SERIES_MAX)).count() as u8
     }
 
     /// A digest of the losses that are not accepted, which is 0 if there are none.
@@ -32,6 +41,7 @@ impl Untraced {
     pub fn accept(&mut self, as_of: Option<u64>) -> bool {
         let is_meant = self.version() != 0 && as_of.is_none_or(|it| it == self.version());
         if is_meant {
+            self.accepted.insert(self.series().into());
             self.accepted.extend(&self.losses);
         }
         is_meant

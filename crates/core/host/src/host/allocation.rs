@@ -93,7 +93,9 @@ impl Host {
         let open = self.home_groups().filter_map(|group| {
             let leader = group.leader()?;
             let places = self.cx.config.rooms_per_group;
-            let is_open = leader.load() < places
+            // A match of any other group could be denied, were that group lost.
+            let is_open = self.cx.cell.stands_by(group.consensus.group)
+                && leader.load() < places
                 && !leader.is_disbanding()
                 && group.state.len() < HELD_PER_PLACE_MAX * places
                 && group.consensus.log().checkpoint.segments.len() < SEGMENTS_PINNED_MAX

@@ -22,20 +22,22 @@ const LEADERLESS_FOR_MAX: Duration = Duration::from_secs(10);
 const FOUNDING_RESPONSES: u32 = 12;
 
 impl Host {
-    /// Chooses the id and the members of a group whose home is this host. Returns `None` unless
-    /// another host can take a replica, so no host founds anything alone.
-    pub(super) fn plan_group(&mut self) -> Option<(GroupId, Members)> {
+    /// Chooses the members of a group whose home is this host. Returns `None` unless another host
+    /// can take a replica, so no host founds anything alone.
+    pub(super) fn plan_group(&mut self) -> Option<Members> {
         let mut rng = self.cx.rng.fork();
         let siblings: Vec<_> = self.home_groups().map(|group| &group.consensus.members).collect();
-        let members = placement::members(&self.cx.cell, self.cx.now, &mut rng, &siblings)?;
-        let mut ids = std::iter::repeat_with(|| GroupId(std::array::from_fn(|_| rng.u8(..))));
-        Some((ids.find(|&id| !self.cx.cell.tombstones().contains(id))?, members))
+        placement::members(&self.cx.cell, self.cx.now, &mut rng, &siblings)
     }
 
     /// Founds a group for rooms, if the cell itself has been founded.
     pub(super) fn found_group(&mut self) -> Option<GroupId> {
         self.cx.cell.register.founding?;
-        let (id, members) = self.plan_group()?;
+        let members = self.plan_group()?;
+        let is_free = |&id: &GroupId| {
+            self.replicas.get(id).is_none() && self.cx.wal.notes.tombstone(id).is_none()
+        };
+        let id = Some(self.cx.cell.issue_group_id(&mut self.cx.rng)).filter(is_free)?;
         tracing::debug!(group = %id, ?members, "founding");
         let cx = &mut self.cx;
         for &host in members.voters[1..].iter().filter(|&&host| !cx.cell.is_full(host)) {

@@ -117,7 +117,9 @@ impl Host {
 
     /// Saves a proposal for a new key group. Returns false if too few hosts are well to hold one.
     fn propose_key_group(&mut self) -> bool {
-        let Some((id, mut founders)) = self.plan_group() else { return false };
+        let Some(mut founders) = self.plan_group() else { return false };
+        // No match's id names this group, and its id may become the cell's founding, so all of it is random.
+        let id = GroupId(std::array::from_fn(|_| self.cx.rng.u8(..)));
         // Whatever erased the key group may have erased others.
         if self.cx.cell.register.founding.is_some() && self.may_have_been_erased() {
             self.cx.cell.register.untraced.losses.insert(self.cx.rng.u64(1..));

@@ -5,6 +5,7 @@
 //! It denies the match only if they all answer that they know nothing of its group. A silent host
 //! is never passed over, unless an operator has accepted its loss, since it may hold the only copy.
 //! Nor are two hosts believed whose disks may have forgotten the group, even once they have recovered.
+//! And no answers can deny a group whose id shows that the cell issued it. That takes an operator.
 
 use crate::api::call::{CallId, Refusal};
 use crate::host::state::{Host, Lookup};
@@ -20,6 +21,15 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 impl Host {
     /// Asks every other host where `group` is, on behalf of `call`.
     pub(super) fn look_up(&mut self, group: GroupId, call: CallId) {
+        self.ask_every_host(group, call, false);
+    }
+
+    /// Carries out `AcceptDamage` for a group that this host does not hold, unless another does.
+    pub(super) fn give_up_if_unheld(&mut self, group: GroupId, call: CallId) {
+        self.ask_every_host(group, call, true);
+    }
+
+    fn ask_every_host(&mut self, group: GroupId, call: CallId, gives_up: bool) {
         let cx = &mut self.cx;
         let nonce = cx.rng.u64(..);
         let unanswered: BTreeSet<_> = cx.cell.others().collect();
@@ -27,26 +37,39 @@ impl Host {
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Locate { nonce, group });
         let until = cx.now + LOOKUP_TIMEOUT;
         let in_doubt = cx.wal.doubt().map(|_| cx.me()).into_iter().collect();
-        self.lookups.0.insert(nonce, Lookup { call, group, until, unanswered, hosts, in_doubt });
+        self.lookups
+            .0
+            .insert(nonce, Lookup { call, group, gives_up, until, unanswered, hosts, in_doubt });
     }
 
     pub(super) fn on_locate(&mut self, from: NodeId, nonce: u64, group: GroupId) {
         let cx = &mut self.cx;
         let holder = self.replicas.get(group).map(|_| cx.me());
-        let location = match cx.cell.possible_holder(group, from).or(holder) {
-            Some(host) => Location::At(host),
-            None => Location::Unknown {
-                hosts: cx.cell.hosts().map(|(id, _)| id).collect(),
-                may_have_held_it: cx.wal.doubt().is_some(),
-                untraced: cx.cell.register.untraced.clone(),
-            },
-        };
+        let location =
+            match holder.or(cx.cell.possible_holder(group, from).filter(|&it| it != cx.me())) {
+                Some(host) => Location::At(host),
+                None => Location::Unknown {
+                    hosts: cx.cell.hosts().map(|(id, _)| id).collect(),
+                    may_have_held_it: cx.wal.doubt().is_some(),
+                    untraced: cx.cell.register.untraced.clone(),
+                },
+            };
         cx.out.peer(from, &PeerMessage::Located { nonce, location });
     }
 
     pub(super) fn on_located(&mut self, from: NodeId, nonce: u64, location: Location) {
         let Some(lookup) = self.lookups.0.get_mut(&nonce) else { return };
         match location {
+            Location::At(host) if lookup.gives_up => {
+                // A host that answers speaks for itself, whatever another remembers of it.
+                if host == from || self.cx.cell.is_silent(self.cx.now, host) {
+                    let why = format!("host {host} may still hold group {}", lookup.group);
+                    self.cx.out.reply(lookup.call, Err(Refusal::NoEffect(why)));
+                    self.lookups.0.remove(&nonce);
+                } else {
+                    lookup.unanswered.remove(&from);
+                }
+            }
             Location::At(host) => {
                 cov_mark::hit!(lookup_found_a_group_through_a_peer);
                 let hint = Some(host).filter(|&host| host != self.cx.me());
@@ -64,14 +87,14 @@ impl Host {
 
     /// Answers the calls whose lookups have finished or timed out.
     pub(super) fn tick_lookups(&mut self) {
-        let cx = &mut self.cx;
+        let (cx, mut given_up) = (&mut self.cx, Vec::new());
         self.lookups.0.retain(|_, lookup| {
             let mut awaited = lookup.unanswered.iter().copied();
             // A host that knows fewer hosts than a group needs has yet to learn of its cell.
             let knows_the_cell = lookup.hosts.len() >= REPLICAS;
             let is_certain = knows_the_cell && lookup.in_doubt.len() < COPIES_TO_COMMIT;
             let refusal = if is_certain && awaited.clone().all(|host| cx.cell.is_lost(host)) {
-                match cx.cell.register.untraced.may_include(lookup.group) {
+                match cx.cell.may_have_lost(lookup.group) {
                     true => Refusal::NoTrace(lookup.group),
                     false => Refusal::NoSuchMatch,
                 }
@@ -81,8 +104,15 @@ impl Host {
             } else {
                 return true;
             };
-            cx.out.reply(lookup.call, Err(refusal));
+            match lookup.gives_up {
+                true => given_up.push((lookup.group, lookup.call)),
+                false => cx.out.reply(lookup.call, Err(refusal)),
+            }
             false
         });
+        for (group, call) in given_up {
+            self.cx.cell.register.untraced.given_up.insert(group);
+            self.answer_when_saved(call);
+        }
     }
 }

@@ -79,13 +79,9 @@ impl Host {
 
     /// The order covers only what is known to be lost now, and not any later loss.
     fn accept_damage(&mut self, call: CallId, group: GroupId, as_of: Option<u64>) {
-        let cell = &mut self.cx.cell;
-        let is_known =
-            cell.possible_holder(group, cell.me).is_some() || cell.tombstones().contains(group);
         let reply = match self.replicas.wake(group) {
-            None if !is_known && cell.register.untraced.may_include(group) => {
-                cell.register.untraced.given_up.insert(group);
-                return self.answer_when_saved(call);
+            None if self.cx.cell.may_have_lost(group) => {
+                return self.give_up_if_unheld(group, call);
             }
             Some(Replica::Recovering(recovery)) if recovery.repair().is_blocked() => {
                 if as_of.is_some_and(|term| era(term) < era(recovery.term())) {

@@ -77,6 +77,8 @@ pub struct Lookups(pub(super) BTreeMap<u64, Lookup>);
 pub(super) struct Lookup {
     pub(super) call: CallId,
     pub(super) group: GroupId,
+    /// Whether the call gives the group up if no host has it.
+    pub(super) gives_up: bool,
     pub(super) until: Time,
     pub(super) unanswered: BTreeSet<NodeId>,
     /// Every host that this one, or any that has answered, knows to be in the cell.

@@ -128,7 +128,6 @@ fn no_match_is_denied_after_the_only_host_that_saw_a_lost_one_return_is_wiped() 
 
 /// Host 3 cannot tell this from a wiped disk, which must not have to wait for a witness.
 #[test]
-#[should_panic(expected = "a live match is denied")]
 fn no_match_is_denied_after_a_lost_host_returns_to_one_that_missed_the_order() {
     assert_nothing_is_denied(take_back(Exit::Lost, &[1, 2], &[1, 2]), 4, &[4], &[]);
 }
@@ -215,7 +214,6 @@ fn hosts_that_have_yet_to_hear_of_a_removal_do_not_admit_the_removed_host_again(
 
 /// Their disks still say that both are admitted, and they cannot tell this from three dead hosts.
 #[test]
-#[should_panic(expected = "a live match is denied")]
 fn no_match_is_denied_after_two_removed_hosts_have_run_alone_on_their_old_disks() {
     let (mut cell, kept, removed) = (Cell::new(5), [1, 2, 3].map(NodeId), [4, 5].map(NodeId));
     cell.run_ms(4000);

@@ -1,8 +1,8 @@
-//! Two disks forget together, and a whole group may have gone with them.
+//! A whole group may have gone, with the disks that knew of it.
 
 use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::{CellId, FoundingId, GroupId, MatchId, NodeId};
+use ironfield_protocol::{CellId, ClusterId, FoundingId, GroupId, MatchId, NodeId};
 
 fn wipe(cell: &mut Cell, host: NodeId) {
     cell.disks.insert(host, Disk::default());
@@ -98,9 +98,10 @@ fn a_match_whose_three_disks_are_gone_is_denied_once_that_is_accepted() {
             for host in cell.disks.keys().copied().collect::<Vec<_>>() {
                 accept_all_that_health_names(&mut cell, host);
             }
-            assert_eq!(cell.call(asked, Call::Inspect(id)), Err(Refusal::NoTrace(id.group())));
-            assert_eq!(cell.call(asked, Call::AcceptDamage(id.group())), Ok(Reply::Done));
         }
+        cell.run_ms(1000);
+        assert_eq!(cell.call(asked, Call::Inspect(id)), Err(Refusal::NoTrace(id.group())));
+        assert_eq!(cell.call(asked, Call::AcceptDamage(id.group())), Ok(Reply::Done));
         cell.run_ms(5000);
         assert_eq!(cell.call(asked, Call::Inspect(id)), Err(Refusal::NoSuchMatch));
 
@@ -167,13 +168,64 @@ fn one_order_gives_up_every_group_with_no_trace_but_none_that_is_lost_after_it()
     }
 }
 
-/// A known bug: see `journal/bugs/a-cell-that-leaves-nothing-passes-for-a-new-one.md`.
 #[test]
-#[should_panic(expected = "left: Err(NoSuchMatch)")]
 fn a_match_is_not_denied_though_nothing_is_left_of_its_cell() {
     let mut cell = Cell::new(3);
     let (id, hosts) = cell.play();
     hosts.into_iter().for_each(|host| wipe(&mut cell, host));
     cell.run_ms(8000);
     assert_all_say(&mut cell, id, Refusal::NoTrace(id.group()));
+    assert_all_say(&mut cell, MatchId::new(id.cell(), GroupId([1; _]), 1), Refusal::NoSuchMatch);
+
+    assert_eq!(cell.call(hosts[1], Call::AcceptDamage(id.group())), Ok(Reply::Done));
+    cell.run_ms(1000);
+    assert_all_say(&mut cell, id, Refusal::NoSuchMatch);
+}
+
+#[test]
+fn an_order_gives_up_no_group_that_a_host_holds_or_may_hold() {
+    let mut cell = Cell::new(5);
+    let (id, hosts) = cell.play();
+    let other = cell.disks.keys().copied().find(|it| !hosts.contains(it)).unwrap();
+    cell.run_ms(3000);
+    for _while_its_hosts_run_and_while_they_are_down in 0..2 {
+        let answer = cell.call(other, Call::AcceptDamage(id.group()));
+        assert!(matches!(answer, Err(Refusal::NoEffect(_))), "{answer:?}");
+        hosts.into_iter().for_each(|host| cell.stop(host));
+        cell.run_ms(3000);
+    }
+}
+
+#[test]
+fn an_order_for_all_untraced_groups_covers_the_ids_that_were_issued_before_it_and_no_later_one() {
+    let mut cell = Cell::new(3);
+    cell.run_ms(4000);
+    let lose_all = |cell: &mut Cell| {
+        let (id, hosts) = cell.play();
+        hosts.into_iter().for_each(|host| wipe(cell, host));
+        cell.run_ms(8000);
+        id
+    };
+    let earlier = lose_all(&mut cell);
+    cell.call(NodeId(1), Call::NoteRefounding(1 << 40)).unwrap();
+    cell.call(NodeId(1), Call::AcceptUntraced).unwrap();
+    cell.run_ms(1000);
+    assert_all_say(&mut cell, earlier, Refusal::NoSuchMatch);
+    let later = lose_all(&mut cell);
+    assert_all_say(&mut cell, later, Refusal::NoTrace(later.group()));
+}
+
+/// To a host of another cluster, an id has no check, like those that format 1 was released with.
+#[test]
+fn a_group_whose_id_has_no_check_keeps_its_matches_and_takes_no_more() {
+    let mut cell = Cell::new(3);
+    let (old, hosts) = cell.play();
+    cell.configure = Some(|config| config.cluster = ClusterId([1; _]));
+    for host in hosts {
+        cell.restart(host);
+        cell.run_ms(5000);
+    }
+    assert!(cell.call(hosts[0], Call::Inspect(old)).is_ok());
+    let Ok(Reply::Id(new)) = cell.call(hosts[0], Call::Allocate) else { panic!() };
+    assert_ne!(new.group(), old.group());
 }
