@@ -35,6 +35,8 @@ pub mod format;
 #[cfg(feature = "internal")]
 mod identity;
 #[cfg(feature = "internal")]
+mod per_seat;
+#[cfg(feature = "internal")]
 pub mod registration;
 #[cfg(feature = "internal")]
 pub mod ticket;
@@ -56,6 +58,8 @@ pub use node::EdgeAddress;
 #[cfg(feature = "internal")]
 pub use node::NodeInfo;
 pub use pass::Pass;
+#[cfg(feature = "internal")]
+pub use per_seat::PerSeat;
 pub use result::{Agreement, MatchResult, Outcome, Remarks, SeatResult};
 pub use seat_set::SeatSet;
 #[cfg(feature = "internal")]

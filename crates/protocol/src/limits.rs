@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const SEATS_MIN: u8 = 2;
 /// The most seats that a match may have. A set of seats is one byte on the wire.
 pub const SEATS_MAX: u8 = 8;
+/// The most seats of a *small* match, in which a set of seats is one byte. Any other match is *large*.
+pub const SMALL_MATCH_SEATS: u8 = 8;
 /// The most turns a second.
 pub const TURN_HZ_MAX: u8 = 60;
 

@@ -179,7 +179,7 @@ pub mod one_byte {
 }
 
 /// Whether the format being read or written has room for more than eight seats.
-fn is_format_wide() -> bool {
+pub(crate) fn is_format_wide() -> bool {
     #[cfg(feature = "internal")]
     return crate::format::Format::current() > crate::format::Format::FIRST;
     #[cfg(not(feature = "internal"))]

@@ -1,6 +1,6 @@
 //! A match's settings, and their limits.
 
-use crate::limits::{SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, TURN_HZ_MAX};
+use crate::limits::{SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, SMALL_MATCH_SEATS, TURN_HZ_MAX};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -73,6 +73,17 @@ impl MatchSpec {
     /// The time between turns. It is rounded up, so that a match never runs fast.
     pub fn period(&self) -> Duration {
         Duration::from_nanos(1_000_000_000u64.div_ceil(self.turn_hz.max(1).into()))
+    }
+
+    /// Whether the match has more than [`SMALL_MATCH_SEATS`] seats.
+    pub fn is_large(&self) -> bool {
+        self.seats > SMALL_MATCH_SEATS
+    }
+
+    /// The seats by which servers size what grows with them. Every small match counts as a full one.
+    #[cfg(feature = "internal")]
+    pub fn seats_provided_for(&self) -> usize {
+        self.seats.max(SMALL_MATCH_SEATS).into()
     }
 
     /// Checks that every setting is within its limits.

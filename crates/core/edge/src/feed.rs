@@ -8,17 +8,14 @@ use crate::snapshot_lookups::SnapshotLookups;
 use crate::unsaved::FeedProgress;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::CloseReason;
-use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, Urgency};
-use ironfield_protocol::{CellId, GroupId, InputSeq, MatchId, MatchSpec, NodeId};
+use ironfield_protocol::{CellId, GroupId, InputSeq, MatchId, MatchSpec, NodeId, PerSeat};
 use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-
-const SEATS: usize = SEATS_MAX as usize;
 
 /// How many recent turns a feed keeps in its ring. That is enough for a player that was briefly
 /// slow, and one that is further behind is served from pages.
@@ -94,7 +91,7 @@ pub struct Feed {
     /// How many turns of the spectator delay have been released since the match ended.
     lifted: TurnNumber,
     pub ring: Ring,
-    saved_inputs: [Option<InputSeq>; SEATS],
+    saved_inputs: PerSeat<Option<InputSeq>>,
     last_turn_at: Option<Time>,
     /// When the first new turn should come, by the word of the leader that opened the feed. It is
     /// `None` once that turn has come.
@@ -113,14 +110,14 @@ pub struct Feed {
     /// If its newest turn is being held for the next, when that turn should have reached this edge.
     pub held_since: Option<Time>,
 
-    pub players: [Option<ConnId>; SEATS],
+    pub players: PerSeat<Option<ConnId>>,
     /// The standbys that are active.
-    pub standbys: [Option<ConnId>; SEATS],
+    pub standbys: PerSeat<Option<ConnId>>,
     /// For each seat, the newest generation of passes that this edge has heard of. The seat's
     /// player and standby here, if it has them, have tickets of exactly that generation.
-    pub pass_generations: [PassGeneration; SEATS],
+    pub pass_generations: PerSeat<PassGeneration>,
     /// The same, but heard from a host and not only read in a ticket.
-    pub confirmed_generations: [PassGeneration; SEATS],
+    pub confirmed_generations: PerSeat<PassGeneration>,
     /// The spectators, by the serial number in their ticket.
     pub views: FxHashMap<u64, ConnId>,
     /// Clients that can go no further until the host answers.
@@ -145,7 +142,7 @@ impl Feed {
             is_cut_off: false,
             lifted: 0,
             ring: Ring::default(),
-            saved_inputs: [None; SEATS],
+            saved_inputs: PerSeat::default(),
             last_turn_at: None,
             first_turn_due: None,
             relayed_at: None,
@@ -153,8 +150,8 @@ impl Feed {
             running: false,
             lateness: Duration::ZERO,
             held_since: None,
-            players: [None; SEATS],
-            standbys: [None; SEATS],
+            players: PerSeat::default(),
+            standbys: PerSeat::default(),
             pass_generations: Default::default(),
             confirmed_generations: Default::default(),
             views: FxHashMap::default(),
@@ -180,7 +177,12 @@ impl Feed {
     }
 
     pub fn has_players(&self) -> bool {
-        self.players.iter().chain(&self.standbys).any(Option::is_some)
+        self.seated().next().is_some()
+    }
+
+    /// The connections of its players, and then of their active standbys.
+    pub fn seated(&self) -> impl Iterator<Item = ConnId> {
+        self.players.values().chain(self.standbys.values()).flatten().copied()
     }
 
     pub fn has_clients(&self) -> bool {
@@ -201,7 +203,7 @@ impl Feed {
     }
 
     pub fn player(&self, seat: Seat) -> Option<ConnId> {
-        *self.players.get(seat.index())?
+        self.players[seat]
     }
 
     /// The time between turns. The usual one is assumed until the feed has been opened.
@@ -245,7 +247,7 @@ impl Feed {
         let was_cut_off = std::mem::take(&mut self.is_cut_off);
         if std::mem::replace(&mut self.hold, hold) != hold || was_cut_off {
             (self.head, self.ended, self.lifted, self.running) = (0, false, 0, false);
-            self.saved_inputs = [None; SEATS];
+            self.saved_inputs = PerSeat::default();
             self.ring.restart_at(0);
         }
     }
@@ -276,7 +278,7 @@ impl Feed {
 
     /// Returns what the feed's turns have shown about which of a seat's actions are saved.
     pub fn seen(&self, seat: Seat) -> FeedProgress {
-        FeedProgress { input: self.saved_inputs[seat.index()], pause_changes: self.pause_changes }
+        FeedProgress { input: self.saved_inputs[seat], pause_changes: self.pause_changes }
     }
 
     /// Adds a turn from the leader, which must be the next one that the ring expects.
@@ -286,11 +288,7 @@ impl Feed {
         }
         for item in turn.items() {
             match item {
-                Item::Input(input) => {
-                    if let Some(saved) = self.saved_inputs.get_mut(input.seat.index()) {
-                        *saved = Some(input.seq);
-                    }
-                }
+                Item::Input(input) => self.saved_inputs[input.seat] = Some(input.seq),
                 Item::Event(event @ (Event::Paused | Event::Resumed)) => {
                     self.pause_changes += 1;
                     self.running = event == Event::Resumed;

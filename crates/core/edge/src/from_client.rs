@@ -264,8 +264,8 @@ impl Edge {
         let feed = &mut self.feeds[key];
         let role = match ticket.grant {
             Grant::Seat(seat) => {
-                feed.players[seat.index()] = Some(id);
-                feed.pass_generations[seat.index()] = ticket.generation;
+                feed.players[seat] = Some(id);
+                feed.pass_generations[seat] = ticket.generation;
                 let unsaved = Unsaved::new(ticket.generation);
                 Role::Player(Box::new(Player {
                     seat,
@@ -436,8 +436,8 @@ impl Edge {
         let feed = &self.feeds[key];
         let FeedState::Refused(why) = feed.state else { return };
         let clients: Vec<_> =
-            feed.players.iter().flatten().chain(feed.views.values()).copied().collect();
-        feed.standbys.into_iter().flatten().for_each(|standby| self.leave_feed(standby));
+            feed.players.values().flatten().chain(feed.views.values()).copied().collect();
+        feed.standbys.clone().values().flatten().for_each(|&standby| self.leave_feed(standby));
         for client in clients {
             self.disconnect(now, client, why, "the match's leader refused this edge");
         }
@@ -483,7 +483,7 @@ impl Edge {
         self.capacity.remove(client.claim);
         match client.role {
             Role::Player(player) => {
-                feed.players[player.seat.index()] = None;
+                feed.players[player.seat] = None;
                 if let Some(route) = feed.route() {
                     let (seat, conn) = (player.seat, client.claim.serial);
                     self.upstream(route).send(&ToHost::Detach { feed: route.id, seat, conn });

@@ -214,8 +214,8 @@ impl Edge {
             FeedCloseReason::Overloaded => FeedState::Refused(CloseReason::Overloaded),
         };
         // A host that never opened the feed has ignored the requests for seats that followed.
-        if let Feed { state: FeedState::Opening(_), players, .. } = self.feeds[key] {
-            for conn in players.into_iter().flatten() {
+        if let Feed { state: FeedState::Opening(_), players, .. } = &self.feeds[key] {
+            for &conn in players.values().flatten() {
                 if let Some(player) = self.conns.client(conn).and_then(|it| it.role.player()) {
                     player.has_claimed_seat = false;
                 }
@@ -246,7 +246,7 @@ impl Edge {
             None if may_hold => return feed.held_since = Some(now - feed.lateness),
             None => now - feed.lateness,
         };
-        for conn in feed.players.into_iter().chain(feed.standbys).flatten() {
+        for conn in feed.seated() {
             self.scheduler.push(Class::Turn, Work::Write(conn), since);
         }
         // The sweep writes to a crowd of spectators, which spreads those writes out in time.

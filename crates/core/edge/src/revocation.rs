@@ -26,7 +26,7 @@ impl Edge {
         seat: Seat,
         generation: PassGeneration,
     ) -> Result<(), Disconnect> {
-        if generation < self.feeds[key].pass_generations[seat.index()] {
+        if generation < self.feeds[key].pass_generations[seat] {
             cov_mark::hit!(edge_refuses_a_revoked_pass);
             return Err(REVOKED);
         }
@@ -42,9 +42,8 @@ impl Edge {
         seat: Seat,
         generation: PassGeneration,
     ) {
-        if let Some(confirmed) = self.feeds[key].confirmed_generations.get_mut(seat.index()) {
-            *confirmed = generation.max(*confirmed);
-        }
+        let confirmed = &mut self.feeds[key].confirmed_generations[seat];
+        *confirmed = generation.max(*confirmed);
         self.revoke_below(now, key, seat, generation);
     }
 
@@ -56,14 +55,15 @@ impl Edge {
         for (&(match_id, grant, generation), &conn) in &self.standbys {
             let Grant::Seat(seat) = grant else { continue };
             let feed = self.feeds.of_match(match_id).map(|key| &self.feeds[key]);
-            let confirmed = feed.map(|feed| feed.confirmed_generations[seat.index()]);
+            let confirmed = feed.map(|feed| feed.confirmed_generations[seat]);
             doubted.extend((generation > confirmed.unwrap_or_default()).then_some(conn));
         }
         for key in self.feeds.keys() {
             let feed = &mut self.feeds[key];
-            let known = std::mem::replace(&mut feed.pass_generations, feed.confirmed_generations);
-            let ahead = (0..known.len()).filter(|&at| known[at] > feed.confirmed_generations[at]);
-            doubted.extend(ahead.filter_map(|at| feed.players[at]));
+            let confirmed = &feed.confirmed_generations;
+            let known = std::mem::replace(&mut feed.pass_generations, confirmed.clone());
+            let ahead = known.iter().filter(|&(seat, known)| *known > confirmed[seat]);
+            doubted.extend(ahead.filter_map(|(seat, _)| feed.players[seat]));
         }
         for conn in doubted {
             self.disconnect(now, conn, CloseReason::Unreachable, "a key has been retired");
@@ -73,13 +73,12 @@ impl Edge {
     /// Notes that the seat's passes below `generation` are revoked. Whoever is on the feed for that
     /// seat came with a ticket of the generation known until now, and is disconnected.
     fn revoke_below(&mut self, now: Time, key: FeedKey, seat: Seat, generation: PassGeneration) {
-        let (feed, at) = (&mut self.feeds[key], seat.index());
-        let Some(known) = feed.pass_generations.get_mut(at).filter(|known| **known < generation)
-        else {
+        let feed = &mut self.feeds[key];
+        if feed.pass_generations[seat] >= generation {
             return;
-        };
-        *known = generation;
-        for conn in [feed.players[at], feed.standbys[at]].into_iter().flatten() {
+        }
+        feed.pass_generations[seat] = generation;
+        for conn in [feed.players[seat], feed.standbys[seat]].into_iter().flatten() {
             cov_mark::hit!(edge_closes_a_revoked_connection);
             self.disconnect(now, conn, REVOKED.0, REVOKED.1);
         }

@@ -123,7 +123,7 @@ impl Edge {
         let route = self.feeds.route(key, host);
         let feed = &self.feeds[key];
         let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
-        let (players, standbys) = (feed.players, feed.standbys);
+        let (players, standbys) = (feed.players.clone(), feed.standbys.clone());
         let urgency = if feed.has_players() { Urgency::Player } else { Urgency::Spectator };
         let (turns, upstream) = (feed.head, self.upstream(route));
         upstream.send_now(&ToHost::Open { feed: route.id, match_id, from, urgency });
@@ -131,8 +131,8 @@ impl Edge {
             upstream.send_now(&ToHost::Had { needs, feed: route.id, turns });
         }
         self.counts.feeds_opened += 1;
-        players.into_iter().flatten().for_each(|conn| self.attach(now, conn));
-        standbys.into_iter().flatten().for_each(|conn| self.forward_again(conn));
+        players.values().flatten().for_each(|&conn| self.attach(now, conn));
+        standbys.values().flatten().for_each(|&conn| self.forward_again(conn));
     }
 
     /// Asks the leader for a player's seat, and resends every action of the player that is not
@@ -155,7 +155,7 @@ impl Edge {
         let upstream =
             self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection");
         let (seat, epoch) = (player.seat, player.epoch);
-        let generation = feed.pass_generations[seat.index()];
+        let generation = feed.pass_generations[seat];
         upstream.send_now(&ToHost::Attach {
             feed: route.id,
             seat,

@@ -249,7 +249,7 @@ impl Edge {
         let is_new_feed = self.feeds.of_match(match_id).is_none();
         let feed = self.feed_for(now, match_id, start);
         self.check_generation(now, feed, seat, generation)?;
-        self.feeds[feed].standbys[seat.index()] = Some(id);
+        self.feeds[feed].standbys[seat] = Some(id);
         let active = Active {
             feed,
             seat,
@@ -271,7 +271,7 @@ impl Edge {
         let Some(route) = self.feeds[key].route() else {
             return;
         };
-        let generation = self.feeds[key].pass_generations[seat.index()];
+        let generation = self.feeds[key].pass_generations[seat];
         self.upstream(route).send(&ToHost::Forward { feed: route.id, seat, generation, action });
     }
 
@@ -371,7 +371,7 @@ impl Edge {
     /// Makes a standby idle again.
     pub(crate) fn leave_feed(&mut self, id: ConnId) {
         if let Some(active) = self.conns.standby(id).and_then(|standby| standby.active.take()) {
-            self.feeds[active.feed].standbys[active.seat.index()] = None;
+            self.feeds[active.feed].standbys[active.seat] = None;
         }
     }
 

@@ -152,7 +152,7 @@ impl Edge {
     fn note_foreign_feed(&mut self, now: Time, key: FeedKey) {
         let feed = &self.feeds[key];
         let (cell, route) = (feed.match_id.cell(), feed.route());
-        let played_at = feed.players.iter().any(Option::is_some).then_some(now);
+        let played_at = feed.players.values().any(Option::is_some).then_some(now);
         self.foreign_cells.insert(cell, now);
         let lacks_leader = match route {
             Some(route) => {

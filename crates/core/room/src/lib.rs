@@ -32,6 +32,3 @@ pub use officials::{Order, OrderError};
 pub use room::{PreloadError, Room};
 pub use sequencer::{ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy};
 pub use snapshot::{CheckedSnapshot, check_snapshot};
-
-/// The length of the arrays that hold one value for each seat.
-const SEATS: usize = ironfield_protocol::limits::SEATS_MAX as usize;

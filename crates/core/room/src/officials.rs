@@ -3,9 +3,8 @@
 //! Clients learn of an order only through events that they have always known: `Paused`, `Resumed`
 //! and `Left`. A client that is already shipped would take any new event for a malformed turn.
 
-use crate::SEATS;
 use ironfield_protocol::registration::RegistrationError;
-use ironfield_protocol::{PassGeneration, Seat, SeatSet};
+use ironfield_protocol::{PassGeneration, PerSeat, Seat, SeatSet};
 use serde::{Deserialize, Serialize};
 
 /// An official's order about one match.
@@ -70,22 +69,20 @@ pub(crate) struct Officials {
     pub last_limit_s: Option<u32>,
     /// How many there had been before the orders that were all the same as the last.
     pub orders_before_last_run: u32,
-    pass_generations: [PassGeneration; SEATS],
+    pass_generations: PerSeat<PassGeneration>,
     /// For each seat, the token of its last reissue.
-    pub reissue_tokens: [u64; SEATS],
+    pub reissue_tokens: PerSeat<u64>,
     /// For each seat, how much of its `disconnect_pause_s` is used up.
-    waited_for_ms: [u32; SEATS],
+    waited_for_ms: PerSeat<u32>,
 }
 
 impl Officials {
     pub fn pass_generation(&self, seat: Seat) -> PassGeneration {
-        self.pass_generations.get(seat.index()).copied().unwrap_or_default()
+        self.pass_generations[seat]
     }
 
     pub fn revoke_passes_below(&mut self, seat: Seat, generation: PassGeneration) {
-        if let Some(current) = self.pass_generations.get_mut(seat.index()) {
-            *current = generation;
-        }
+        self.pass_generations[seat] = generation;
     }
 
     pub fn has_paused(&self) -> bool {
@@ -94,7 +91,7 @@ impl Officials {
 
     /// Whether the match has waited for `seat` for less than `allowance_s` so far.
     pub fn may_wait_for(&self, seat: Seat, allowance_s: u32) -> bool {
-        self.waited_for_ms[seat.index()] / 1000 < allowance_s
+        self.waited_for_ms[seat] / 1000 < allowance_s
     }
 
     /// Counts time against the imposed pause that is under way.
@@ -109,7 +106,7 @@ impl Officials {
     /// Uses up this much of the time for which the match will wait for each of `seats`.
     pub fn charge(&mut self, seats: SeatSet, ms: u32) {
         for seat in seats.iter() {
-            let waited_ms = &mut self.waited_for_ms[seat.index()];
+            let waited_ms = &mut self.waited_for_ms[seat];
             *waited_ms = waited_ms.saturating_add(ms);
         }
     }

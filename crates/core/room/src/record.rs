@@ -9,7 +9,7 @@
 use crate::officials::ImposedPause;
 use crate::state::Attendance;
 use ironfield_protocol::client::SnapshotClaim;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::upstream::Epoch;
 use ironfield_protocol::{
@@ -76,12 +76,29 @@ pub(crate) enum ReportEntry {
         #[serde(with = "ironfield_protocol::one_byte")]
         suspects: SeatSet,
     },
+    /// The same, for suspects that do not fit in one byte.
+    FlaggedWide { needs: Needs<2>, turn: TurnNumber, suspects: SeatSet },
 }
 
 impl ReportEntry {
+    pub fn flagged(turn: TurnNumber, suspects: SeatSet) -> ReportEntry {
+        // Only a cell that uses format 2 has a match with a ninth seat.
+        match Needs::met_by(Format::NEWEST).filter(|_| suspects.bits().is_none()) {
+            Some(needs) => ReportEntry::FlaggedWide { needs, turn, suspects },
+            None => ReportEntry::Flagged { turn, suspects },
+        }
+    }
+
+    /// Appends the entry as [`report_entries`] reads it, whatever the present format.
+    pub fn put(self, out: &mut Vec<u8>) {
+        Format::REHEARSAL.scope(|| frame::put_value(out, &self));
+    }
+
     pub fn turn(self) -> TurnNumber {
         match self {
-            ReportEntry::Report { turn, .. } | ReportEntry::Flagged { turn, .. } => turn,
+            ReportEntry::Report { turn, .. }
+            | ReportEntry::Flagged { turn, .. }
+            | ReportEntry::FlaggedWide { turn, .. } => turn,
         }
     }
 }

@@ -5,12 +5,12 @@
 //! reading the disk.
 
 use crate::record::{self, ReportEntry};
-use ironfield_protocol::{MatchSpec, TurnNumber, frame};
+use ironfield_protocol::{MatchSpec, TurnNumber};
 use serde::{Deserialize, Serialize};
 
-/// The size at which a batch is full. Eight seats that report every turn for five seconds at 60 Hz
-/// produce 31 KB.
-const BATCH_BYTES_MAX: usize = 32 * 1024;
+/// The size at which a batch is full, for each seat of the match or of a full small one. A seat that
+/// reports every turn for five seconds at 60 Hz produces 3.9 KB.
+const BATCH_BYTES_PER_SEAT: usize = 4 * 1024;
 
 /// The number of recent turns whose reports are kept in memory. A report about an older turn may
 /// have to be compared with reports on disk.
@@ -46,14 +46,14 @@ impl ReportLog {
     /// Adds an entry to a match that now has `turns` turns.
     pub fn append(&mut self, entry: ReportEntry, turns: TurnNumber, spec: &MatchSpec) {
         if turns - self.newer.begun >= window_turns(spec)
-            || self.newer.entries.len() >= BATCH_BYTES_MAX
+            || self.newer.entries.len() >= BATCH_BYTES_PER_SEAT * spec.seats_provided_for()
         {
             std::mem::swap(&mut self.older, &mut self.newer);
             self.newer.begun = turns;
             self.newer.entries.clear();
         }
         let start = self.newer.entries.len();
-        frame::put_value(&mut self.newer.entries, &entry);
+        entry.put(&mut self.newer.entries);
         self.uncompacted.extend_from_slice(&self.newer.entries[start..]);
         self.appended += 1;
     }

@@ -118,13 +118,14 @@ impl Room {
         if !turn.follows(self.state.link) {
             return Err(PreloadError::BrokenChain(expected));
         }
-        let mut last_seq = self.state.last_seq;
+        let mut last_seq = self.state.last_seq.clone();
+        let hashes_max = 2 * self.spec.seats_provided_for();
         for item in turn.items() {
             match item {
                 Item::Input(input) => {
                     if input.seat.0 >= self.spec.seats
                         || input.payload.len() > INPUT_BYTES_MAX
-                        || last_seq[input.seat.index()].replace(input.seq) >= Some(input.seq)
+                        || last_seq[input.seat].replace(input.seq) >= Some(input.seq)
                     {
                         return Err(PreloadError::BadInput(expected));
                     }
@@ -132,7 +133,7 @@ impl Room {
                 Item::Event(Event::Ending { .. } | Event::Ended { .. }) => {
                     return Err(PreloadError::Ends(expected));
                 }
-                Item::Event(Event::Diverged(flag)) if flag.hashes.len() > 2 * crate::SEATS => {
+                Item::Event(Event::Diverged(flag)) if flag.hashes.len() > hashes_max => {
                     return Err(PreloadError::Malformed(expected));
                 }
                 Item::Event(event) if !names_only(&event, self.spec.seats) => {
@@ -152,7 +153,7 @@ impl Room {
             // The first new turn says `Left` for a removed seat, if no recorded one does.
             self.state.attendance.leaving = officials.removed - self.state.left;
             for seat in SeatSet::all(self.spec.seats).iter() {
-                let first = PassGeneration::first_after(self.state.last_seq[seat.index()]);
+                let first = PassGeneration::first_after(self.state.last_seq[seat]);
                 let revoked = u32::from(officials.removed.contains(seat));
                 officials.revoke_passes_below(seat, PassGeneration(first.0 + revoked));
             }
@@ -285,7 +286,7 @@ impl Room {
         let seats = SeatSet::all(self.spec.seats).iter().map(|seat| SeatStatus {
             presence: state.presence(seat),
             lagging: state.lagging.contains(seat),
-            reported_turn: state.reported[seat.index()],
+            reported_turn: state.reported[seat],
         });
         RoomStatus {
             phase: state.phase,

@@ -20,7 +20,7 @@ mod uploads;
 pub use report_scan::{ReportScan, ScanResult};
 
 use crate::record::{LeagueNote, Note};
-use crate::{Room, SEATS, snapshot_vote};
+use crate::{Room, snapshot_vote};
 use divergence::DivergenceDetector;
 use inputs::Inputs;
 use ironfield_prefetch::Depth;
@@ -30,7 +30,7 @@ use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::upstream::{Epoch, StoredSnapshot, Withdrawal};
 use ironfield_protocol::{
-    InputSeq, MatchSpec, Outcome, PackedDigest, Seat, SeatSet, Time, TurnNumber,
+    InputSeq, MatchSpec, Outcome, PackedDigest, PerSeat, Seat, SeatSet, Time, TurnNumber,
 };
 use lifecycle::Lifecycle;
 use record_builder::RecordBuilder;
@@ -78,7 +78,7 @@ pub struct Sequencer {
     lifecycle: Lifecycle,
     detector: DivergenceDetector,
     /// How many reports and vouches each seat's present connection has sent.
-    reports_received: [u64; SEATS],
+    reports_received: PerSeat<u64>,
     /// The seats that have sent one since their last receipt.
     owed_receipts: SeatSet,
     /// The seats whose present connection has been owed a receipt since they were given up.
@@ -104,9 +104,9 @@ impl Sequencer {
         Sequencer {
             record: RecordBuilder::new(room.state.clone()),
             inputs: Inputs::new(&spec, &room.state),
-            lifecycle: Lifecycle::new(&room.state, now),
+            lifecycle: Lifecycle::new(&spec, &room.state, now),
             detector: DivergenceDetector::new(room),
-            reports_received: [0; SEATS],
+            reports_received: PerSeat::default(),
             owed_receipts: SeatSet::EMPTY,
             told_of_departure: SeatSet::EMPTY,
             uploads: Box::new(Uploads::new(policy, now)),
@@ -131,7 +131,7 @@ impl Sequencer {
         self.lifecycle.attach(seat, &self.record.state);
         self.uploads.attach(seat);
         self.detector.attach(seat);
-        self.reports_received[seat.index()] = 0;
+        self.reports_received[seat] = 0;
         self.told_of_departure.remove(seat);
         let first_seq = self.inputs.first_seq(seat, &self.record.state);
         if !self.lifecycle.is_bound(seat, &self.spec, &self.record.state) {
@@ -215,7 +215,7 @@ impl Sequencer {
             return;
         }
         if matches!(action, Action::Report { .. } | Action::Vouch(_)) {
-            self.reports_received[seat.index()] += 1;
+            self.reports_received[seat] += 1;
             self.owed_receipts.insert(seat);
         }
         match action {
@@ -259,7 +259,7 @@ impl Sequencer {
             }
             return;
         }
-        let reported = state.reported[seat.index()].max(self.detector.newest_queued(seat));
+        let reported = state.reported[seat].max(self.detector.newest_queued(seat));
         let outcome = Outcome(outcome.to_vec());
         self.record.league_note(LeagueNote::Outcome { seat, outcome, reported });
         self.lifecycle.outcome(seat, last_input, is_early);
@@ -347,7 +347,7 @@ impl Sequencer {
     pub fn next_receipt(&mut self) -> Option<(Seat, u64)> {
         let seat = self.owed_receipts.iter().find(|&seat| !self.detector.has_backlog(seat))?;
         self.owed_receipts.remove(seat);
-        Some((seat, self.reports_received[seat.index()]))
+        Some((seat, self.reports_received[seat]))
     }
 
     /// If the seat has been given up, a turn after all of its inputs. It goes with the seat's receipts.

@@ -18,7 +18,7 @@ pub(crate) struct Overgrowth {
 impl MatchState {
     /// Judges a match whose turns take `bytes`, which is over the limit of `bytes_max`.
     pub fn overgrowth(&self, bytes: u64, bytes_max: u64) -> Overgrowth {
-        let mut senders: Vec<_> = self.input_bytes.into_iter().zip((0..).map(Seat)).collect();
+        let mut senders: Vec<_> = self.input_bytes.iter().map(|(seat, &it)| (it, seat)).collect();
         senders.sort_unstable_by(|a, b| b.cmp(a));
         let (lead, allowance) = (u64::from(senders[0].0 - senders[1].0), bytes_max / 2);
         Overgrowth {

@@ -5,14 +5,14 @@
 use crate::officials::Officials;
 use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
+use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
-use crate::{SEATS, size};
 use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event, Input};
 use ironfield_protocol::upstream::Epoch;
 use ironfield_protocol::{
-    InputSeq, Link, MatchSpec, PassGeneration, Seat, SeatSet, StateHash, TurnNumber,
+    InputSeq, Link, MatchSpec, PassGeneration, PerSeat, Seat, SeatSet, StateHash, TurnNumber,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -53,11 +53,11 @@ pub(crate) struct MatchState {
     /// The link of the newest turn.
     pub link: Link,
     /// For each seat, the number of its newest input that is in a turn.
-    pub last_seq: [Option<InputSeq>; SEATS],
+    pub last_seq: PerSeat<Option<InputSeq>>,
     /// For each seat, how many bytes of the turns since `Started` are its inputs.
-    pub input_bytes: [u32; SEATS],
+    pub input_bytes: PerSeat<u32>,
     /// For each seat, the newest turn that it has reported a hash for.
-    pub reported: [Option<TurnNumber>; SEATS],
+    pub reported: PerSeat<Option<TurnNumber>>,
     pub attendance: Attendance,
     /// The seats that are in play, according to the turns so far.
     pub playing: SeatSet,
@@ -80,7 +80,7 @@ pub(crate) struct MatchState {
     /// Each seat's hash after the turn that holds `Ending`, in the order of the seats.
     pub final_hashes: Vec<(Seat, StateHash)>,
     /// For each seat, the last input number that a connection was told to start from.
-    pub first_seq: [Option<InputSeq>; SEATS],
+    pub first_seq: PerSeat<Option<InputSeq>>,
     /// The highest epoch that has held each seat.
     pub epochs: BTreeMap<Seat, Epoch>,
     pub snapshot_votes: SnapshotVotes,
@@ -88,7 +88,7 @@ pub(crate) struct MatchState {
     pub officials: Officials,
     pub results: Results,
     /// The turn that last dropped each seat or started without it, unless an official has paused since.
-    pub absent_at: [Option<TurnNumber>; SEATS],
+    pub absent_at: PerSeat<Option<TurnNumber>>,
 }
 
 impl MatchState {
@@ -98,9 +98,9 @@ impl MatchState {
             snapshot_due: false,
             turns: 0,
             link: Link::genesis(spec),
-            last_seq: [None; SEATS],
-            input_bytes: [0; SEATS],
-            reported: [None; SEATS],
+            last_seq: PerSeat::default(),
+            input_bytes: PerSeat::default(),
+            reported: PerSeat::default(),
             attendance: Attendance::default(),
             playing: SeatSet::EMPTY,
             played: SeatSet::EMPTY,
@@ -114,13 +114,13 @@ impl MatchState {
             ending: None,
             left_at: Vec::new(),
             final_hashes: Vec::new(),
-            first_seq: [None; SEATS],
+            first_seq: PerSeat::default(),
             epochs: BTreeMap::new(),
             snapshot_votes: SnapshotVotes::default(),
             policy: Policy::default(),
             officials: Officials::default(),
             results: Results::default(),
-            absent_at: [None; SEATS],
+            absent_at: PerSeat::filled(spec.seats, None),
         }
     }
 
@@ -138,17 +138,13 @@ impl MatchState {
                 self.paused_ms = self.paused_ms.saturating_add(ms);
             }
             Note::Idled { ms } => self.waited_ms = self.waited_ms.saturating_add(ms),
-            Note::Reported(ReportEntry::Flagged { .. }) | Note::Uncompared(_) => {}
+            Note::Reported(_) | Note::Uncompared(_) => {}
             Note::League(note) => {
                 self.league_note(note);
                 self.await_the_absent_if_ordered();
             }
             Note::Seated(seat, epoch) => _ = self.epochs.insert(seat, epoch),
-            Note::FirstSeq(seat, seq) => {
-                if let Some(first) = self.first_seq.get_mut(seat.index()) {
-                    *first = Some(seq);
-                }
-            }
+            Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
     }
 
@@ -178,7 +174,7 @@ impl MatchState {
             }
             LeagueNote::Reissued { seat, generation, player, token } => {
                 officials.revoke_passes_below(seat, generation);
-                officials.reissue_tokens[seat.index()] = token;
+                officials.reissue_tokens[seat] = token;
                 snapshot_votes.bar(seat);
                 results.players.extend(player.map(|id| (seat, id)));
                 results.outcomes.remove(&seat);
@@ -188,8 +184,7 @@ impl MatchState {
     }
 
     fn report(&mut self, turn: TurnNumber, seat: Seat, hash: StateHash) {
-        let Some(newest) = self.reported.get_mut(seat.index()) else { return };
-        *newest = Some(turn).max(*newest);
+        self.reported[seat] = Some(turn).max(self.reported[seat]);
         self.snapshot_votes.report(turn, seat, hash);
         let Some((last, _)) = self.ending else { return };
         if let Some(given) = self.results.outcomes.get_mut(&seat) {
@@ -204,12 +199,9 @@ impl MatchState {
 
     /// Applies an input of the turn that is being added.
     pub fn input(&mut self, input: &Input) {
-        let seat = input.seat.index();
-        if let Some(last) = self.last_seq.get_mut(seat) {
-            *last = Some(input.seq);
-            self.input_bytes[seat] =
-                self.input_bytes[seat].saturating_add(size::encoded_len(input));
-        }
+        self.last_seq[input.seat] = Some(input.seq);
+        let bytes = &mut self.input_bytes[input.seat];
+        *bytes = bytes.saturating_add(size::encoded_len(input));
     }
 
     /// Applies an event of the turn that is being added.
@@ -218,8 +210,8 @@ impl MatchState {
             Event::Started { present } => {
                 (self.phase, self.playing) = (Phase::Playing, present);
                 self.dropped = self.dropped - present;
-                self.input_bytes = [0; SEATS];
-                self.absent_at = [Some(self.turns); SEATS];
+                self.input_bytes = PerSeat::default();
+                self.absent_at.values_mut().for_each(|at| *at = Some(self.turns));
                 self.was_last_exit_chosen = false;
                 // Play in a recorded log counts only for the seats that left it, which cannot come.
                 self.played = present | (self.played & self.left);
@@ -242,10 +234,7 @@ impl MatchState {
             Event::Dropped { seat } => {
                 self.playing.remove(seat);
                 self.dropped.insert(seat);
-                self.absent_at
-                    .get_mut(seat.index())
-                    .into_iter()
-                    .for_each(|at| *at = Some(self.turns));
+                self.absent_at[seat] = Some(self.turns);
                 self.was_last_exit_chosen = false;
             }
             Event::Lagging { seats } => self.lagging = seats,
@@ -268,7 +257,7 @@ impl MatchState {
     /// An official who pauses the match may be waiting for an absent seat, which can then join at once.
     fn await_the_absent_if_ordered(&mut self) {
         if self.officials.has_paused() {
-            self.absent_at = [None; SEATS];
+            self.absent_at.values_mut().for_each(|at| *at = None);
         }
     }
 

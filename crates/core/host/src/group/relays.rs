@@ -13,10 +13,10 @@ use crate::group::history::turns_in_memory;
 use crate::group::state::{SavedTurn, State};
 use crate::ids::EdgeId;
 use ironfield_core_room::Room;
-use ironfield_protocol::limits::{SEATS_MAX, TURN_BYTES_MAX};
+use ironfield_protocol::limits::TURN_BYTES_MAX;
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, RELAY_LEASE, ToEdge};
-use ironfield_protocol::{MatchId, PassGeneration, Seat, Time, TurnNumber};
+use ironfield_protocol::{MatchId, PassGeneration, PerSeat, Seat, Time, TurnNumber};
 use std::collections::BTreeMap;
 
 /// An edge's request to be relayed one room's turns, starting with the turn `from`.
@@ -31,7 +31,7 @@ struct Lease {
     request: RelayRequest,
     until: Time,
     /// For each seat, the generation below which the edge has been told that passes are revoked.
-    told: [PassGeneration; SEATS_MAX as usize],
+    told: PerSeat<PassGeneration>,
     /// How many of the match's withdrawals it has been told of.
     withdrawals_told: usize,
 }
@@ -39,9 +39,9 @@ struct Lease {
 impl Lease {
     fn tell_of_revocations(&mut self, room: &Room, cx: &mut Context) {
         let RelayRequest { edge, feed, .. } = self.request;
-        for (seat, told) in (0..room.spec().seats).map(Seat).zip(&mut self.told) {
+        for seat in (0..room.spec().seats).map(Seat) {
             let below = room.pass_generation(seat);
-            if std::mem::replace(told, below) < below && cx.feeds.is_open(edge) {
+            if std::mem::replace(&mut self.told[seat], below) < below && cx.feeds.is_open(edge) {
                 cx.out.edge(edge, &ToEdge::Revoked { feed, seat, below });
             }
         }

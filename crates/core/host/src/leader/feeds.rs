@@ -9,7 +9,7 @@ use ironfield_core_room::Sequencer;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
-use ironfield_protocol::{MatchId, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{MatchId, Seat, TurnNumber};
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
 
@@ -91,20 +91,17 @@ impl Leading<'_> {
                 self.cx.out.edge(edge, &ToEdge::Displaced { feed: id, seat, conn });
             }
             ToHost::Detach { seat, conn, .. } => {
-                let place = subscribers.places.get_mut(seat.index());
-                if place
-                    .and_then(|place| place.holder.take_if(|h| *h == Holder { feed, conn }))
-                    .is_some()
-                {
+                if subscribers.places[seat].holder == Some(Holder { feed, conn }) {
+                    subscribers.unseat(seat);
                     sequencer.detach(now, seat);
                 }
             }
             ToHost::Close { .. } => {
                 self.cx.feeds.rooms.remove(&feed);
                 subscribers.feeds.retain(|(other, _)| *other != feed);
-                for (seat, place) in (0..).zip(&mut subscribers.places) {
+                for (seat, place) in subscribers.places.iter_mut() {
                     if place.holder.take_if(|holder| holder.feed == feed).is_some() {
-                        sequencer.detach(now, Seat(seat));
+                        sequencer.detach(now, seat);
                     }
                 }
             }
@@ -144,8 +141,10 @@ impl Leading<'_> {
     /// Tells a room whether the edge of the seats that are held through this feed `is_heard`.
     pub fn note_edge(&mut self, feed: Feed, slot: Slot, is_heard: bool) {
         if let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot) {
-            let held = SeatSet::from_bits(u8::MAX)
+            let held = subscribers
+                .places
                 .iter()
+                .map(|(seat, _)| seat)
                 .filter(|&it| subscribers.holder(it) == Some(feed));
             held.for_each(|seat| sequencer.note_edge(self.cx.now, seat, is_heard));
         }
@@ -160,7 +159,7 @@ impl Leading<'_> {
         else {
             return;
         };
-        let place = &mut subscribers.places[seat.index()];
+        let place = &mut subscribers.places[seat];
         place.epoch = place.epoch.max(sequencer.epoch(seat));
         // A new connection always wins, even over an epoch from a history that has been given up.
         let next = place.epoch.map(|it| Epoch { count: it.count.saturating_add(1), ..it });

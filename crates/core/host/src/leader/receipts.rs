@@ -10,7 +10,7 @@ impl Led {
     pub(super) fn collect_receipts(&mut self, receipts: &mut Vec<Receipt>) {
         let Some(sequencer) = &mut self.sequencer else { return };
         while let Some((seat, reports)) = sequencer.next_receipt() {
-            let holder = self.subscribers.places[seat.index()].holder;
+            let holder = self.subscribers.places[seat].holder;
             let departure = sequencer.departure(seat);
             receipts.extend(holder.map(|holder| Receipt { holder, seat, reports, departure }));
         }

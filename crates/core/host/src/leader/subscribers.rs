@@ -4,16 +4,15 @@ use crate::context::Context;
 use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed};
 use crate::group::state::SavedTurn;
 use ironfield_core_room::Room;
-use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
-use ironfield_protocol::{PassGeneration, Seat, TurnNumber};
+use ironfield_protocol::{PassGeneration, PerSeat, Seat, TurnNumber};
 
 /// The feeds of one room, and the holders of its seats.
 #[derive(Default)]
 pub struct Subscribers {
     /// Each feed, with a number by which the sequencer can refer to it.
     pub(super) feeds: Vec<(Feed, u64)>,
-    pub(super) places: [Place; SEATS_MAX as usize],
+    pub(super) places: PerSeat<Place>,
 }
 
 impl Subscribers {
@@ -35,7 +34,7 @@ impl Subscribers {
     /// spectators behind it go to another edge.
     pub(super) fn make_room_for_a_player(&mut self, cx: &mut Context) {
         let holds_no_seat = |(feed, _): &(Feed, u64)| {
-            self.places.iter().all(|place| place.holder.is_none_or(|holder| holder.feed != *feed))
+            self.places.values().all(|place| place.holder.is_none_or(|holder| holder.feed != *feed))
         };
         if self.feeds.len() >= FEEDS_PER_ROOM_MAX
             && let Some(at) = self.feeds.iter().rposition(holds_no_seat)
@@ -55,12 +54,12 @@ impl Subscribers {
 
     /// Takes the seat from the connection that holds it, because its pass is revoked.
     pub fn unseat(&mut self, seat: Seat) {
-        self.places[seat.index()].holder = None;
+        self.places[seat].holder = None;
     }
 
     /// The feed through which this seat's player is connected.
     pub fn holder(&self, seat: Seat) -> Option<Feed> {
-        Some(self.places.get(seat.index())?.holder?.feed)
+        Some(self.places[seat].holder?.feed)
     }
 
     /// The feed that the sequencer knows by this number.

@@ -11,7 +11,7 @@ use super::owed_flags::{FLAGS_AHEAD_MAX, FLAGS_PER_TURN_MAX, OwedFlags};
 use super::record_builder::RecordBuilder;
 use super::report_scan::{ReportScan, ScanResult, Spans};
 use super::scan_schedule::ScanSchedule;
-use super::turn_reports::{self, ReportsByTurn, Turns};
+use super::turn_reports::{self, ReportsByTurn, TurnReports, Turns};
 use crate::officials::ImposedPause;
 use crate::record::{Note, ReportEntry};
 use crate::{Room, report_log};
@@ -19,7 +19,7 @@ use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::limits::{WINDOW_REPORTS, reports_per_turn};
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber, frame};
+use ironfield_protocol::{Seat, SeatSet, StateHash, Time, TurnNumber};
 use std::collections::{BTreeSet, VecDeque};
 
 /// How many turns a flag waits for more reports, so that it can name the minority. Even with hashes
@@ -319,7 +319,7 @@ impl DivergenceDetector {
         };
         for turn in self.owed.take(self.complete_from, is_ready) {
             let reported = self.reports.entry(turn).or_default();
-            let entry = ReportEntry::Flagged { turn, suspects: reported.suspects() };
+            let entry = ReportEntry::flagged(turn, reported.suspects());
             reported.add(entry);
             let divergence = reported.divergence(turn);
             self.append(entry, record);
@@ -360,7 +360,7 @@ impl DivergenceDetector {
     /// Hands every uncompared turn over to a new scan.
     fn next_request(&mut self, room: &Room) -> ReportScan {
         let mut uncompacted = room.uncompacted_reports().to_vec();
-        self.unsaved.iter().for_each(|entry| frame::put_value(&mut uncompacted, entry));
+        self.unsaved.iter().for_each(|entry| entry.put(&mut uncompacted));
         let hash_every = self.hash_every;
         let read_ahead = (0..).map(Seat).zip(&mut self.reporters).filter_map(|(seat, reporter)| {
             let turn = reporter.newest_late.take()?;
@@ -383,9 +383,10 @@ impl DivergenceDetector {
             return self.scans.ask_again(now);
         };
         self.being_judged = 0;
-        for (turn, mut reported) in answer.reports {
+        for (turn, reported) in answer.reports {
+            let mut reported = TurnReports::from(reported);
             let held = self.reports.entry(turn).or_default();
-            reported.merge(turn, held);
+            reported.merge(held);
             *held = reported;
         }
         // A flag may have been raised while the scan read the disk.

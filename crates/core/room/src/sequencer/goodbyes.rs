@@ -4,9 +4,8 @@
 //! inputs. A new connection sends all of them again. An outcome is saved at once, and with it the fact
 //! that its seat owes inputs.
 
-use crate::SEATS;
 use crate::state::{Attendance, MatchState};
-use ironfield_protocol::{InputSeq, Seat, SeatSet};
+use ironfield_protocol::{InputSeq, PerSeat, Seat, SeatSet};
 
 #[derive(Debug, Default)]
 pub(super) struct Goodbyes {
@@ -17,7 +16,7 @@ pub(super) struct Goodbyes {
     /// The seats that have said that the game is over, and are not yet heard out.
     pub unheard: SeatSet,
     /// For each of those, its last input before it said so. It may go on sending others.
-    last_input: [Option<InputSeq>; SEATS],
+    last_input: PerSeat<Option<InputSeq>>,
 }
 
 impl Goodbyes {
@@ -29,7 +28,7 @@ impl Goodbyes {
     pub fn hear_out(&mut self, seat: Seat, last_input: Option<InputSeq>) {
         if !self.unheard.contains(seat) {
             self.unheard.insert(seat);
-            self.last_input[seat.index()] = last_input;
+            self.last_input[seat] = last_input;
         }
     }
 
@@ -42,7 +41,7 @@ impl Goodbyes {
     /// Moves the requests that need wait no longer to `attendance`. `sending` holds the seats that
     /// have inputs waiting.
     pub fn release(&mut self, sending: SeatSet, state: &MatchState, attendance: &mut Attendance) {
-        let waits = |seat: &Seat| state.last_seq[seat.index()] < self.last_input[seat.index()];
+        let waits = |&seat: &Seat| state.last_seq[seat] < self.last_input[seat];
         let heard = self.unheard - (self.unheard & sending).iter().filter(waits).collect();
         self.unheard = self.unheard - heard;
         attendance.owing_inputs = attendance.owing_inputs - heard;

@@ -56,8 +56,8 @@ impl Inputs {
         let (per_byte, per_turn) = (u64::from(spec.turn_hz), u64::from(spec.seat_bytes_per_s));
         let burst = (BURST_S * per_turn).max((INPUT_BYTES_MAX + INPUT_OVERHEAD) as u64);
         let rate = Rate { per_byte, per_turn, most: burst * per_byte };
-        let queues = state.last_seq.iter().take(spec.seats.into()).map(|&newest| Queue {
-            newest,
+        let queues = SeatSet::all(spec.seats).iter().map(|seat| Queue {
+            newest: state.last_seq[seat],
             credit: rate.most,
             credited_at: state.turns,
             ..Queue::default()
@@ -76,7 +76,7 @@ impl Inputs {
 
     /// The first input number for a new connection, which is clear of every earlier one's inputs.
     pub fn first_seq(&self, seat: Seat, state: &MatchState) -> InputSeq {
-        let used = self.queues[seat.index()].newest.max(state.first_seq[seat.index()]);
+        let used = self.queues[seat.index()].newest.max(state.first_seq[seat]);
         let clear = used.map_or(1, |used| used.saturating_add(SEQ_CLEARANCE));
         // Reconnecting must not eat into the numbers that the next reissue releases.
         clear.min(last_input(seat, state) + 1)
@@ -90,7 +90,7 @@ impl Inputs {
         let queue = &mut self.queues[seat.index()];
         queue.inputs.clear();
         queue.payloads.clear();
-        queue.newest = state.last_seq[seat.index()];
+        queue.newest = state.last_seq[seat];
         queue.dropped = None;
         self.waiting.remove(seat);
     }

@@ -7,14 +7,13 @@
 
 use super::goodbyes::Goodbyes;
 use super::record_builder::RecordBuilder;
-use crate::SEATS;
 use crate::endings::{EndRule, EndWait, Standing};
 use crate::officials::ImposedPause;
 use crate::record::{LeagueNote, Note};
 use crate::state::{Attendance, MatchState};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::turn::{EndReason, Event};
-use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, Time, TurnNumber};
+use ironfield_protocol::{InputSeq, MatchSpec, PerSeat, Seat, SeatSet, Time, TurnNumber};
 use std::time::Duration;
 
 /// How long a seat still counts as connected after its connection has gone. It is the length of a
@@ -54,17 +53,18 @@ const LAG_LEAVE_S: TurnNumber = 1;
 
 #[derive(Debug)]
 pub(super) struct Lifecycle {
+    seats: u8,
     /// The attendance as it is now. The next review saves it if it has changed.
     attendance: Attendance,
     /// The seats that have a connection to this leader.
     attached: SeatSet,
     goodbyes: Goodbyes,
-    away_since: [Time; SEATS],
+    away_since: PerSeat<Time>,
     /// The seats whose edge has failed, and until when they may be looking for another.
     cut_off: SeatSet,
     cut_off_until: Time,
     /// For each seat that is not in play, the turns of its absence in which one in play was cut off.
-    unanswerable_turns: [TurnNumber; SEATS],
+    unanswerable_turns: PerSeat<TurnNumber>,
     /// The end of the time in which a seat's absence may be due to a failover or a stall.
     settled_at: Time,
     /// The earliest time from which abandonment is counted.
@@ -87,17 +87,18 @@ fn seconds(count: u32) -> Duration {
 }
 
 impl Lifecycle {
-    pub fn new(state: &MatchState, now: Time) -> Lifecycle {
+    pub fn new(spec: &MatchSpec, state: &MatchState, now: Time) -> Lifecycle {
         let is_new = state.phase == Phase::Waiting && state.attendance.seen.is_empty();
         let was_anyone_connected = !state.attendance.connected.is_empty();
         Lifecycle {
+            seats: spec.seats,
             attendance: state.attendance,
             attached: SeatSet::EMPTY,
             goodbyes: Goodbyes::default(),
-            away_since: [now; SEATS],
+            away_since: PerSeat::filled(spec.seats, now),
             cut_off: SeatSet::EMPTY,
             cut_off_until: now,
-            unanswerable_turns: [0; SEATS],
+            unanswerable_turns: PerSeat::filled(spec.seats, 0),
             settled_at: if was_anyone_connected { now + RECONNECT_GRACE } else { now },
             abandoned_from: if is_new { now } else { now + RECOVERY_GRACE },
             since: now,
@@ -145,7 +146,7 @@ impl Lifecycle {
 
     pub fn detach(&mut self, now: Time, seat: Seat) {
         self.attached.remove(seat);
-        self.away_since[seat.index()] = now;
+        self.away_since[seat] = now;
     }
 
     pub fn note_edge(&mut self, now: Time, seat: Seat, is_heard: bool) {
@@ -162,7 +163,7 @@ impl Lifecycle {
         if self.cut_off.is_empty() || now > self.cut_off_until {
             self.cut_off = SeatSet::EMPTY;
         } else if state.phase == Phase::Playing && !(self.cut_off & state.playing).is_empty() {
-            self.unanswerable_turns.iter_mut().for_each(|turns| *turns = turns.saturating_add(1));
+            self.unanswerable_turns.values_mut().for_each(|turns| *turns = turns.saturating_add(1));
         }
     }
 
@@ -278,7 +279,7 @@ impl Lifecycle {
     pub fn discount_stall(&mut self, now: Time, spec: &MatchSpec) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
         if gap > STALL_MIN + spec.period() {
-            for began in self.away_since.iter_mut().chain([&mut self.since]) {
+            for began in self.away_since.values_mut().chain([&mut self.since]) {
                 *began = now.min(*began + gap);
             }
             self.abandoned_from = self.abandoned_from.max(now + RECOVERY_GRACE);
@@ -312,7 +313,7 @@ impl Lifecycle {
 
     /// The seats that are done or have left, or will be so once their inputs are in a turn.
     fn out(&self, state: &MatchState) -> SeatSet {
-        let going = SeatSet::from_bits(u8::MAX) - self.staying(state);
+        let going = SeatSet::all(self.seats) - self.staying(state);
         self.done(state) | (self.goodbyes.unheard & state.played) | going
     }
 
@@ -354,14 +355,13 @@ impl Lifecycle {
 
     /// The seats that have had no connection for at least `span`.
     fn away_for(&self, now: Time, span: Duration) -> SeatSet {
-        let away = (SeatSet::from_bits(u8::MAX) - self.attached).iter();
-        away.filter(|seat| now >= self.settled_at && now - self.away_since[seat.index()] >= span)
-            .collect()
+        let away = (SeatSet::all(self.seats) - self.attached).iter();
+        away.filter(|&seat| now >= self.settled_at && now - self.away_since[seat] >= span).collect()
     }
 
     /// The seats that have neither left nor asked to.
     fn staying(&self, state: &MatchState) -> SeatSet {
-        SeatSet::from_bits(u8::MAX) - self.goodbyes.leaving - self.attendance.leaving - state.left
+        SeatSet::all(self.seats) - self.goodbyes.leaving - self.attendance.leaving - state.left
     }
 
     /// The seats that have a say in a pause, and whose hashes are worth waiting for.
@@ -484,17 +484,17 @@ impl Lifecycle {
             // A failover, a stall or a failed edge holds up the others' answer too.
             let delay = match now < self.settled_at {
                 true => RECONNECT_GRACE,
-                false => REJOIN_DELAY + spec.period() * self.unanswerable_turns[seat.index()],
+                false => REJOIN_DELAY + spec.period() * self.unanswerable_turns[seat],
             };
             let delay = delay.min(RECONNECT_GRACE);
             let has_waited = |at| spec.period() * (record.state.turns - at) > delay;
-            match may_join && record.state.absent_at[seat.index()].is_none_or(has_waited) {
+            match may_join && record.state.absent_at[seat].is_none_or(has_waited) {
                 true => record.event(Event::Joined { seat }),
                 false => self.next_review = now,
             }
         }
         for seat in (gone & playing).iter() {
-            self.unanswerable_turns[seat.index()] = 0;
+            self.unanswerable_turns[seat] = 0;
             record.event(Event::Dropped { seat });
         }
         leaving.iter().for_each(|seat| record.event(Event::Left { seat }));
@@ -502,7 +502,7 @@ impl Lifecycle {
 
     fn lagging(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
         let is_behind = |seat: &Seat| {
-            let reported = state.reported[seat.index()].unwrap_or(0);
+            let reported = state.reported[*seat].unwrap_or(0);
             let (newest, slack_s) = match state.lagging.contains(*seat) {
                 true => (reported, LAG_LEAVE_S),
                 false => (reported.max(self.lag_from), LAG_ENTER_S),

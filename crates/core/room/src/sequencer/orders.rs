@@ -100,7 +100,7 @@ impl Sequencer {
             }
             Order::Reissue { seat, generation, token, .. } => {
                 let current = officials.pass_generation(seat);
-                let is_same = token == officials.reissue_tokens[seat.index()];
+                let is_same = token == officials.reissue_tokens[seat];
                 (is_same && generation == current, generation.0.checked_sub(1) == Some(current.0))
             }
         };

@@ -7,12 +7,12 @@
 //! so a request and its result may also be sent between hosts.
 
 use super::owed_flags::FLAGS_AHEAD_MAX;
-use super::turn_reports::{self, ReportsByTurn, Turns};
+use super::turn_reports::{self, EachSeat, ReportsByTurn, Turns};
 use crate::record;
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{Seat, TurnNumber};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The length of a span. It is more than the longest hash interval, so a turn's neighbours are at
 /// most one span away.
@@ -74,7 +74,7 @@ pub struct ScanResult {
     /// The turns that need a flag.
     pub(super) owed: BTreeSet<TurnNumber>,
     /// The reports of those turns, and of the turns that were read ahead.
-    pub(super) reports: ReportsByTurn,
+    pub(super) reports: BTreeMap<TurnNumber, EachSeat>,
     /// The turns that were left for the next scan, because this one had found enough flags.
     pub(super) uncompared: Spans,
 }
@@ -104,6 +104,7 @@ impl ReportScan {
             }
         }
         reports.retain(|turn, _| owed.contains(turn) || self.is_read_ahead(*turn));
+        let reports = reports.into_iter().map(|(turn, it)| (turn, it.into())).collect();
         Ok(ScanResult { serial: self.serial, owed, reports, uncompared })
     }
 
@@ -112,12 +113,14 @@ impl ReportScan {
         compacted: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<ReportsByTurn, Malformed> {
         let (near, mut reports) = (self.uncompared.with_neighbours(), ReportsByTurn::new());
+        let mut ahead = Spans::default();
+        self.read_ahead.iter().for_each(|(_, turns)| ahead.insert(turns.clone()));
         let mut read = |entries: &[u8]| {
             for entry in record::report_entries(entries) {
                 let entry = entry?;
                 let turn = entry.turn();
-                if near.get((turn / SPAN_TURNS) as usize) == Some(&true) || self.is_read_ahead(turn)
-                {
+                let span = turn / SPAN_TURNS;
+                if near.get(span as usize) == Some(&true) || ahead.0.contains(&span) {
                     reports.entry(turn).or_default().add(entry);
                 }
             }

@@ -1,9 +1,9 @@
 //! Everything that the seats have reported about one turn, and what follows from it.
 
-use crate::SEATS;
 use crate::record::ReportEntry;
+use crate::vote_hashes::count;
 use ironfield_protocol::turn::Divergence;
-use ironfield_protocol::{Seat, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{PerSeat, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -11,73 +11,112 @@ use std::ops::RangeInclusive;
 pub(super) type Turns = RangeInclusive<TurnNumber>;
 pub(super) type ReportsByTurn = BTreeMap<TurnNumber, TurnReports>;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+/// While the seats agree, its size does not depend on their number.
+#[derive(Debug, Default)]
 pub(super) struct TurnReports {
     pub reporters: SeatSet,
-    /// Each reporter's first hash.
-    first: [StateHash; SEATS],
+    /// The hash that was reported first.
+    hash: StateHash,
+    dissent: Option<Box<Dissent>>,
+}
+
+#[derive(Debug, Default)]
+struct Dissent {
+    /// The reporters, grouped by their first hash.
+    camps: Vec<(StateHash, SeatSet)>,
+    /// Which of those each reporter is in.
+    camp_of: PerSeat<u8>,
     /// The seats that reported two different hashes. Such a seat differs from every other, so a
     /// third hash adds nothing.
     equivocating: SeatSet,
     /// The second hash of one such seat, so that a flag always shows a difference.
     second: Option<(Seat, StateHash)>,
-    /// Whether any two of the reports differ.
-    pub differs: bool,
     /// The suspects of the flags raised for this turn so far.
     flagged: SeatSet,
 }
 
 impl TurnReports {
+    fn dissent(&mut self) -> &mut Dissent {
+        let so_far = (!self.reporters.is_empty()).then_some((self.hash, self.reporters));
+        let new = || Box::new(Dissent { camps: Vec::from_iter(so_far), ..Dissent::default() });
+        self.dissent.get_or_insert_with(new)
+    }
+
+    /// A reporter's first hash, and the seats that share it.
+    fn camp(&self, seat: Seat) -> (StateHash, SeatSet) {
+        let camp = |it: &Dissent| it.camps[usize::from(it.camp_of[seat])];
+        self.dissent.as_deref().map_or((self.hash, self.reporters), camp)
+    }
+
+    fn equivocating(&self) -> SeatSet {
+        self.dissent.as_ref().map_or(SeatSet::EMPTY, |it| it.equivocating)
+    }
+
     /// Adds an entry, and returns whether it said anything new.
     pub fn add(&mut self, entry: ReportEntry) -> bool {
-        let (seat, hash) = match entry {
-            ReportEntry::Report { seat, hash, .. } if seat.index() < SEATS => (seat, hash),
-            ReportEntry::Report { .. } => return false,
-            ReportEntry::Flagged { suspects, .. } => {
-                self.flagged = self.flagged | suspects;
-                return true;
+        match entry {
+            ReportEntry::Report { seat, hash, .. } => return self.add_report(seat, hash),
+            ReportEntry::Flagged { suspects, .. } | ReportEntry::FlaggedWide { suspects, .. } => {
+                let dissent = self.dissent();
+                dissent.flagged = dissent.flagged | suspects;
             }
-        };
-        if !self.reporters.contains(seat) {
-            self.first[seat.index()] = hash;
-            self.reporters.insert(seat);
-        } else if self.first[seat.index()] != hash && !self.equivocating.contains(seat) {
-            self.equivocating.insert(seat);
-            self.second = Some((seat, hash));
-        } else {
-            return false;
         }
-        self.differs = self.differs || self.holders(hash) != self.reporters;
+        true
+    }
+
+    fn add_report(&mut self, seat: Seat, hash: StateHash) -> bool {
+        if self.reporters.contains(seat) {
+            let is_new = self.camp(seat).0 != hash && !self.equivocating().contains(seat);
+            if is_new {
+                let dissent = self.dissent();
+                dissent.equivocating.insert(seat);
+                dissent.second = Some((seat, hash));
+            }
+            return is_new;
+        }
+        if self.reporters.is_empty() {
+            self.hash = hash;
+        }
+        if hash != self.hash || self.dissent.is_some() {
+            let Dissent { camps, camp_of, .. } = self.dissent();
+            camp_of[seat] = camps.iter().take_while(|(held, _)| *held != hash).count() as u8;
+            count(camps, seat, hash);
+        }
+        self.reporters.insert(seat);
         true
     }
 
     /// Adds what was reported about the same turn after these reports were read from disk.
-    pub fn merge(&mut self, turn: TurnNumber, newer: &TurnReports) {
-        for seat in newer.reporters.iter() {
-            self.add(ReportEntry::Report { turn, seat, hash: newer.first[seat.index()] });
+    pub fn merge(&mut self, newer: &TurnReports) {
+        newer.firsts().for_each(|(seat, hash)| _ = self.add_report(seat, hash));
+        if let Some(newer) = &newer.dissent {
+            let dissent = self.dissent();
+            dissent.equivocating = dissent.equivocating | newer.equivocating;
+            dissent.second = dissent.second.or(newer.second);
+            dissent.flagged = dissent.flagged | newer.flagged;
         }
-        self.equivocating = self.equivocating | newer.equivocating;
-        self.second = self.second.or(newer.second);
-        self.differs |= newer.differs;
-        self.flagged = self.flagged | newer.flagged;
     }
 
-    fn holders(&self, hash: StateHash) -> SeatSet {
-        let steady = (self.reporters - self.equivocating).iter();
-        steady.filter(|seat| self.first[seat.index()] == hash).collect()
+    fn firsts(&self) -> impl Iterator<Item = (Seat, StateHash)> {
+        self.reporters.iter().map(|seat| (seat, self.camp(seat).0))
     }
 
-    /// Whether two seats differ here, or `None` unless both have reported.
-    pub fn conflict(&self, a: Seat, b: Seat) -> Option<bool> {
-        (self.reporters.contains(a) && self.reporters.contains(b)).then(|| {
-            self.first[a.index()] != self.first[b.index()]
-                || self.equivocating.contains(a)
-                || self.equivocating.contains(b)
-        })
+    /// Whether any two of the reports differ.
+    fn differs(&self) -> bool {
+        self.dissent.as_ref().is_some_and(|it| it.camps.len() > 1 || !it.equivocating.is_empty())
+    }
+
+    /// The other reporters with which this one agrees here, and those from which it differs.
+    fn friends_and_foes(&self, seat: Seat) -> (SeatSet, SeatSet) {
+        let (others, unsteady) = (self.reporters - SeatSet::from_iter([seat]), self.equivocating());
+        let camp = if unsteady.contains(seat) { SeatSet::EMPTY } else { self.camp(seat).1 };
+        let friends = others & (camp - unsteady);
+        (friends, others - friends)
     }
 
     fn minority(&self) -> Option<SeatSet> {
-        let mut camps = self.reporters.iter().map(|seat| self.holders(self.first[seat.index()]));
+        let Some(dissent) = &self.dissent else { return Some(SeatSet::EMPTY) };
+        let mut camps = dissent.camps.iter().map(|&(_, seats)| seats - dissent.equivocating);
         camps.find(|camp| 2 * camp.len() > self.reporters.len()).map(|camp| self.reporters - camp)
     }
 
@@ -89,19 +128,53 @@ impl TurnReports {
 
     /// Whether a flag now would point at a seat that no earlier one for this turn did.
     pub fn has_new_suspect(&self) -> bool {
-        self.differs && !self.flagged.covers(self.suspects())
+        self.differs()
+            && self.dissent.as_ref().is_some_and(|it| !it.flagged.covers(self.suspects()))
     }
 
     pub fn divergence(&self, turn: TurnNumber) -> Divergence {
-        let firsts = self.reporters.iter().map(|seat| (seat, self.first[seat.index()]));
         let minority = self.minority().unwrap_or_default();
         // Clients count the hashes, so a seat that is outvoted already must not be against the others twice.
         let majority = (self.reporters - minority).iter().next().filter(|_| !minority.is_empty());
-        let is_outvoted = |seat: Seat| {
-            majority.is_some_and(|it| self.first[it.index()] != self.first[seat.index()])
-        };
-        let hashes = firsts.chain(self.second.filter(|&(seat, _)| !is_outvoted(seat))).collect();
+        let is_outvoted = |seat| majority.is_some_and(|it| self.camp(it).0 != self.camp(seat).0);
+        let second = self.dissent.as_ref().and_then(|it| it.second);
+        let hashes = self.firsts().chain(second.filter(|&(seat, _)| !is_outvoted(seat))).collect();
         Divergence { turn, minority, hashes }
+    }
+}
+
+/// A turn's reports as a scan returns them, perhaps from another host.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename = "TurnReports")]
+pub(super) struct EachSeat {
+    reporters: SeatSet,
+    first: PerSeat<StateHash>,
+    equivocating: SeatSet,
+    second: Option<(Seat, StateHash)>,
+    differs: bool,
+    flagged: SeatSet,
+}
+
+impl From<TurnReports> for EachSeat {
+    fn from(reports: TurnReports) -> EachSeat {
+        let (reporters, differs) = (reports.reporters, reports.differs());
+        let mut first = PerSeat::default();
+        reports.firsts().for_each(|(seat, hash)| first[seat] = hash);
+        let Dissent { equivocating, second, flagged, .. } = *reports.dissent.unwrap_or_default();
+        EachSeat { reporters, first, equivocating, second, differs, flagged }
+    }
+}
+
+impl From<EachSeat> for TurnReports {
+    fn from(sent: EachSeat) -> TurnReports {
+        let mut reports = TurnReports::default();
+        sent.reporters.iter().for_each(|seat| _ = reports.add_report(seat, sent.first[seat]));
+        if !(sent.equivocating | sent.flagged).is_empty() {
+            let dissent = reports.dissent();
+            (dissent.equivocating, dissent.second) = (sent.equivocating, sent.second);
+            dissent.flagged = sent.flagged;
+        }
+        reports
     }
 }
 
@@ -126,9 +199,15 @@ pub(super) fn owed_flags(
 fn begins_a_run(reports: &ReportsByTurn, turn: TurnNumber, hash_every: TurnNumber) -> bool {
     let (reported, earlier) =
         (&reports[&turn], reports.range(turn.saturating_sub(hash_every)..turn).rev());
-    let seats = || reported.reporters.iter();
-    seats().flat_map(|a| seats().filter(move |b| a < *b).map(move |b| (a, b))).any(|(a, b)| {
-        reported.conflict(a, b) == Some(true)
-            && earlier.clone().find_map(|(_, reported)| reported.conflict(a, b)) != Some(true)
+    reported.reporters.iter().any(|seat| {
+        let (_, mut new_foes) = reported.friends_and_foes(seat);
+        for (_, earlier) in earlier.clone().filter(|(_, it)| it.reporters.contains(seat)) {
+            let (friends, foes) = earlier.friends_and_foes(seat);
+            if !(new_foes & friends).is_empty() {
+                return true;
+            }
+            new_foes = new_foes - foes;
+        }
+        !new_foes.is_empty()
     })
 }
