@@ -18,7 +18,7 @@ Clients stay connected, and those that had lost turns report a fork, as before.
 
 ## Test
 
-`a_client_that_joins_in_a_new_era_gets_no_turn_that_was_given_up`, `a_follower_relays_nothing_to_a_feed_of_another_era`.
+`a_client_that_joins_after_a_hold_gets_no_turn_that_was_lost`, `a_follower_relays_nothing_to_a_feed_of_another_era`.
 
 ## Cost
 

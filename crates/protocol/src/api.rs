@@ -1,6 +1,6 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
-use crate::format::{Format, Needs, Since};
+use crate::format::{Format, Needs, OptionalSince, Since};
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
 use crate::{CellId, GroupId, MatchId, NodeId, PassGeneration, Seat, StateHash, TurnNumber};
@@ -33,6 +33,9 @@ pub struct MatchStatus {
     pub policy: Policy,
     /// The players, times and outcomes so far. It is `None` if an older server wrote this status.
     pub result: Option<MatchResult>,
+    /// Whether the match closes no turn until its players have confirmed its log, as after a power cut.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub held: bool,
     /// Where and why the match was cut off, if it was. Its phase is then [`Phase::CutOff`].
     #[serde(default, with = "Since::<2>")]
     pub cut_off: Option<CutOff>,

@@ -40,6 +40,7 @@ fn status(id: u8) -> MatchStatus {
         leader: Some(NodeId(1)),
         replicas: [1, 4, 5].map(NodeId).into(),
         turns_lost: false,
+        held: false,
         cut_off: None,
         room,
     }

@@ -185,6 +185,18 @@ impl Outline {
             remarks: Default::default(),
         };
         let (leader, replicas, turns_lost, policy, result, cut_off) = Default::default();
-        MatchStatus { id, label, spec, leader, replicas, turns_lost, room, policy, result, cut_off }
+        MatchStatus {
+            id,
+            label,
+            spec,
+            leader,
+            replicas,
+            turns_lost,
+            room,
+            policy,
+            result,
+            held: false,
+            cut_off,
+        }
     }
 }

@@ -203,7 +203,7 @@ fn a_request_to_resume_that_crossed_the_pause_goes_to_the_next_leader() {
 }
 
 #[test]
-fn a_client_that_joins_in_a_new_era_gets_no_turn_that_was_given_up() {
+fn a_client_that_joins_after_a_hold_gets_no_turn_that_was_lost() {
     let mut rig = Rig::new();
     (1..=30).for_each(|seq| rig.save_input(0, seq));
     // The edge has the first of these turns in pages, and the rest in its ring.

@@ -3,6 +3,7 @@
 mod admission;
 mod failover;
 mod garbage;
+mod hold;
 mod inputs;
 mod load;
 mod revocation;

@@ -21,8 +21,15 @@ impl Hosted {
             room: self.room.status(),
             policy: self.room.policy(),
             result: Some(self.room.result()),
+            held: self.held.is_some(),
             cut_off: None,
         };
+        if status.held && self.room.is_ended() {
+            // Its last turns may be a deposed leader's, so it has no result yet.
+            status.room.phase = Phase::Ending;
+            status.room.final_hashes.clear();
+            status.result.iter_mut().for_each(|result| result.agreement = None);
+        }
         if let Some(cut_off) = self.cut_off.clone() {
             cut(&mut status, cut_off);
         }
@@ -50,7 +57,7 @@ fn cut(status: &mut MatchStatus, cut_off: CutOff) {
             (seat.finished, seat.outcome, seat.turns_at_outcome) = (false, None, None);
         }
     }
-    status.cut_off = Some(cut_off);
+    (status.held, status.cut_off) = (false, Some(cut_off));
 }
 
 impl Context {

@@ -15,6 +15,9 @@ pub const EDGE: EdgeId = EdgeId(1);
 /// The size at which these hosts end a match. It is over twenty minutes of empty turns.
 pub const MATCH_BYTES_MAX: usize = 150_000;
 
+/// The connection by which the watched match's players answer a hold.
+const RETURNING: u64 = u64::MAX;
+
 pub const DISBAND_AFTER_MS: u32 = 100_000;
 
 #[derive(Clone, Default)]
@@ -114,6 +117,15 @@ pub struct Cell {
     pub lost_pages: Vec<u32>,
     /// For each feed that was opened, how many old turns came with it.
     pub backlogs: Vec<u32>,
+    /// The head that each `Opened` gave, and whether it said that the match had ended.
+    pub heads: Vec<(u32, bool)>,
+    /// The turns that were kept, for each time that a feed was told of a cut-off.
+    pub cut_offs: Vec<u32>,
+    /// The hold that the last `Opened` named, and the last one after which a new turn has come.
+    pub hold: u64,
+    outlived_hold: u64,
+    /// Unless this is set, every seat of the watched match answers a hold with the edge's next turn.
+    pub players_stay_away: bool,
     /// The feeds that hosts have closed or refused.
     pub closed: Vec<FeedId>,
     /// The feeds that were told of a seat taken, once for each time.
@@ -294,10 +306,14 @@ impl Cell {
         let spec = MatchSpec { start_timeout_s: 0, abandon_after_s: 86_400, ..Default::default() };
         let create = create_call(id, spec);
         let Ok(Reply::Status(status)) = self.call(NodeId(1), create) else { panic!("no match") };
-        self.watched = Some(id);
-        self.open(NodeId(1));
+        self.watch(id, NodeId(1));
         self.run_ms(1000);
         (id, status.replicas.try_into().unwrap())
+    }
+
+    pub fn watch(&mut self, id: MatchId, leader: NodeId) {
+        self.watched = Some(id);
+        self.open(leader);
     }
 
     /// Stops checking turns, for a story in which the match is meant to go on with other turns than
@@ -369,6 +385,33 @@ impl Cell {
             },
         );
         self.give(leader, Input::Edge { from: EDGE, frame: &body });
+    }
+
+    /// The feed that the edge opened last.
+    pub fn feed(&self) -> FeedId {
+        FeedId(self.feeds)
+    }
+
+    /// Attaches a seat of the watched match for just long enough to make its claim.
+    pub fn claim(&mut self, leader: NodeId, seat: Seat, next_turn: Option<u32>) {
+        self.claim_through(self.feed(), leader, seat, next_turn);
+    }
+
+    /// Every seat of a match that is not watched comes back from a snapshot, which ends its hold.
+    pub fn answer_hold(&mut self, id: MatchId) {
+        let (leader, feed, from) = (self.raft_leaders(id)[0], FeedId(u64::MAX), Some(u32::MAX));
+        self.tell(leader, &ToHost::Open { feed, match_id: id, from, urgency: Urgency::Player });
+        for seat in (0..MatchSpec::default().seats).map(Seat) {
+            self.claim_through(feed, leader, seat, None);
+        }
+        self.tell(leader, &ToHost::Close { feed });
+        self.run_ms(50);
+    }
+
+    fn claim_through(&mut self, feed: FeedId, leader: NodeId, seat: Seat, next_turn: Option<u32>) {
+        let (conn, generation) = (RETURNING, Default::default());
+        self.tell(leader, &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn });
+        self.tell(leader, &ToHost::Detach { feed, seat, conn });
     }
 
     pub fn tell(&mut self, host: NodeId, message: &ToHost) {
@@ -458,10 +501,21 @@ impl Cell {
                 let number = turn.number() as usize;
                 if number == self.turns.len() {
                     self.turns.push((self.now, bytes.to_vec()));
+                    self.outlived_hold = self.hold;
                 }
                 assert_eq!(self.turns[number].1, bytes, "two copies of turn {number} differ");
             }
-            ToEdge::Opened { head, from, .. } => self.backlogs.push(head - from),
+            ToEdge::Opened { feed, spec, head, from: first, ended, hold, .. } => {
+                self.backlogs.push(head - first);
+                self.heads.push((head, ended));
+                self.hold = hold;
+                if hold != self.outlived_hold && feed.0 == self.feeds && !self.players_stay_away {
+                    let next_turn = Some(self.turns.len() as u32);
+                    (0..spec.seats).for_each(|seat| self.claim(from, Seat(seat), next_turn));
+                }
+            }
+            ToEdge::CutOff { turns, .. } => self.cut_offs.push(turns),
+            ToEdge::Attached { conn: RETURNING, .. } => {}
             ToEdge::Page { turns, .. } => {
                 self.pages.push(frame::each(turns).flatten().map(Vec::from).collect());
             }

@@ -254,7 +254,9 @@ fn a_learner_that_dies_just_after_its_invitation_does_not_hold_up_voters_that_re
     // The newest turns have just gone into a segment, from which this cell's edge cannot fetch.
     cell.stop_watching();
     voters.into_iter().for_each(|voter| cell.start(voter));
-    cell.run_ms(5000);
+    cell.run_ms(3000);
+    cell.answer_hold(id);
+    cell.run_ms(1950);
     let Ok(Reply::Status(status)) = cell.call(leader, Call::Inspect(id)) else { panic!() };
     assert!(status.room.turns as usize > cell.turns.len() + 10);
 }

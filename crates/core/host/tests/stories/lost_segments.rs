@@ -276,6 +276,7 @@ fn a_match_that_has_lost_its_end_and_a_segment_is_released_once_it_is_ended_agai
     assert!(status.turns_lost && status.room.phase != Phase::Ended);
     assert!(!asks_for_the_order(&mut cell, leader, id));
 
+    cell.answer_hold(id);
     cell.call(leader, Call::End(id)).unwrap();
     cell.run_ms(80_000);
     assert!(cell.archived.contains(&id));

@@ -10,6 +10,7 @@ mod disbanding;
 mod feeds;
 mod forgetting;
 mod founding;
+mod hold;
 mod hold_trigger;
 mod identity;
 mod lagging;

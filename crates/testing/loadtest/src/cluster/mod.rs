@@ -118,6 +118,12 @@ impl Cluster {
         self.with_process(id, |it| *it = None);
     }
 
+    /// Kills every node and loses its restart marker, as a power cut of all the machines does.
+    pub fn cut_power(&self) -> Result<()> {
+        self.nodes.iter().for_each(|node| self.kill(node.id));
+        Ok(self.markers.lose()?)
+    }
+
     /// Starts the node on whatever its disk holds, killing it first if it runs.
     pub fn restart(&self, id: NodeId) -> Result<()> {
         self.restart_with(id, |_| {})

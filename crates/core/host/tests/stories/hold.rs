@@ -1,0 +1,433 @@
+//! What becomes of a match once its group must hold.
+
+use crate::cell::{Cell, Disk, create_call};
+use ironfield_core_host::{Call, Order, Refusal, Reply};
+use ironfield_protocol::api::{MatchStatus, Phase};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::{CutOff, CutOffReason, MatchId, MatchSpec, NodeId, Seat};
+use std::collections::BTreeMap;
+
+const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+/// A cell with one match of three seats, whose players do only what the story says.
+struct Story {
+    cell: Cell,
+    id: MatchId,
+}
+
+impl Story {
+    fn unstarted() -> Story {
+        let mut cell = Cell::new(3);
+        cell.players_stay_away = true;
+        let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
+        let spec = MatchSpec { seats: 3, start_timeout_s: 20, ..MatchSpec::default() };
+        cell.call(HOSTS[0], create_call(id, spec)).unwrap();
+        cell.watch(id, HOSTS[0]);
+        Story { cell, id }
+    }
+
+    fn playing() -> Story {
+        Story::unstarted().started()
+    }
+
+    fn started(mut self) -> Story {
+        let (feed, leader, generation) = (self.cell.feed(), self.leader(), Default::default());
+        for seat in (0..3).map(Seat) {
+            let (conn, epoch, next_turn) = (seat.0.into(), None, Some(0));
+            self.cell
+                .tell(leader, &ToHost::Attach { feed, seat, conn, epoch, generation, next_turn });
+            self.act(seat.0, Action::Ready);
+        }
+        self.cell.run_ms(8000);
+        self
+    }
+
+    fn leader(&self) -> NodeId {
+        self.cell.raft_leaders(self.id)[0]
+    }
+
+    fn act(&mut self, seat: u8, action: Action) {
+        let (feed, seat) = (self.cell.feed(), Seat(seat));
+        self.cell.tell(self.leader(), &ToHost::Act { feed, seat, action });
+    }
+
+    fn call(&mut self, call: Call) -> Result<Reply, Refusal> {
+        self.cell.call(self.leader(), call)
+    }
+
+    fn status(&mut self) -> MatchStatus {
+        match self.call(Call::Inspect(self.id)) {
+            Ok(Reply::Status(status)) => *status,
+            other => panic!("no status, but {other:?}"),
+        }
+    }
+
+    /// How many turns the edge has had.
+    fn seen(&self) -> u32 {
+        self.cell.turns.len() as u32
+    }
+
+    /// Reboots every machine, and returns how many turns the log has once its room is held.
+    fn cut_power(&mut self) -> u32 {
+        let opened = self.cell.heads.len();
+        HOSTS.into_iter().for_each(|host| self.cell.start(host));
+        while self.cell.heads.len() == opened {
+            self.cell.run_ms(10);
+        }
+        let status = self.status();
+        assert!(status.held);
+        status.room.turns
+    }
+
+    fn restore(&mut self, backups: BTreeMap<NodeId, Disk>) -> u32 {
+        self.cell.disks = backups;
+        self.cut_power()
+    }
+
+    /// Plays on for five seconds after a backup of every disk, and then reboots on those backups.
+    fn restored() -> (Story, u32) {
+        let mut story = Story::playing();
+        let backups = story.cell.disks.clone();
+        story.cell.run_ms(5000);
+        let end = story.restore(backups);
+        assert!(end + 40 < story.seen());
+        (story, end)
+    }
+
+    fn claim(&mut self, seat: u8, next_turn: Option<u32>) {
+        self.cell.claim(self.leader(), Seat(seat), next_turn);
+        self.cell.run_ms(10);
+    }
+
+    #[track_caller]
+    fn assert_held_for(&mut self, seconds: u32) {
+        let (seen, turns) = (self.seen(), self.status().room.turns);
+        self.cell.idle_s(seconds);
+        let status = self.status();
+        assert_eq!((status.held, status.room.turns, self.seen()), (true, turns, seen));
+        assert_eq!(self.cell.stats(self.leader()).rooms_on_hold, 1);
+    }
+
+    #[track_caller]
+    fn assert_plays_within(&mut self, seconds: u32) {
+        let seen = self.seen();
+        self.cell.idle_s(seconds);
+        assert!(self.seen() > seen && !self.status().held && self.cell.cut_offs.is_empty());
+        assert_eq!(self.cell.stats(self.leader()).rooms_on_hold, 0);
+    }
+
+    #[track_caller]
+    fn cut_off_within(&mut self, seconds: u32) -> CutOff {
+        let seen = self.seen();
+        self.cell.idle_s(seconds);
+        let status = self.status();
+        let cut_off = status.cut_off.expect("a cut-off");
+        assert_eq!((status.held, status.room.phase, self.seen()), (false, Phase::CutOff, seen));
+        assert_eq!(self.cell.cut_offs.last(), Some(&cut_off.turns));
+        cut_off
+    }
+
+    /// Kills the leader, and starts it again once another leads.
+    fn change_leader(&mut self) {
+        let leader = self.leader();
+        self.cell.stop(leader);
+        self.cell.run_ms(1000);
+        self.cell.avoid_leading = [leader].into();
+        self.cell.restart(leader);
+        self.cell.run_ms(2000);
+        assert_ne!(self.leader(), leader);
+    }
+}
+
+#[test]
+fn a_match_plays_on_as_soon_as_every_seat_is_back() {
+    let mut story = Story::playing();
+    let end = story.cut_power();
+    story.claim(0, Some(end));
+    story.claim(1, None);
+    story.assert_held_for(5);
+    story.claim(2, Some(0));
+    story.assert_plays_within(1);
+}
+
+#[test]
+fn a_match_plays_on_half_a_minute_after_its_first_confirming_seat() {
+    for lacks in [0, 30] {
+        let mut story = Story::playing();
+        let end = story.cut_power();
+        story.assert_held_for(500);
+        story.claim(0, Some(end - lacks));
+        story.assert_held_for(29);
+        story.assert_plays_within(2);
+    }
+}
+
+#[test]
+fn a_seat_that_is_done_is_not_waited_for() {
+    let mut story = Story::playing();
+    story.act(2, Action::Finish);
+    story.cell.run_ms(1000);
+    let end = story.cut_power();
+    (0..2).for_each(|seat| story.claim(seat, Some(end)));
+    story.assert_plays_within(1);
+}
+
+#[test]
+fn a_match_that_no_seat_confirms_is_cut_off_after_ten_minutes() {
+    let mut story = Story::playing();
+    let end = story.cut_power();
+    story.claim(0, Some(end - 31));
+    story.claim(1, None);
+    // By now they have been sent the log that they would confirm.
+    (0..2).for_each(|seat| story.claim(seat, Some(end)));
+    story.assert_held_for(598);
+    let CutOff { reason, ahead, confirming, .. } = story.cut_off_within(4);
+    assert_eq!((reason, ahead, confirming), (CutOffReason::Unconfirmed, vec![], vec![]));
+}
+
+#[test]
+fn a_seat_that_is_ahead_cuts_the_match_off_though_another_has_confirmed_it() {
+    let (mut story, end) = Story::restored();
+    story.claim(0, Some(end));
+    story.assert_held_for(25);
+    story.claim(1, Some(end + 1));
+    let CutOff { turns, reason, ahead, confirming } = story.cut_off_within(3);
+    assert_eq!((reason, ahead, confirming), (CutOffReason::Ahead, vec![Seat(1)], vec![Seat(0)]));
+    assert!((end - 3..=end).contains(&turns));
+    assert_eq!(story.cell.archived, [story.id].into());
+    assert_eq!(story.cell.stats(story.leader()).matches_cut_off, 1);
+}
+
+#[test]
+fn a_seat_that_lies_is_named_beside_those_that_come_just_after_it() {
+    let mut story = Story::playing();
+    let end = story.cut_power();
+    story.claim(1, Some(9999));
+    story.cell.run_ms(1000);
+    [0, 2].into_iter().for_each(|seat| story.claim(seat, Some(end)));
+    let CutOff { ahead, confirming, .. } = story.cut_off_within(1);
+    assert_eq!((ahead, confirming), (vec![Seat(1)], vec![Seat(0), Seat(2)]));
+}
+
+#[test]
+fn an_edge_that_has_had_more_turns_cuts_the_match_off() {
+    let (mut story, end) = Story::restored();
+    let (needs, feed) = (Needs::met_by(Format::NEWEST).unwrap(), story.cell.feed());
+    story.cell.tell(story.leader(), &ToHost::Had { needs, feed, turns: end + 1 });
+    (0..3).for_each(|seat| story.claim(seat, Some(end)));
+    let CutOff { reason, ahead, .. } = story.cut_off_within(1);
+    assert_eq!((reason, ahead), (CutOffReason::Ahead, vec![]));
+}
+
+#[test]
+fn a_claim_counts_only_while_its_room_is_held() {
+    let mut story = Story::playing();
+    story.claim(0, Some(9999));
+    let end = story.cut_power();
+    (0..3).for_each(|seat| story.claim(seat, Some(end)));
+    story.claim(0, Some(9999));
+    story.assert_plays_within(5);
+}
+
+#[test]
+fn a_hold_and_its_claims_outlast_a_leader() {
+    let mut story = Story::playing();
+    let end = story.cut_power();
+    let hold = story.cell.hold;
+    (0..2).for_each(|seat| story.claim(seat, Some(end)));
+    story.cell.run_ms(200);
+    story.change_leader();
+    story.assert_held_for(5);
+    story.claim(2, Some(end));
+    story.assert_plays_within(1);
+    story.change_leader();
+    story.assert_plays_within(1);
+    assert_eq!(story.cell.hold, hold);
+}
+
+/// The second reboot may be on a backup from during the first hold.
+#[test]
+fn a_second_power_cut_hears_every_seat_again() {
+    let mut story = Story::playing();
+    let end = story.cut_power();
+    (0..2).for_each(|seat| story.claim(seat, Some(end)));
+    story.cell.run_ms(3000);
+    let hold = story.cell.hold;
+    assert_eq!(story.cut_power(), end);
+    assert_ne!(story.cell.hold, hold);
+    story.claim(2, None);
+    story.assert_held_for(60);
+    (0..2).for_each(|seat| story.claim(seat, Some(end)));
+    story.assert_plays_within(1);
+}
+
+#[test]
+fn the_same_backups_get_another_hold_each_time_that_they_are_restored() {
+    let mut story = Story::playing();
+    let backups = story.cell.disks.clone();
+    story.restore(backups.clone());
+    let hold = story.cell.hold;
+    story.restore(backups);
+    assert_ne!(story.cell.hold, hold);
+}
+
+#[test]
+fn a_cut_off_is_for_good_and_is_told_to_those_who_come_later() {
+    let (mut story, end) = Story::restored();
+    story.claim(0, Some(end + 1));
+    let cut_off = story.cut_off_within(3);
+    HOSTS.into_iter().for_each(|host| story.cell.start(host));
+    story.cell.idle_s(600);
+    story.cell.cut_offs.clear();
+    story.cell.open(story.leader());
+    (0..3).for_each(|seat| story.claim(seat, Some(end)));
+    assert_eq!(story.cut_off_within(40), cut_off);
+    for call in [Call::End(story.id), Call::Officiate(story.id, pause())] {
+        assert!(matches!(story.call(call), Err(Refusal::NoEffect(_))));
+    }
+}
+
+fn pause() -> Order {
+    Order::Pause { limit_s: 3600, after: 0 }
+}
+
+#[test]
+fn a_held_room_takes_no_order_and_its_timers_stand_still() {
+    let mut story = Story::playing();
+    let end = story.cut_power();
+    for call in [Call::End(story.id), Call::Officiate(story.id, pause())] {
+        assert_eq!(story.call(call), Err(Refusal::Unavailable));
+    }
+    story.assert_held_for(400);
+    story.claim(0, Some(end));
+    story.assert_plays_within(35);
+    let room = story.status().room;
+    assert_eq!(room.phase, Phase::Playing, "the match was abandoned");
+    assert!(room.seats.iter().all(|it| it.presence != ironfield_protocol::api::Presence::Dropped));
+}
+
+#[test]
+fn a_room_with_nobody_to_hear_goes_on_after_half_a_minute() {
+    let give_outcome = |story: &mut Story| {
+        let (feed, seat, outcome) = (story.cell.feed(), Seat(0), b"0 won");
+        story.cell.tell(story.leader(), &ToHost::Outcome { feed, seat, outcome, is_early: false });
+    };
+    let pause = |story: &mut Story| drop(story.call(Call::Officiate(story.id, pause())).unwrap());
+    let drop_all = |story: &mut Story| {
+        (0..3).for_each(|seat| story.claim(seat, None));
+        story.cell.idle_s(MatchSpec::default().drop_after_s + 1);
+    };
+    let reasons: [&dyn Fn(&mut Story); 3] = [&give_outcome, &pause, &drop_all];
+    let started = reasons.map(|reason| {
+        let mut story = Story::playing();
+        reason(&mut story);
+        story.cell.run_ms(300);
+        story
+    });
+    for mut story in started.into_iter().chain([Story::unstarted()]) {
+        story.cut_power();
+        story.assert_held_for(28);
+        story.cell.idle_s(3);
+        let status = story.status();
+        assert_eq!((status.held, status.cut_off), (false, None));
+    }
+}
+
+#[test]
+fn a_backup_from_before_the_start_does_not_start_the_match_again() {
+    let story = Story::unstarted();
+    let backups = story.cell.disks.clone();
+    let mut story = story.started();
+    assert_eq!(story.restore(backups), 0);
+    story.claim(0, Some(story.seen()));
+    assert_eq!(story.cut_off_within(3).turns, 0);
+}
+
+#[test]
+fn a_backup_does_not_end_an_archived_match_again_however_long_the_archive_is_down() {
+    let mut story = Story::playing();
+    story.call(Call::Officiate(story.id, pause())).unwrap();
+    let backups = story.cell.disks.clone();
+    story.call(Call::End(story.id)).unwrap();
+    story.cell.run_ms(2000);
+    assert_eq!(story.cell.archived, [story.id].into());
+    story.cell.archive_is_down = true;
+    story.restore(backups);
+    story.assert_held_for(700);
+    let views = story.cell.overview(story.leader()).groups;
+    assert!(views.iter().any(|view| view.waits_for_archive));
+    story.cell.archive_is_down = false;
+    story.cell.run_ms(2000);
+    assert_eq!(story.call(Call::Inspect(story.id)), Err(Refusal::Archived));
+}
+
+#[test]
+fn a_confirmed_match_needs_no_archive() {
+    let mut story = Story::playing();
+    story.cell.archive_is_down = true;
+    let end = story.cut_power();
+    (0..3).for_each(|seat| story.claim(seat, Some(end)));
+    story.assert_plays_within(1);
+}
+
+#[test]
+fn no_follower_relays_a_held_room_or_to_an_edge_from_before_the_hold() {
+    let mut story = Story::playing();
+    let end = story.cut_power();
+    let relayed = |story: &mut Story, hold| {
+        for host in HOSTS {
+            story.cell.ask_for_relay_in_era(host, story.id, story.cell.turns.len() - 1, hold);
+        }
+        story.cell.run_ms(300);
+        story.cell.relayed.len()
+    };
+    let hold = story.cell.hold;
+    assert_eq!(relayed(&mut story, hold), 0);
+    (0..3).for_each(|seat| story.claim(seat, Some(end)));
+    assert_eq!(relayed(&mut story, 0), 0);
+    assert!(relayed(&mut story, hold) > 0);
+}
+
+/// The leader is cut off with turns that nobody else has saved, and the others put theirs in the same
+/// places. They then reboot on backups, so that the old leader's log is the best. `last_words` are
+/// what it heard alone.
+fn with_a_deposed_leaders_turns(mut story: Story, last_words: impl Fn(&mut Story)) -> (Story, u32) {
+    let leader = story.leader();
+    story.cell.cut_off.insert(leader);
+    story.cell.run_ms(5);
+    let (saved, mut backups) = (story.seen(), story.cell.disks.clone());
+    last_words(&mut story);
+    story.cell.run_ms(400);
+    story.cell.stop(leader);
+    story.cell.run_ms(1500);
+    backups.insert(leader, story.cell.disks[&leader].clone());
+    story.cell.cut_off.clear();
+    assert!(story.restore(backups) > saved);
+    (story, saved)
+}
+
+#[test]
+fn turns_that_only_a_deposed_leader_had_are_neither_served_nor_kept() {
+    let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+    let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
+    story.cell.run_ms(3000);
+    story.cut_power();
+    assert!(story.cell.heads.last().unwrap().0 <= saved);
+    story.claim(0, Some(story.seen()));
+    assert!((saved - 3..=saved).contains(&story.cut_off_within(3).turns));
+}
+
+#[test]
+fn an_ending_that_only_a_deposed_leader_had_is_no_result() {
+    let leave = |story: &mut Story| (0..3).for_each(|seat| story.act(seat, Action::Leave));
+    let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), leave);
+    story.assert_held_for(5);
+    let status = story.status();
+    assert_eq!((status.room.phase, status.result.unwrap().agreement), (Phase::Ending, None));
+    assert!(!story.cell.heads.last().unwrap().1 && story.cell.archived.is_empty());
+    assert_eq!(story.call(Call::Recording(story.id)), Err(Refusal::NotEnded));
+    story.claim(0, Some(story.seen()));
+    assert!(story.cut_off_within(3).turns <= saved);
+}
