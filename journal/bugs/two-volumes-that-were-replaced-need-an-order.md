@@ -13,7 +13,8 @@ Once a mount point is marked, the volume is an earlier copy, and [two of those w
 
 ## Fix
 
-None. The mount points have counted as copies, and may have the only two of a match that ended meanwhile. They are out of sight once the volumes are back, and the third host cannot know what it
+A folder that is an earlier copy now goes on archiving, since a write is always safe. A bare mount point still takes nothing, because a write there would make an earlier copy of
+the volume that is about to return. The order is still needed before anything is denied. The mount points have counted as copies, and may have the only two of a match that ended meanwhile. They are out of sight once the volumes are back, and the third host cannot know what it
 missed. A fix must show that they have no such match. We worked out two ways on paper, and built neither.
 
 - Each host saves the count of writes at which all of its objects were last on three machines, and two hosts whose counts have not moved since need no order. That would pass the test, but any match
@@ -27,6 +28,7 @@ The order loses nothing if `replays` and `feed` are first copied from under the 
 ## Test
 
 `two_volumes_whose_mount_points_were_filled_need_no_order_when_they_are_back` is expected to fail.
+`two_volumes_that_return_together_go_on_archiving_and_deny_nothing` passes.
 
 ## Cost
 

@@ -1,15 +1,17 @@
 //! An archive in an S3 bucket. Every new object is written on the condition that its name is still free.
 
 use crate::{Blob, Result, streaming};
+use anyhow::{Context, bail};
 use futures_util::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, HeaderMap, HeaderValue, ObjectStore, PutMode, RetryConfig};
+use object_store::{ClientOptions, HeaderMap, HeaderValue, ObjectStore, ObjectStoreExt};
+use object_store::{PutMode, RetryConfig};
 use std::pin::pin;
 use std::time::Duration;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 /// A large object goes to S3 in parts of this size, which is the least that S3 takes.
 const PART_BYTES: usize = 5 << 20;
@@ -21,6 +23,9 @@ const LARGE_UPLOADS_MAX: usize = 4;
 /// of the API allows 30 s, which must also cover the search for a leader.
 const SILENCE_MAX: Duration = Duration::from_secs(20);
 
+/// The most characters of an error that are passed on.
+const CAUSE_CHARS_MAX: usize = 600;
+
 pub struct Bucket {
     pub objects: PrefixStore<AmazonS3>,
     /// The service that it is reached at, or nothing for Amazon's.
@@ -29,11 +34,14 @@ pub struct Bucket {
     /// on the request that completes an upload in parts.
     conditional: PrefixStore<AmazonS3>,
     large_uploads: Semaphore,
+    /// The object on which the condition is tried out.
+    probe: Path,
+    honours_condition: OnceCell<()>,
 }
 
 impl Bucket {
     /// Opens `bucket/prefix`, with the settings in the usual `AWS_*` variables.
-    pub fn open(place: &str) -> Result<Bucket> {
+    pub fn open(place: &str, probe: Path) -> Result<Bucket> {
         let mut condition = HeaderMap::new();
         condition.insert("if-none-match", HeaderValue::from_static("*"));
         let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
@@ -46,15 +54,51 @@ impl Bucket {
             objects: client(place, ClientOptions::new())?,
             conditional: client(place, ClientOptions::new().with_default_headers(condition))?,
             large_uploads: Semaphore::new(LARGE_UPLOADS_MAX),
+            probe,
+            honours_condition: OnceCell::new(),
         })
+    }
+
+    /// Fails until the bucket has been seen to take a write, and to refuse a second under the same name.
+    pub async fn ensure_writable(&self) -> Result<()> {
+        let probe = async || {
+            let verdict = self.write_probe_twice().await;
+            self.objects.delete(&self.probe).await.ok();
+            verdict
+        };
+        self.honours_condition.get_or_try_init(probe).await.copied()
+    }
+
+    async fn write_probe_twice(&self) -> Result<()> {
+        use object_store::Error::AlreadyExists;
+        let put = async || match self
+            .objects
+            .put_opts(&self.probe, "".into(), PutMode::Create.into())
+            .await
+        {
+            Err(AlreadyExists { .. }) => Ok(false),
+            other => other.map(|_| true).context("it takes no write"),
+        };
+        put().await?;
+        // Some services honour the condition only on a write in one piece.
+        if put().await? || self.create_in_parts(&self.probe, Blob::Memory("-".into())).await.is_ok()
+        {
+            bail!(
+                "it ignores the condition `If-None-Match` on writes, so a result could be replaced"
+            );
+        }
+        Ok(())
     }
 
     /// Stores a new object, and fails if its name is taken.
     pub async fn create(&self, path: &Path, blob: Blob) -> Result<()> {
-        if let Blob::Memory(bytes) = blob {
-            self.objects.put_opts(path, bytes.into(), PutMode::Create.into()).await?;
-            return Ok(());
-        }
+        self.ensure_writable().await?;
+        let Blob::Memory(bytes) = blob else { return self.create_in_parts(path, blob).await };
+        self.objects.put_opts(path, bytes.into(), PutMode::Create.into()).await?;
+        Ok(())
+    }
+
+    async fn create_in_parts(&self, path: &Path, blob: Blob) -> Result<()> {
         let _slot = self.large_uploads.acquire().await?;
         let upload = self.objects.create_multipart(path).await?;
         let send = async {
@@ -71,6 +115,23 @@ impl Bucket {
         }
         sent
     }
+}
+
+/// One line that says why a request failed. It leaves out what follows the message in a service's answer, since
+/// that may quote the request, with its session token.
+pub fn cause_of(error: &anyhow::Error) -> String {
+    let mut text = String::new();
+    for cause in error.chain().map(|it| it.to_string()) {
+        if !text.contains(&cause) {
+            text += &format!("{}{cause}", if text.is_empty() { "" } else { ": " });
+        }
+    }
+    let end = ["</Message>", "</Code>"].iter().find_map(|tag| Some(text.find(tag)? + tag.len()));
+    text.truncate(end.unwrap_or(text.len()));
+    if text.contains("URL scheme is not allowed") {
+        text = "an `AWS_ENDPOINT` that begins with http:// needs `AWS_ALLOW_HTTP=true`".into();
+    }
+    text.chars().map(|it| if it.is_control() { ' ' } else { it }).take(CAUSE_CHARS_MAX).collect()
 }
 
 fn client(place: &str, options: ClientOptions) -> Result<PrefixStore<AmazonS3>> {

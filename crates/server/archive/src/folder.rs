@@ -217,6 +217,10 @@ impl Folder {
         Ok((is_marked, is_foreign))
     }
 
+    pub fn is_marked(&self) -> io::Result<bool> {
+        Ok(self.marks()?.0)
+    }
+
     /// A folder that is not the one which this host last wrote to counts as having no mark.
     pub fn read_mark(&self) -> io::Result<Option<&'static str>> {
         let (is_marked, is_foreign) = self.marks()?;

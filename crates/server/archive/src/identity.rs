@@ -12,6 +12,7 @@
 mod absence;
 mod acceptance;
 mod backups;
+mod failures;
 mod news;
 mod restores;
 mod roster;
@@ -28,6 +29,7 @@ use crate::store::{FOLDERS, Standing};
 use crate::{Archive, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
 use absence::Absence;
 use anyhow::bail;
+use failures::Failures;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
 use restores::Restore;
@@ -111,9 +113,12 @@ struct State {
     /// How long each host would keep replays, when it last answered.
     retentions: BTreeMap<NodeId, Option<Duration>>,
     problem: Option<String>,
+    failures: Failures,
     /// Whether this process has looked in the archive for an earlier founding of its cell.
     has_checked_founding: bool,
     absence: Absence,
+    /// Whether the folder has the cell's mark, and counts as having none since it is not the last that was written to.
+    is_earlier_copy: bool,
     /// The id of a folder that held no object at that stage.
     empty_at: Option<(u64, Stage)>,
     comparers: Comparers,
@@ -178,6 +183,8 @@ impl Identity {
             roster,
             retentions: BTreeMap::new(),
             problem,
+            failures: Failures::default(),
+            is_earlier_copy: false,
             has_checked_founding: false,
             absence: Absence::default(),
             empty_at: None,
@@ -191,7 +198,12 @@ impl Identity {
     }
 
     pub fn problem(&self) -> Option<String> {
-        self.state().problem.clone()
+        let state = self.state();
+        let problem = state.problem.as_ref()?;
+        Some(match &state.failures.cause {
+            Some(cause) => format!("{problem}. The archive's last error: {cause}"),
+            None => problem.clone(),
+        })
     }
 
     pub fn is_recorded_as_folders(&self) -> bool {
@@ -303,14 +315,17 @@ impl Archive {
                 if needs_id { self.store.in_folder(Folder::volume).await.ok() } else { before };
             let is_new_here =
                 is_unrecorded && self.store.in_folder(Folder::is_unstamped).await.unwrap_or(false);
-            anyhow::Ok((mark, id, volume, is_new_here))
+            let is_earlier_copy = needs_id && self.store.in_folder(Folder::is_marked).await?;
+            anyhow::Ok((mark, id, volume, is_new_here, is_earlier_copy))
         };
-        let found = timeout(MARK_TIMEOUT, look).await;
+        let found = self.attempt(look).await;
+        let state = &mut *self.identity.state();
+        let Some((mark, id, volume, is_new_here, is_earlier_copy)) = found else {
+            return state.own.mark = Lookup::Unreadable;
+        };
+        state.is_earlier_copy = is_earlier_copy;
         let State { own, roster, absence, comparers, has_met_used_folder, has_begun_life, .. } =
-            &mut *self.identity.state();
-        let Ok(Ok((mark, id, volume, is_new_here))) = found else {
-            return own.mark = Lookup::Unreadable;
-        };
+            state;
         if self.store.has_inherited_stamp() && !std::mem::replace(has_met_used_folder, true) {
             // Its volume may have been mounted late, after the empty mount point had passed for new.
             *comparers = Comparers::unrecorded();
@@ -356,12 +371,8 @@ impl Archive {
     /// What each of the other hosts says, if it answers.
     async fn inquire(&self, cell: &impl Cell) -> BTreeMap<NodeId, Whereabouts> {
         let needs_proof = self.identity.state().own.needs_proof(&self.identity.home.cluster);
-        let token = match needs_proof {
-            true => {
-                timeout(MARK_TIMEOUT, self.store.post_token()).await.ok().and_then(|it| it.ok()?)
-            }
-            false => None,
-        };
+        let token =
+            if needs_proof { self.attempt(self.store.post_token()).await.flatten() } else { None };
         let inquiry = {
             let state = self.identity.state();
             Inquiry {
@@ -415,6 +426,9 @@ impl Archive {
             .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
         self.check_founding(cell, &hosts).await;
         let empty_folder = if is_empty { self.folder_that_stays_empty(cell).await } else { None };
+        let is_readable = self.identity.state().own.mark != Lookup::Unreadable;
+        let is_unwritable =
+            is_readable && self.attempt(self.store.ensure_writable()).await.is_none();
         let verdict = {
             let mut state = self.identity.state();
             for (&host, answer) in &hosts {
@@ -452,6 +466,10 @@ impl Archive {
             }
             state.own.awaits_order = verdict == Verdict::Restored;
             self.heed(&mut state, &verdict, &all);
+            if is_unwritable {
+                state.problem = Some("cannot write to its archive".into());
+            }
+            state.failures.on_verdict();
             verdict
         };
         if let Some(id) = empty_folder {
@@ -467,7 +485,7 @@ impl Archive {
             || verdict == Verdict::Unfilled && self.may_mark(cell, &members, &hosts, &lost)
         {
             // Another host may be quicker. The next round shows how it went.
-            timeout(MARK_TIMEOUT, self.store.write_mark(self.new_mark())).await.ok();
+            self.attempt(self.store.write_mark(self.new_mark())).await;
         }
         if let Err(error) = self.save_record().await {
             tracing::warn!(%error, "cannot record which archive the cell uses");
@@ -500,7 +518,7 @@ impl Archive {
             }
             anyhow::Ok(())
         };
-        let is_done = matches!(timeout(MARK_TIMEOUT, check).await, Ok(Ok(())));
+        let is_done = self.attempt(check).await.is_some();
         self.identity.state().has_checked_founding = is_done;
     }
 
@@ -546,7 +564,7 @@ impl Archive {
                 | Verdict::Wiped
                 | Verdict::Restored
                 | Verdict::Unheard
-        );
+        ) || matches!(verdict, Verdict::Displaced(_)) && state.is_earlier_copy;
         if is_let_in && *standing == Standing::Doubted && self.store.is_folder() {
             // The folder has been compared with no other meanwhile.
             self.monitor.renew_epoch();
@@ -584,6 +602,14 @@ impl Archive {
                     (Standing::Filling { only_id: None }, Some(problem.into()));
                 return;
             }
+            Verdict::Displaced(why) if state.is_earlier_copy => {
+                let problem = format!(
+                    "{why}. Archiving goes on, but the folder that it used last may have the only copies of some \
+                     matches. Copy them in, and run `ironfield admin accept-archive`"
+                );
+                (*standing, state.problem) = (Standing::Filling { only_id: None }, Some(problem));
+                return;
+            }
             Verdict::Unheard => {
                 (*standing, state.problem) = (Standing::Filling { only_id: None }, None);
                 return;
@@ -593,6 +619,9 @@ impl Archive {
                 let is_cut_off = is_any_in_reach && !self.store.is_folder();
                 state.problem = is_cut_off.then(|| "cannot read its archive".into());
                 return;
+            }
+            Verdict::Unknown if state.own.right_at.is_none() && !self.store.is_folder() => {
+                Some("has never been able to use its bucket".into())
             }
             // A bucket that is down for all makes no host harder to spare.
             Verdict::Unknown if !is_any_in_reach && !self.store.is_folder() => None,
@@ -608,14 +637,18 @@ impl Archive {
                     .into(),
             ),
             Verdict::Unmarked => Some("has yet to mark its archive as the cell's".into()),
-            Verdict::Wrong(why) => Some(format!(
+            // A write under a bare mount point would turn the volume that belongs there into an earlier copy.
+            Verdict::Wrong(why) | Verdict::Displaced(why) => Some(format!(
                 "{why}. Until `--archive` is right, or `ironfield admin accept-archive` is run, it \
                  archives nothing"
             )),
         };
         // A host that has heard no other yet may only have an empty folder, which they will fill.
         let is_sure = recorded.is_some() && all.len() > 1;
-        if matches!(verdict, Verdict::Wrong(_)) && is_sure && problem != state.problem {
+        if matches!(verdict, Verdict::Wrong(_) | Verdict::Displaced(_))
+            && is_sure
+            && problem != state.problem
+        {
             tracing::error!(problem, "this host's archive is not the cell's");
         }
         (*standing, state.problem) = (Standing::Doubted, problem);

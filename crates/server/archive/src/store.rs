@@ -93,7 +93,10 @@ impl Store {
     pub fn open(location: Location, faults: Faults) -> Result<Store> {
         let Location { archive, cell, host, scratch } = location;
         let place = match archive.strip_prefix("s3://") {
-            Some(place) => Place::Bucket(Bucket::open(place)?),
+            Some(place) => {
+                let probe = format!("{}/{}", layout::tokens_path(cell), crate::random());
+                Place::Bucket(Bucket::open(place, probe.into())?)
+            }
             None => {
                 ensure!(!archive.contains("://"), "only folders and s3:// are supported");
                 Place::Folder(

@@ -108,7 +108,10 @@ impl Archive {
         let awaits_order = |host: &Whereabouts| {
             let (_, verdict) = judge(host, &Vec::from_iter(&all), &setting);
             host.awaits_order
-                || matches!(verdict, Verdict::Wrong(_) | Verdict::Wiped | Verdict::Unproven)
+                || matches!(
+                    verdict,
+                    Verdict::Wrong(_) | Verdict::Displaced(_) | Verdict::Wiped | Verdict::Unproven
+                )
         };
         Ok(all.iter().any(awaits_order).then(|| digest(&all)))
     }

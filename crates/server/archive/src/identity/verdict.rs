@@ -96,6 +96,8 @@ pub enum Verdict {
     Unknown,
     /// The reason is the end of a sentence that begins "Host 1".
     Wrong(String),
+    /// Likewise. It is not the folder that the host used last, which may have the last copy of an object.
+    Displaced(String),
 }
 
 /// What a host knows of its cell, apart from the archive.
@@ -163,10 +165,10 @@ fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verd
         History::Unwitnessed => Verdict::Unwitnessed,
         History::Unsure | History::New(_) => Verdict::Unfilled,
         History::Used if was_right && !is_alone => {
-            Verdict::Wrong("finds its folder empty, and so does another host (an earlier copy counts as empty)".into())
+            Verdict::Displaced("finds its folder empty, and so does another host (an earlier copy counts as empty)".into())
         }
         History::Used if was_right && (own.may_have_last_copies || own.is_beside_lost_host) => {
-            Verdict::Wrong("finds its folder empty, and another host's has been lost (an earlier copy counts as empty)".into())
+            Verdict::Displaced("finds its folder empty, and another host's has been lost (an earlier copy counts as empty)".into())
         }
         History::Used if is_alone && !own.may_have_last_copies => Verdict::Unfilled,
         History::Used => Verdict::Wiped,

@@ -28,6 +28,12 @@ impl Store {
         Ok(())
     }
 
+    /// Fails unless a bucket takes writes, and can be trusted to replace nothing.
+    pub(crate) async fn ensure_writable(&self) -> Result<()> {
+        let Place::Bucket(bucket) = self.reach()? else { return Ok(()) };
+        bucket.ensure_writable().await
+    }
+
     /// Returns whether it went into a folder that is known to be the right one. That is checked here, since a
     /// volume can go away at any time, and leave an empty directory in its place.
     async fn write(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<bool> {

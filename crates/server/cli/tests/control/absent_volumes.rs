@@ -1,6 +1,6 @@
 //! A volume that goes away under a running host, and comes back whole, needs no operator.
 
-use crate::archive::{HASTY, replay};
+use crate::archive::{HASTY, follow, replay, result_of};
 use crate::archive_faults::{archive_a_match, folder};
 use crate::archive_place::restart;
 use crate::feed_gaps::catch_up;
@@ -52,10 +52,8 @@ fn two_volumes_that_go_away_one_after_the_other_need_no_order_when_they_are_back
     [id, later].into_iter().for_each(|id| drop(replay(&lab.api(2), id)));
 }
 
-/// A known bug: see `journal/bugs/two-volumes-that-were-replaced-need-an-order.md`.
-#[test]
-#[should_panic(expected = "an operator is asked")]
-fn two_volumes_whose_mount_points_were_filled_need_no_order_when_they_are_back() {
+/// Hosts 2 and 3 each fill a mount point, and then get their volumes back together.
+fn return_two_volumes() -> Lab {
     let mut lab = Lab::new(false).with_cell(HASTY);
     archive_a_match(&lab, "kept");
     let volume = |lab: &Lab, host| lab.path(&format!("volume-{host}"));
@@ -72,6 +70,26 @@ fn two_volumes_whose_mount_points_were_filled_need_no_order_when_they_are_back()
         std::fs::rename(volume(&lab, host), folder(&lab, host)).unwrap();
     }
     [2, 3].into_iter().for_each(|host| lab.start(host));
+    lab
+}
+
+#[test]
+fn two_volumes_that_return_together_go_on_archiving_and_deny_nothing() {
+    let lab = return_two_volumes();
+    (2..=3).for_each(|host| lab.await_problem(1, &format!("Host {host} finds its folder empty")));
+    let id = archive_a_match(&lab, "later");
+    replay(&lab.api(2), id);
+    assert_eq!(catch_up(&lab, String::new()), None, "the mount points may have results");
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    lab.await_members(1, 3);
+    follow(&lab.api(3), &mut String::new(), result_of(id));
+}
+
+/// A known limit: see `journal/bugs/two-volumes-that-were-replaced-need-an-order.md`.
+#[test]
+#[should_panic(expected = "an operator is asked")]
+fn two_volumes_whose_mount_points_were_filled_need_no_order_when_they_are_back() {
+    let lab = return_two_volumes();
     let is_asked = until("the hosts have judged their volumes", || {
         let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
         let is_asked = cell.problems.iter().any(|it| it.contains("and so does another host"));

@@ -161,7 +161,8 @@ fn a_divergence_reaches_the_feed_at_once_and_the_replay_shows_who_was_wrong() {
 fn s3_takes_matches_once_it_is_up_and_gives_them_up_when_they_expire() {
     let mut lab = Lab::new(false);
     let address = plan_s3(&mut lab);
-    let mut lab = lab.with_cell(&format!("{HASTY} --archive s3://bucket/league"));
+    let mut lab = lab.with_unwell_hosts([&format!("{HASTY} --archive s3://bucket/league"); 3]);
+    lab.await_problem(1, "Connection refused");
     let api = lab.api(1);
     let id = api.create_running("in s3");
     end(&api, id);

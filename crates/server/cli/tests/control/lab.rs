@@ -81,12 +81,22 @@ impl Lab {
     }
 
     /// The same, with flags of its own for each host.
-    pub fn with_hosts(mut self, flags: [&str; 3]) -> Lab {
+    pub fn with_hosts(self, flags: [&str; 3]) -> Lab {
+        let lab = self.with_unwell_hosts(flags);
+        (1..=3).for_each(|id| lab.await_members(id, 3));
+        lab
+    }
+
+    /// The same, but it waits only until they are ready, and not until `health` passes.
+    pub fn with_unwell_hosts(mut self, flags: [&str; 3]) -> Lab {
         (1..).zip(flags).for_each(|(id, flags)| self.plan(id, "host", flags));
         let peers: Vec<_> = (1..=3).map(|id| self.as_peer(id)).collect();
         self.servers.values_mut().for_each(|server| server.arguments.extend(peers.clone()));
         (1..=3).for_each(|id| self.start(id));
-        (1..=3).for_each(|id| self.await_members(id, 3));
+        let is_ready = |id| {
+            self.api(id).try_send("GET /readyz", None, vec![]).is_some_and(|it| it.status == 200)
+        };
+        until("the hosts are ready", || (1..=3).all(is_ready).then_some(()));
         self
     }
 

@@ -8,6 +8,7 @@ mod advice;
 mod archive;
 mod archive_faults;
 mod archive_place;
+mod bad_buckets;
 mod cells;
 mod feed_gaps;
 mod fixture;

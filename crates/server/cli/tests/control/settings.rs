@@ -54,6 +54,8 @@ fn the_example_files_are_sound_and_a_flag_wins_over_them() {
     let lab = Lab::new(false);
     for role in ["host", "gateway"] {
         std::fs::copy(root().join(format!("deploy/{role}.toml")), lab.path("node.toml")).unwrap();
+        let example = std::fs::read_to_string(lab.path("node.toml")).unwrap();
+        assert!(!example.contains("\nretention_days"), "it would delete replays");
         // The keys are read once all else has been checked, and before anything is opened.
         assert_refused(&lab, &format!("{role} --keys elsewhere --config node.toml"), "elsewhere/");
     }

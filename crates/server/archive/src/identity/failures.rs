@@ -1,0 +1,42 @@
+//! Keeps the reason why a store could not be used, for `health` and the log.
+
+use super::MARK_TIMEOUT;
+use crate::bucket::cause_of;
+use crate::{Archive, Result};
+use anyhow::anyhow;
+use std::time::{Duration, Instant};
+
+const LOG_EVERY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Failures {
+    /// The latest since the last verdict.
+    latest: Option<String>,
+    /// The one that went with the last verdict.
+    pub cause: Option<String>,
+    logged_at: Option<Instant>,
+}
+
+impl Failures {
+    pub fn on_verdict(&mut self) {
+        self.cause = self.latest.take();
+    }
+}
+
+impl Archive {
+    /// Makes one of the requests by which the store is judged, and keeps its error.
+    pub(super) async fn attempt<T>(&self, request: impl Future<Output = Result<T>>) -> Option<T> {
+        let error = match tokio::time::timeout(MARK_TIMEOUT, request).await {
+            Ok(Ok(value)) => return Some(value),
+            Ok(Err(error)) => cause_of(&error),
+            Err(_) => cause_of(&anyhow!("no answer came in {MARK_TIMEOUT:?}")),
+        };
+        let failures = &mut self.identity.state().failures;
+        if failures.logged_at.is_none_or(|at| at.elapsed() >= LOG_EVERY) {
+            tracing::warn!(error, "a request to the archive failed");
+            failures.logged_at = Some(Instant::now());
+        }
+        failures.latest = Some(error);
+        None
+    }
+}

@@ -1,0 +1,78 @@
+//! Buckets that have never worked, or cannot be trusted.
+
+use crate::archive::{end, plan_s3, start_s3};
+use crate::lab::{Lab, text};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex};
+
+const FLAGS: [&str; 3] = ["--archive=s3://bucket --linger-s=0.2"; 3];
+
+#[track_caller]
+fn assert_health_fails_for(lab: &Lab, cause: &str) {
+    lab.await_problem(1, cause);
+    let health = lab.run(1, "admin health");
+    assert_eq!(health.status.code(), Some(1), "{}", text(&health));
+    let log = std::fs::read_to_string(lab.path("node-1.log")).unwrap();
+    assert!(log.contains(cause) && !(log + &text(&health)).contains("SECRET"));
+}
+
+#[test]
+fn a_bucket_that_has_never_worked_fails_health_with_its_cause() {
+    for (variable, value, cause) in [
+        ("AWS_SECRET_ACCESS_KEY", "wrong", "SignatureDoesNotMatch"),
+        ("AWS_ALLOW_HTTP", "false", "AWS_ALLOW_HTTP=true"),
+    ] {
+        let mut lab = Lab::new(false);
+        let address = plan_s3(&mut lab);
+        let _s3 = start_s3(&lab, address);
+        lab.environment.push((variable, value.into()));
+        assert_health_fails_for(&lab.with_unwell_hosts(FLAGS), cause);
+    }
+}
+
+/// A cell whose bucket gives each request the status and body that `answer` returns for its first line.
+fn cell_on(answer: impl Fn(&str) -> (u16, &'static str) + Send + 'static) -> Lab {
+    let mut lab = Lab::new(false);
+    let listener = TcpListener::bind(plan_s3(&mut lab)).unwrap();
+    let serve = move |socket: TcpStream| -> std::io::Result<()> {
+        let (mut reader, mut head) = (BufReader::new(&socket), String::new());
+        while reader.read_line(&mut head)? > "\r\n".len() {}
+        let length = head.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+        reader.read_exact(&mut vec![0; length.unwrap_or(0)])?;
+        let (status, body) = answer(head.lines().next().unwrap_or_default());
+        write!(&socket, "HTTP/1.1 {status} -\r\netag: 1\r\nconnection: close\r\n\r\n{body}")
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(serve(it))));
+    lab.with_unwell_hosts(FLAGS)
+}
+
+#[test]
+fn a_bucket_that_can_only_be_read_fails_health_and_its_answer_leaks_no_token() {
+    let denied =
+        "<Error><Code>AccessDenied</Code><Message>No</Message><Token>SECRET</Token></Error>";
+    let lab = cell_on(move |line| if line.starts_with("GET") { (404, "") } else { (403, denied) });
+    assert_health_fails_for(&lab, "AccessDenied");
+}
+
+#[test]
+fn nothing_is_stored_in_a_bucket_that_ignores_the_condition_on_a_write() {
+    for is_only_in_parts in [false, true] {
+        let written = Arc::new(Mutex::new(Vec::<String>::new()));
+        let puts = written.clone();
+        let lab = cell_on(move |line| match line.split(' ').next() {
+            Some("PUT") if !line.contains("partNumber") => {
+                let mut puts = puts.lock().unwrap();
+                let is_taken = puts.iter().any(|it| it == line);
+                puts.push(line.into());
+                (if is_taken && is_only_in_parts { 412 } else { 200 }, "")
+            }
+            Some("GET") => (404, ""),
+            _ => (200, "<Result><UploadId>1</UploadId><ETag>1</ETag></Result>"),
+        });
+        end(&lab.api(1), lab.api(1).create_running("kept on its replicas"));
+        assert_health_fails_for(&lab, "ignores the condition `If-None-Match`");
+        let written = written.lock().unwrap().clone();
+        assert!(written.iter().all(|line| line.contains("/tokens/")), "{written:?}");
+    }
+}
