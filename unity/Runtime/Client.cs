@@ -96,11 +96,11 @@ namespace Ironfield
         public SendResult FinishWith(byte[] outcome) =>
             Native.ironfield_finish_with(handle, outcome, (UIntPtr)outcome.Length);
 
-        /// <summary>Gives up the seat for good, or stops watching. Keep polling until it is over.</summary>
+        /// <summary>Gives up the seat for good, or stops watching. Keep polling until it is over, or the notice <c>LeaveRefused</c> comes.</summary>
         public void Leave() => Native.ironfield_leave(handle);
 
         /// <summary>Switches to a new pass for the same seat. A client that has failed tries again.</summary>
-        /// <exception cref="IronfieldException">The pass is not valid.</exception>
+        /// <exception cref="IronfieldException">The pass is not valid, or is for another match or seat.</exception>
         public void Renew(string passJson)
         {
             if (Native.ironfield_renew(handle, Native.ToCString(passJson)) == 0)

@@ -29,6 +29,8 @@ namespace Ironfield
         Ended,
         /// <summary>The client has stopped trying, and <see cref="Client.Failure"/> says why.</summary>
         Failed,
+        /// <summary>The rivals came back before <c>Leave</c> reached the room. Play on, or leave again.</summary>
+        LeaveRefused,
     }
 
     /// <summary>News for the game's user interface.</summary>

@@ -424,6 +424,8 @@ test("the final hash is that of the turn with `ending`, as the server records it
   edge.turns(...turns);
   assert.equal(client.finalHash, null);
   play();
+  assert.deepEqual([client.finalHash, runner.world], [null, { turns: 1n }]);
+  play();
   assert.deepEqual([client.finalHash, runner.world], [2n, { turns: 4n }]);
 });
 

@@ -79,6 +79,13 @@ test("every client message encodes to its frame", () => {
   });
 });
 
+test("every aside encodes to its frame", () => {
+  each(vectors.asides, ({ frame, message }) => {
+    const aside = variant(message, { Login: "first_seq", Played: "turns" });
+    assert.equal(bytesToHex(encode(aside)), frame);
+  });
+});
+
 test("every server frame decodes to its message, even a byte at a time", () => {
   const names = { Turn: "bytes", Chunk: "bytes", Welcome: "welcome", Snapshot: "header" };
   const frames = new FrameSplitter(SERVER_FRAME_MAX);

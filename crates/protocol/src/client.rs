@@ -1,5 +1,9 @@
 //! The messages between a client and an edge. Each frame holds one message, on any transport.
 
+mod aside;
+
+pub use aside::Aside;
+
 use crate::{Digest, EdgeAddress, InputSeq, Link, MatchSpec, NodeId, Seat, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 
@@ -230,6 +234,9 @@ pub enum ServerMessage<'a> {
         /// The nodes of its cell that probably take no clients at present.
         down: Vec<NodeId>,
     },
+    /// The player keeps its seat, because its rivals came back after the turn by which it had dated
+    /// its `Leave`. It comes only after [`Aside::Played`].
+    LeaveRefused,
 }
 
 /// What a client learns when an edge accepts it.
@@ -299,6 +306,10 @@ pub enum CloseReason {
 
 /// How the detail of an `Unreachable` begins if the client's next turn is on no disk, so that no edge can help.
 pub const TURNS_LOST: &str = "turns lost:";
+
+/// How the detail of a `Displaced` begins if a game that was started later has the seat, so that
+/// connecting again cannot help. Only a client that has sent [`Aside::Login`] is told so.
+pub const SUPERSEDED: &str = "superseded:";
 
 /// How the detail of an `Ended` begins if the match was cut off. A space and the number of turns that
 /// were kept follow, and then a space and words for people.

@@ -89,11 +89,14 @@ const RECENT_TURNS = 40;
  */
 export class Client {
   private readonly session: Session;
+  /** The match and the seat that the first pass named. */
+  private readonly passFor: { matchId: string; seat: number | null };
 
   /** Starts joining the match. The notice `connected` says when that has worked. */
   constructor(pass: Pass, options: Options = {}) {
     const { jitterBuffer = true, fromSeed = false, standby = true, dial = dialDefault } = options;
-    this.session = new Session(pass.seat ?? null, { jitterBuffer, fromSeed, standby, dial });
+    this.passFor = { matchId: pass.match_id, seat: pass.seat ?? null };
+    this.session = new Session(this.passFor.seat, { jitterBuffer, fromSeed, standby, dial });
     this.renew(pass);
   }
 
@@ -210,15 +213,21 @@ export class Client {
     const { hasNoSay, outbox } = this.session;
     // A first outcome would come behind the `leave`. A game may repeat one on every frame.
     if (hasNoSay || (outbox.isLeaving && !outbox.hasOutcome)) throw new SendError("over");
-    outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) });
+    // The outcome may come from a world that has been given up, or with none from another client.
+    const played = Math.max(this.playedTurns, this.session.playedBefore);
+    outbox.setIntent({ kind: "outcome", outcome: Uint8Array.from(outcome) }, played || null);
     this.finish();
   }
 
-  /** Gives up the seat for good, or stops watching. The notice `ended` says when that is done. */
+  /**
+   * Gives up the seat for good, or stops watching. The notice `ended` says when that is done, or
+   * `leave_refused` that the player's rivals have come back meanwhile.
+   */
   leave(): void {
     const { session } = this;
     session.outbox.setIntent({ kind: "want_departure" });
-    session.outbox.setIntent({ kind: "leave" });
+    // A game that is catching up is not answering the turns that it plays.
+    session.outbox.setIntent({ kind: "leave" }, session.caughtUp ? this.playedTurns : null);
     session.completeIfLeft();
     session.flush();
   }
@@ -229,9 +238,13 @@ export class Client {
   }
 
   /**
-   * Switches to a new pass for the same seat or spectator. A client that has failed tries again.
+   * Switches to a new pass for the same seat or spectator. A client that has failed tries again, and
+   * takes its seat back if another game had taken it. It throws if the pass is for another match or seat.
    */
   renew(pass: Pass): void {
+    if (pass.match_id !== this.passFor.matchId || (pass.seat ?? null) !== this.passFor.seat) {
+      throw new Error("the pass is for another match or seat; make a new client for it");
+    }
     this.session.renew(pass.ticket, pass.edges);
   }
 
@@ -305,6 +318,11 @@ export class Client {
   /** @internal Has `advance` called in a hidden page, whenever the client is not over. */
   advanceWhileHidden(advance: () => void): void {
     this.session.advanceWhileHidden(advance);
+  }
+
+  /** @internal Whether the next request is to play the turn that holds `ending`. */
+  get isEndingNext(): boolean {
+    return this.playback.isEndingNext;
   }
 
   private get playback() {

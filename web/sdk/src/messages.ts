@@ -35,6 +35,9 @@ export type Action =
   | { kind: "want_pause"; pause: boolean }
   | { kind: "ready" | "finish" | "leave" };
 
+/** An optional message in a form that every edge takes, and ignores if it does not know it. */
+export type Aside = { kind: "login"; firstSeq: number } | { kind: "played"; turns: number };
+
 export type ClientMessage =
   | { kind: "hello"; version: number; ticket: string; start: Start }
   | { kind: "ping"; token: number }
@@ -48,6 +51,7 @@ export type ClientMessage =
   | { kind: "want_receipts" }
   | { kind: "want_departure" }
   | { kind: "want_advice" }
+  | Aside
   | Action;
 
 export interface Welcome {
@@ -83,7 +87,7 @@ export type ServerMessage =
   | { kind: "upload_wanted" | "withdrawn" | "departure"; turn: number }
   | { kind: "receipt"; reports: number }
   | { kind: "advice"; isCongested: boolean; down: number[] }
-  | { kind: "alive" }
+  | { kind: "alive" | "leave_refused" }
   | { kind: "pong"; token: number }
   | { kind: "move"; edges: EdgeAddress[] }
   | { kind: "bye"; why: CloseReason; detail: string };
@@ -96,7 +100,7 @@ const ACTIONS = [
 const SERVER_MESSAGES = [
   ...["turn", "welcome", "snapshot", "chunk", "refused"],
   ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn", "receipt", "departure"],
-  "advice",
+  ...["advice", "leave_refused"],
 ] as const;
 const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
 const CLOSE_REASONS = [
@@ -144,10 +148,20 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     to.u32(11);
   } else if (message.kind === "early_outcome") {
     to.u32(12).bytes(message.outcome);
+  } else if (message.kind === "login") {
+    writeAside(to, new Writer().u32(0).u32(message.firstSeq));
+  } else if (message.kind === "played") {
+    writeAside(to, new Writer().u32(1).u32(message.turns));
   } else {
     writeAction(to.u32(1), message);
   }
   return new Writer().bytes(to.finish()).finish();
+}
+
+/** An aside travels as the piece of an upload for a turn that no match has. */
+function writeAside(to: Writer, aside: Writer): Writer {
+  const [turn, bytes] = [2 ** 32 - 1, aside.finish()];
+  return writeAction(to.u32(1), { kind: "upload", turn, packedLen: 0, offset: 0, bytes });
 }
 
 function writeAction(to: Writer, action: Action): Writer {
@@ -201,6 +215,7 @@ function readMessage(from: Reader): ServerMessage {
     case "advice":
       return { kind, isCongested: from.bool(), down: from.list(() => from.u32()) };
     case "alive":
+    case "leave_refused":
       return { kind };
     case "pong":
       return { kind, token: from.u32() };

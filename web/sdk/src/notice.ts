@@ -25,6 +25,12 @@ export type Notice =
    * In a duel or an even split there is no majority, so every player is told.
    */
   | { kind: "out_of_sync"; turn: number }
+  /**
+   * The client still has its seat. The game called `leave` while its rivals were dropped or had not
+   * come, and they were back before that reached the room, so this player would have been the quitter.
+   * Play on, or call `leave` again.
+   */
+  | { kind: "leave_refused" }
   /** The last turn has been played, or this client has left. */
   | { kind: "ended" }
   /** The client has stopped trying to connect. */

@@ -30,6 +30,13 @@ type Report = Action & { kind: "report" | "vouch" };
 /** A standing statement by the player, which is sent again on every new connection. */
 type Intent = "ready" | "want_pause" | "outcome" | "finish" | "want_departure" | "leave";
 
+interface HeldIntent {
+  action: ClientMessage;
+  /** How many turns the game had played when it decided on this, if the room is to be told. */
+  date: number | null;
+  sent: boolean;
+}
+
 export class Outbox {
   private nextSeq = 0;
   private inputs: Pending[] = [];
@@ -47,7 +54,7 @@ export class Outbox {
   private reportsDue = Infinity;
   /** How many reports the current connection has given a receipt for, once it has been asked to. */
   private receipted: number | null = null;
-  private readonly intents = new Map<Intent, { action: ClientMessage; sent: boolean }>();
+  private readonly intents = new Map<Intent, HeldIntent>();
   /** Once the pause vote has been sent, the first turn that can have granted it. */
   pauseVoteFrom: number | null = null;
   /** The number of the first input that came after the outcome. */
@@ -95,12 +102,19 @@ export class Outbox {
     this.reportsDue = Math.min(this.reportsDue, due);
   }
 
-  setIntent(action: ClientMessage & { kind: Intent }): void {
+  setIntent(action: ClientMessage & { kind: Intent }, date: number | null = null): void {
     // A game may call `finish` on every frame, and the repeats need not be sent.
     if (action.kind !== "want_pause" && this.intents.has(action.kind)) return;
     if (action.kind === "want_pause") this.pauseVoteFrom = null;
     if (action.kind === "outcome") this.firstAfterOutcome = this.nextSeq;
-    this.intents.set(action.kind, { action, sent: false });
+    this.intents.set(action.kind, { action, date, sent: false });
+  }
+
+  /** Takes back a `leave` that the room has refused, so that the game may play on, or leave again. */
+  leaveRefused(): void {
+    if (!this.intents.get("leave")?.sent) return;
+    this.intents.delete("leave");
+    this.notify({ kind: "leave_refused" });
   }
 
   /**
@@ -184,9 +198,13 @@ export class Outbox {
     const isHolding = reportsHeld || this.inputs.at(-1)?.state === "unsent";
     const firstUnsent = this.inputs.find(({ state }) => state === "unsent")?.seq ?? Infinity;
     for (const intent of intents) {
+      const sendDated = (message: ClientMessage) => {
+        if (intent.date !== null) send({ kind: "played", turns: intent.date });
+        send(message);
+      };
       // An outcome that waited for the inputs before it could miss the match's end.
       if (intent.action.kind === "outcome" && firstUnsent < this.firstAfterOutcome) {
-        if (!this.hasSentEarlyOutcome) send({ ...intent.action, kind: "early_outcome" });
+        if (!this.hasSentEarlyOutcome) sendDated({ ...intent.action, kind: "early_outcome" });
         this.hasSentEarlyOutcome = true;
         continue;
       }
@@ -198,7 +216,7 @@ export class Outbox {
         if (this.pauseVoteFrom !== null && received < head) continue;
         this.pauseVoteFrom ??= Math.max(received, head);
       }
-      send(intent.action);
+      sendDated(intent.action);
       intent.sent = true;
     }
   }

@@ -2,7 +2,7 @@
 
 import type { SnapshotClaim } from "./messages.js";
 import type { MatchSpec } from "./spec.js";
-import type { MatchEvent, SeatHash, Turn } from "./turn.js";
+import { hasEvent, type MatchEvent, type SeatHash, type Turn } from "./turn.js";
 import { usefulTurns } from "./uploads.js";
 
 /**
@@ -92,6 +92,11 @@ export class Playback {
   get isBetweenTurns(): boolean {
     const { origin } = this;
     return !this.request && (typeof origin === "string" ? origin === "seed" : origin.loaded);
+  }
+
+  get isEndingNext(): boolean {
+    const waiting = this.turns.get(this.played);
+    return !this.request && waiting !== undefined && hasEvent(waiting.turn, "ending");
   }
 
   get isEmpty(): boolean {

@@ -132,7 +132,7 @@ export interface RouteOwner {
   dial: Dial;
   notify: Notify;
   hasStandby(): boolean;
-  hello(): { ticket: string; start: Start; loaded: number | null };
+  hello(): { ticket: string; start: Start; loaded: number | null; login: number | null };
   message(conn: EdgeConnection, message: ServerMessage): void;
 }
 
@@ -358,7 +358,7 @@ export class Route {
   }
 
   private sendHello(conn: EdgeConnection): void {
-    const { ticket, start, loaded } = this.owner.hello();
+    const { ticket, start, loaded, login } = this.owner.hello();
     conn.start = start;
     conn.helloSent = conn.heard = performance.now();
     conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS;
@@ -368,6 +368,7 @@ export class Route {
       { kind: "hello", version: VERSION, ticket, start },
       { kind: "want_advice" },
       ...(turn === null ? [] : [{ kind: "loaded", turn } as const]),
+      ...(login === null ? [] : [{ kind: "login", firstSeq: login } as const]),
     );
   }
 

@@ -42,14 +42,15 @@ export class Runner<World> {
 
   /**
    * Carries out the requests that are due. Call it once a frame. It stops after `budgetMs`, so that
-   * a game that is catching up can still draw. It also stops after the turn in which the backend
-   * ends the match, so that an outcome which that turn decides can go ahead of the final hash.
+   * a game that is catching up can still draw. It also stops before the turn that holds `ending`,
+   * and after it if the backend asked for that, so that the game can give an outcome which rests on no
+   * later turn.
    */
   advance(budgetMs = Infinity): void {
     const until = performance.now() + budgetMs;
     for (let request; (request = this.client.nextRequest());) {
       this.perform(request);
-      if (performance.now() >= until || isFinalWhistle(request)) return;
+      if (performance.now() >= until || this.client.isEndingNext || isFinalWhistle(request)) return;
     }
   }
 

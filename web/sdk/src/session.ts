@@ -19,6 +19,9 @@ import { CHUNK_TOKEN, Uploads } from "./uploads.js";
 /** How the detail of a `bye` begins if the next turn is on no disk, so that no edge can help. */
 const TURNS_LOST = "turns lost:";
 
+/** How it begins if a game that was started later has the seat. */
+const SUPERSEDED = "superseded:";
+
 const TICK_MS = 20;
 /**
  * A tick that is this late is skipped. The page was busy, so messages are probably waiting too, and
@@ -77,6 +80,10 @@ export class Session {
   /** Once the seat is known to be given up, a turn after all of its inputs. */
   private departure: number | null = null;
   private ticket = "";
+  /** A player's login, which is named with each `hello` once it has one. */
+  private login: number | null = null;
+  /** The most turns that a world has played which was given up for a bad snapshot. */
+  playedBefore = 0;
   private rejections = 0;
   private chainBreaks = 0;
   private lastSent = 0;
@@ -96,6 +103,7 @@ export class Session {
         ticket: this.ticket,
         start: this.stream.start,
         loaded: this.stream.playback.snapshotTurn,
+        login: this.login,
       }),
       message: (conn, message) => this.read(conn, message),
     });
@@ -186,6 +194,7 @@ export class Session {
 
   /** Gives up the snapshot of `turn`, and starts again from one of a turn below `before`. */
   private reject(turn: number, before = turn): void {
+    this.playedBefore = Math.max(this.playedBefore, this.stream.playback.played);
     const another = ++this.rejections < REJECTIONS_MAX;
     this.stream = new Stream(another ? { kind: "snapshot", before } : FROM_SEED);
     this.caughtUp = false;
@@ -247,6 +256,8 @@ export class Session {
   }
 
   private fail(why: Failure["why"]): void {
+    // Only `renew` makes it try again, which is then the player's choice to take the seat back.
+    if (why === "displaced") this.login = null;
     this.stop("failed");
     this.notify({ kind: "failed", failure: new Failure(why) });
   }
@@ -260,6 +271,7 @@ export class Session {
       // The last turn ends the session, so this one has had turns that the match has lost.
       if (message.why === "ended" && welcomed) this.fail("broken_chain");
       else if (welcomed && message.detail.startsWith(TURNS_LOST)) this.fail("turns_lost");
+      else if (message.detail.startsWith(SUPERSEDED)) this.fail(message.why);
       else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);
     } else if (welcomed && this.spec) {
       this.readWelcomed(conn, message, this.spec);
@@ -287,6 +299,10 @@ export class Session {
     if (this.settings.standby) this.standby.welcomed(performance.now(), conn.node);
     this.notify({ kind: "connected", node: conn.node, again: this.welcomes > 0 });
     if (this.welcomes++ === 0) this.outbox.numberFrom(firstSeq);
+    if (seat !== null && this.login === null) {
+      this.login = firstSeq;
+      conn.connection.send({ kind: "login", firstSeq });
+    }
     [this.spec, this.seat, this.head] = [spec, seat, Math.max(this.head, head)];
     this.lastSent = conn.helloSent;
     this.outbox.rewind();
@@ -331,6 +347,8 @@ export class Session {
       case "advice":
         this.route.advice = message;
         return;
+      case "leave_refused":
+        return this.outbox.leaveRefused();
       case "receipt":
         return this.outbox.takeReceipt(message.reports);
       case "refused":

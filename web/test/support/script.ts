@@ -81,9 +81,10 @@ export class Edge extends EventTarget {
     return this.frames.splice(0).map(bytesToHex);
   }
 
-  /** The same, but for `AFTER_HELLO` and `WITH_JOIN`. */
+  /** The same, but for `AFTER_HELLO`, `WITH_JOIN` and asides. */
   heard(): string[] {
-    return this.heardAll().filter((frame) => ![...AFTER_HELLO, ...WITH_JOIN].includes(frame));
+    const isRoutine = (frame: string) => [...AFTER_HELLO, ...WITH_JOIN].includes(frame);
+    return this.heardAll().filter((frame) => !isRoutine(frame) && !isAside(frame));
   }
 
   open(): this {
@@ -136,6 +137,8 @@ export class Edge extends EventTarget {
 export function framed(...messages: ClientMessage[]): string[] {
   return messages.map((message) => bytesToHex(encode(message)));
 }
+
+export const isAside = (frame: string) => frame.startsWith("0103ffffffff0f", 2);
 
 /** What follows every `hello`. */
 export const AFTER_HELLO = framed({ kind: "want_advice" });

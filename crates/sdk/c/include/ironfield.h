@@ -89,6 +89,9 @@ typedef enum IronfieldNoticeKind {
   IRONFIELD_NOTICE_KIND_ENDED,
   // The client has stopped trying, and `ironfield_error` says why.
   IRONFIELD_NOTICE_KIND_FAILED,
+  // The client still has its seat: its rivals came back before `ironfield_leave` reached the room,
+  // so this player would have been the quitter. Play on, or leave again.
+  IRONFIELD_NOTICE_KIND_LEAVE_REFUSED,
 } IronfieldNoticeKind;
 
 // The result of `ironfield_send`. Only `QUEUED` is a success.
@@ -284,11 +287,12 @@ enum IronfieldSend ironfield_finish_with(struct IronfieldClient *client,
                                          const uint8_t *outcome,
                                          size_t len);
 
-// Gives up the seat for good, or stops watching. Keep polling until the status says `over`.
+// Gives up the seat for good, or stops watching. Keep polling until the status says `over`, or the
+// notice `LEAVE_REFUSED` comes.
 void ironfield_leave(struct IronfieldClient *client);
 
 // Switches to a new pass for the same seat or spectator. A client that has failed tries again.
-// Returns false if the pass is not valid.
+// Returns false if the pass is not valid, or is for another match or seat.
 //
 // # Safety
 //

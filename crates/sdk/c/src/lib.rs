@@ -336,14 +336,15 @@ pub unsafe extern "C" fn ironfield_finish_with(
     }
 }
 
-/// Gives up the seat for good, or stops watching. Keep polling until the status says `over`.
+/// Gives up the seat for good, or stops watching. Keep polling until the status says `over`, or the
+/// notice `LEAVE_REFUSED` comes.
 #[unsafe(no_mangle)]
 pub extern "C" fn ironfield_leave(client: &mut IronfieldClient) {
     client.call(Client::leave);
 }
 
 /// Switches to a new pass for the same seat or spectator. A client that has failed tries again.
-/// Returns false if the pass is not valid.
+/// Returns false if the pass is not valid, or is for another match or seat.
 ///
 /// # Safety
 ///
@@ -355,7 +356,8 @@ pub unsafe extern "C" fn ironfield_renew(
 ) -> bool {
     // SAFETY: as the caller promises.
     let pass = read_pass(unsafe { read_text(pass_json) });
-    pass.map_err(set_error).is_ok_and(|pass| client.call(|client| client.renew(pass)).is_some())
+    let renewed = pass.map_err(set_error).ok().and_then(|pass| client.call(|it| it.renew(pass)));
+    renewed.is_some_and(|renewed| renewed.map_err(set_error).is_ok())
 }
 
 /// Gives the hash that the game reported for the turn that held `ENDING`, or returns false if it has

@@ -29,6 +29,9 @@ pub enum IronfieldNoticeKind {
     Ended,
     /// The client has stopped trying, and `ironfield_error` says why.
     Failed,
+    /// The client still has its seat: its rivals came back before `ironfield_leave` reached the room,
+    /// so this player would have been the quitter. Play on, or leave again.
+    LeaveRefused,
 }
 
 /// News for the game's user interface.
@@ -55,6 +58,7 @@ impl From<Notice> for IronfieldNotice {
             Notice::OutOfSync { turn } => (Kind::OutOfSync, turn),
             Notice::Ended => (Kind::Ended, 0),
             Notice::Failed(_) => (Kind::Failed, 0),
+            Notice::LeaveRefused => (Kind::LeaveRefused, 0),
         };
         IronfieldNotice { kind, number }
     }

@@ -65,6 +65,11 @@ fn bad_arguments_give_an_error_that_says_why() {
         assert!(ironfield_next_notice(&mut *client, &mut MaybeUninit::uninit()));
         assert_eq!(error(), "the pass lists no edge");
         assert_eq!(ironfield_send(&mut *client, null(), 0, None), IronfieldSend::Over);
+        assert!(ironfield_renew(&mut *client, pass.as_ptr()));
+        let other =
+            cr#"{"match_id":"00000000000000000000000000000001","seat":0,"ticket":"","edges":[]}"#;
+        assert!(!ironfield_renew(&mut *client, other.as_ptr()));
+        assert!(error().starts_with("the pass is for another match"), "{}", error());
         ironfield_close(client);
     }
 }

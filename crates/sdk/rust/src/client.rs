@@ -1,7 +1,9 @@
 //! [`Client`] joins a [`Session`] to real sockets and a clock, which is all that a game needs.
 
 use crate::socket::{Dialer, Sockets};
-use crate::{Config, Notice, Request, SavedState, SendError, Session, Stats, Transport, Trust};
+use crate::{
+    Config, Notice, Request, SavedState, SendError, Session, Stats, Transport, Trust, WrongPass,
+};
 use ironfield_protocol::Pass;
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, StateHash, Time, TurnNumber};
 use mio::{Events, Poll, Token};
@@ -143,14 +145,16 @@ impl Client {
         self.call(|session, now| session.finish_with(now, outcome))
     }
 
-    /// Gives up the seat for good, or stops watching. [`Notice::Ended`] says when that is done.
+    /// Gives up the seat for good, or stops watching. [`Notice::Ended`] says when that is done, or
+    /// [`Notice::LeaveRefused`] that the player's rivals have come back meanwhile.
     pub fn leave(&mut self) {
         self.call(Session::leave);
     }
 
-    /// Switches to a new pass for the same seat or spectator. A client that has failed tries again.
-    pub fn renew(&mut self, pass: Pass) {
-        self.call(|session, now| session.renew(now, pass));
+    /// Switches to a new pass for the same seat or spectator. A client that has failed tries again,
+    /// and takes its seat back if another game had taken it.
+    pub fn renew(&mut self, pass: Pass) -> Result<(), WrongPass> {
+        self.call(|session, now| session.renew(now, pass))
     }
 
     /// Whether the client has ended or failed.

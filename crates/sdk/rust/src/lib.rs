@@ -37,7 +37,7 @@ pub use adjudication::{AdjudicationError, Ruling, adjudicate};
 pub use client::{Client, Options};
 pub use determinism::{Game, Nondeterminism, check_determinism};
 pub use ironfield_transport_tls::trust::Trust;
-pub use notice::{Failure, Notice, SendError, Stats};
+pub use notice::{Failure, Notice, SendError, Stats, WrongPass};
 pub use output::{ConnId, Effect};
 pub use request::{Request, SavedTurn};
 pub use saved_states::SavedState;

@@ -56,6 +56,10 @@ pub enum Notice {
     Ended,
     /// The client has stopped trying to connect.
     Failed(Failure),
+    /// The client still has its seat. The game called `leave` while its rivals were dropped or had not
+    /// come, and they were back before that reached the room, so this player would have been the quitter.
+    /// Play on, or call `leave` again.
+    LeaveRefused,
 }
 
 /// The reason why a client has stopped trying to connect. `renew` makes it try again.
@@ -78,6 +82,11 @@ pub enum Failure {
     #[error("the pass lists no edge")]
     NoEdges,
 }
+
+/// `renew` was given a pass for another match or another seat. The client keeps the one that it had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the pass is for another match or seat; make a new client for it")]
+pub struct WrongPass;
 
 /// The reason why an input was not queued. Such an input will not appear in any turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

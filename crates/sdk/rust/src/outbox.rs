@@ -7,7 +7,7 @@
 use crate::output::{ConnId, Output};
 use crate::trace::Trace;
 use crate::{Notice, SendError};
-use ironfield_protocol::client::{Action, ClientMessage, Refusal, SnapshotClaim};
+use ironfield_protocol::client::{Action, Aside, ClientMessage, Refusal, SnapshotClaim};
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS, WINDOW_REPORTS};
 use ironfield_protocol::turn::Input;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
@@ -82,6 +82,9 @@ pub(crate) struct Outbox {
     /// The number of the first input that came after the outcome.
     first_after_outcome: InputSeq,
     has_sent_early_outcome: bool,
+    /// How many turns the game had played when it gave its outcome, and when it chose to leave.
+    outcome_date: Option<TurnNumber>,
+    leave_date: Option<TurnNumber>,
 }
 
 impl Outbox {
@@ -106,6 +109,8 @@ impl Outbox {
             outcome: Box::default(),
             first_after_outcome: 0,
             has_sent_early_outcome: false,
+            outcome_date: None,
+            leave_date: None,
         }
     }
 
@@ -150,9 +155,24 @@ impl Outbox {
     }
 
     /// Keeps the game's first outcome. A game may give it again on every frame.
-    pub fn set_outcome(&mut self, outcome: &[u8]) {
+    pub fn set_outcome(&mut self, outcome: &[u8], date: Option<TurnNumber>) {
         if !std::mem::replace(&mut self.intents.has_outcome, true) {
             (self.outcome, self.first_after_outcome) = (outcome.into(), self.next_seq);
+            self.outcome_date = date;
+        }
+    }
+
+    pub fn set_leave(&mut self, date: Option<TurnNumber>) {
+        if !std::mem::replace(&mut self.intents.leave, true) {
+            self.leave_date = date;
+        }
+    }
+
+    /// Takes back a `Leave` that the room has refused, so that the game may play on, or leave again.
+    pub fn leave_refused(&mut self, out: &mut Output) {
+        if std::mem::take(&mut self.intents_sent.leave) {
+            self.intents.leave = false;
+            out.notify(Notice::LeaveRefused);
         }
     }
 
@@ -353,15 +373,21 @@ impl Outbox {
             self.pause_vote_from.get_or_insert(missed.end);
             out.act(now, conn, Action::WantPause(pause));
         }
+        let send_dated = |date: Option<TurnNumber>, message: ClientMessage, out: &mut Output| {
+            if let Some(turns) = date {
+                out.send_aside(now, conn, Aside::Played(turns));
+            }
+            out.send(now, conn, message);
+        };
         // An outcome that waited for the inputs before it could miss the match's end.
         let is_early =
             self.inputs.get(self.inputs_sent).is_some_and(|it| it.seq < self.first_after_outcome);
         if intents.has_outcome && !sent.has_outcome {
             if !is_early {
                 sent.has_outcome = true;
-                out.send(now, conn, ClientMessage::Outcome(&self.outcome));
+                send_dated(self.outcome_date, ClientMessage::Outcome(&self.outcome), out);
             } else if !std::mem::replace(&mut self.has_sent_early_outcome, true) {
-                out.send(now, conn, ClientMessage::EarlyOutcome(&self.outcome));
+                send_dated(self.outcome_date, ClientMessage::EarlyOutcome(&self.outcome), out);
             }
         }
         // This is never held back: the inputs of a seat that has left already would hold it for ever.
@@ -374,7 +400,7 @@ impl Outbox {
                 out.act(now, conn, Action::Finish);
             }
             if intents.leave && !std::mem::replace(&mut sent.leave, true) {
-                out.act(now, conn, Action::Leave);
+                send_dated(self.leave_date, ClientMessage::Act(Action::Leave), out);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use crate::Notice;
 use crate::trace::Trace;
-use ironfield_protocol::client::{Action, ClientMessage};
+use ironfield_protocol::client::{Action, Aside, ClientMessage};
 use ironfield_protocol::{EdgeAddress, StateHash, Time, frame};
 use std::collections::VecDeque;
 
@@ -96,6 +96,10 @@ impl Output {
 
     pub fn act(&mut self, now: Time, conn: ConnId, action: Action) {
         self.send(now, conn, ClientMessage::Act(action));
+    }
+
+    pub fn send_aside(&mut self, now: Time, conn: ConnId, aside: Aside) {
+        self.write(now, conn, |bytes| aside.put(bytes));
     }
 
     pub fn notify(&mut self, notice: Notice) {

@@ -9,8 +9,8 @@ use crate::Notice;
 use crate::output::{ConnId, Effect, Output};
 use crate::standby;
 use crate::trace::Trace;
-use ironfield_protocol::client::{ANY_SNAPSHOT, ClientMessage, CloseReason, Start, VERSION};
-use ironfield_protocol::{EdgeAddress, NodeId, Time, TurnNumber};
+use ironfield_protocol::client::{ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, Start, VERSION};
+use ironfield_protocol::{EdgeAddress, InputSeq, NodeId, Time, TurnNumber};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -150,6 +150,8 @@ pub(crate) struct Route {
     pub has_standby: bool,
     /// The turn of the snapshot that the world came from, which is named with each `Hello`.
     pub loaded: Option<TurnNumber>,
+    /// A player's login, which is named with each `Hello` once it has one.
+    pub login: Option<InputSeq>,
     /// Until when the client counts as having just fled to its standby from a silent edge.
     fled_until: Time,
     /// When the latest `Move` is given up.
@@ -187,6 +189,7 @@ impl Route {
             slow_until: Time::ZERO,
             has_standby: false,
             loaded: None,
+            login: None,
             fled_until: Time::ZERO,
             leaving_until: Time::ZERO,
             interrupted: true,
@@ -624,6 +627,9 @@ impl Route {
         };
         if let Some(turn) = loaded {
             out.send(now, attempt.id, ClientMessage::Loaded { turn });
+        }
+        if let Some(login) = self.login {
+            out.send_aside(now, attempt.id, Aside::Login(login));
         }
         self.has_tried_one = true;
         self.attempts.push(attempt);

@@ -4,8 +4,8 @@
 use ironfield_client::claim;
 use ironfield_demo_game::{Script, World, setup};
 use ironfield_protocol::client::{
-    Action, ClientMessage, CloseReason, Refusal, ServerMessage, SnapshotClaim, SnapshotHeader,
-    Start, VERSION, Welcome,
+    Action, Aside, ClientMessage, CloseReason, Refusal, ServerMessage, SnapshotClaim,
+    SnapshotHeader, Start, VERSION, Welcome,
 };
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::turn::{Divergence, EndReason, Event, Input, Item, Turn, TurnWriter};
@@ -82,6 +82,11 @@ fn optional_client_messages() -> Vec<Value> {
     messages.map(client_vector).into()
 }
 
+fn asides() -> Vec<Value> {
+    let vector = |it: Aside| json!({"message": it, "frame": hex_of(|out| it.put(out))});
+    [Aside::Login(513), Aside::Played(41_200)].map(vector).into()
+}
+
 /// The messages that only a client which has asked for them is sent.
 fn optional_server_messages() -> Vec<Value> {
     let vector = |it| json!({"message": it, "frame": hex_of(|out| frame::put(out, &it))});
@@ -90,6 +95,7 @@ fn optional_server_messages() -> Vec<Value> {
         ServerMessage::Receipt { reports: 300 },
         ServerMessage::Departure { turn: 600 },
         ServerMessage::Advice { is_congested: true, down: vec![NodeId(2), NodeId(300)] },
+        ServerMessage::LeaveRefused,
     ]
     .map(vector)
     .into()
@@ -277,6 +283,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "client_messages": client_messages(),
         "optional_client_messages": optional_client_messages(),
         "server_messages": server_messages(&log[1]),
+        "asides": asides(),
         "optional_server_messages": optional_server_messages(),
         "malformed_server_frames": malformed_server_frames(),
         "chain": chain(&log),

@@ -19,10 +19,10 @@ use crate::route::Route;
 use crate::saved_states::SavedStates;
 use crate::standby::Standby;
 use crate::upload::Uploads;
-use crate::{Failure, Notice, Stats};
+use crate::{Failure, Notice, Stats, WrongPass};
 use ironfield_protocol::Pass;
-use ironfield_protocol::client::{ClientMessage, Start};
-use ironfield_protocol::{Link, MatchSpec, NodeId, Seat, Time, TurnNumber};
+use ironfield_protocol::client::{ClientMessage, CloseReason, Start};
+use ironfield_protocol::{Link, MatchId, MatchSpec, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
 /// An idle player sends a ping this often. An edge disconnects a player after three times as long.
@@ -98,6 +98,8 @@ enum SessionState {
 pub struct Session {
     config: Config,
     ticket: String,
+    /// The match and the seat that the first pass named.
+    pass_for: (MatchId, Option<Seat>),
     seat: Option<Seat>,
     /// The match's settings, which arrive with the first `Welcome`.
     spec: Option<MatchSpec>,
@@ -107,6 +109,8 @@ pub struct Session {
     /// Once the seat is known to be given up, a turn after all of its inputs.
     departure: Option<TurnNumber>,
     caught_up: bool,
+    /// The most turns that a world has played which was given up for a bad snapshot.
+    played_before: TurnNumber,
     held: bool,
     welcomes: u32,
     rejections: u8,
@@ -138,6 +142,7 @@ impl Session {
         let mut session = Session {
             config,
             ticket: pass.ticket,
+            pass_for: (pass.match_id, pass.seat),
             seat: pass.seat,
             spec: None,
             head: 0,
@@ -145,6 +150,7 @@ impl Session {
             position: Position::Undecided { start, download: None },
             departure: None,
             caught_up: false,
+            played_before: 0,
             held: false,
             welcomes: 0,
             rejections: 0,
@@ -323,13 +329,20 @@ impl Session {
 
     fn fail(&mut self, failure: Failure) {
         self.state = SessionState::Failed;
+        // Only `renew` makes it try again, which is then the player's choice to take the seat back.
+        if failure == Failure::Closed(CloseReason::Displaced) {
+            self.route.login = None;
+        }
         self.close_all();
         self.out.notify(Notice::Failed(failure));
     }
 
     /// Switches to a new pass for the same seat or spectator. A session that has failed tries
-    /// again.
-    pub fn renew(&mut self, now: Time, pass: Pass) {
+    /// again, and takes its seat back if another game had taken it.
+    pub fn renew(&mut self, now: Time, pass: Pass) -> Result<(), WrongPass> {
+        if (pass.match_id, pass.seat) != self.pass_for {
+            return Err(WrongPass);
+        }
         self.ticket = pass.ticket;
         self.standby.learn(&pass.edges);
         self.route.prefer(pass.edges);
@@ -337,6 +350,7 @@ impl Session {
             (self.state, self.chain_breaks) = (SessionState::Receiving, 0);
         }
         self.tick(now);
+        Ok(())
     }
 
     /// Disconnects and connects again, for example because the device has changed networks.

@@ -100,6 +100,7 @@ impl Session {
             Start::Turn(0)
         };
         self.position = Position::Undecided { start, download: None };
+        self.played_before = self.played_before.max(self.playback.played);
         self.playback = Playback::default();
         (self.caught_up, self.chain_breaks) = (false, 0);
         if self.state == SessionState::Complete {
@@ -200,14 +201,18 @@ impl Session {
         if self.has_no_say() || (intents.leave && !intents.has_outcome) {
             return Err(SendError::Over);
         }
-        self.outbox.set_outcome(outcome);
+        // The outcome may come from a world that has been given up, or with none from another client.
+        let played = self.playback.played.max(self.played_before);
+        self.outbox.set_outcome(outcome, (played > 0).then_some(played));
         self.finish(now);
         Ok(())
     }
 
-    /// Gives up the seat for good, or stops watching. `Notice::Ended` says when that is done.
+    /// Gives up the seat for good, or stops watching. `Notice::Ended` says when that is done, or
+    /// `Notice::LeaveRefused` that the player's rivals have come back meanwhile.
     pub fn leave(&mut self, now: Time) {
-        self.outbox.intents.leave = true;
+        // A game that is catching up is not answering the turns that it plays.
+        self.outbox.set_leave(self.caught_up.then_some(self.playback.played));
         self.complete_if_left();
         self.flush(now);
     }

@@ -7,7 +7,8 @@ use crate::trace::Trace;
 use crate::upload::{CHUNK_TOKEN, Uploads};
 use crate::{Failure, Notice, SavedTurn};
 use ironfield_protocol::client::{
-    ClientMessage, CloseReason, ServerMessage, SnapshotHeader, Start, TURNS_LOST, Welcome,
+    Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage, SnapshotHeader, Start,
+    TURNS_LOST, Welcome,
 };
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
@@ -105,6 +106,7 @@ impl Session {
             }
             ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
             ServerMessage::Receipt { reports } if welcomed => self.outbox.take_receipt(reports),
+            ServerMessage::LeaveRefused if welcomed => self.outbox.leave_refused(&mut self.out),
             ServerMessage::Advice { is_congested, down } if welcomed => {
                 (self.route.is_congested, self.route.down) = (is_congested, down);
             }
@@ -132,6 +134,9 @@ impl Session {
             }
             ServerMessage::Bye { detail, .. } if welcomed && detail.starts_with(TURNS_LOST) => {
                 self.fail(Failure::TurnsLost);
+            }
+            ServerMessage::Bye { why, detail } if detail.starts_with(SUPERSEDED) => {
+                self.fail(Failure::Closed(why));
             }
             ServerMessage::Bye { why, detail } => {
                 let gap = if detail.is_empty() { "" } else { ": " };
@@ -171,6 +176,10 @@ impl Session {
         self.out.notify(Notice::Connected { node, again: self.welcomes > 0 });
         if self.welcomes == 0 {
             self.outbox.number_from(first_seq);
+        }
+        if seat.is_some() && self.route.login.is_none() {
+            self.route.login = Some(first_seq);
+            self.out.send_aside(now, conn, Aside::Login(first_seq));
         }
         self.welcomes = self.welcomes.saturating_add(1);
         (self.spec, self.seat, self.head) = (Some(spec), seat, self.head.max(head));

@@ -253,7 +253,7 @@ fn a_ticket_is_given_up_only_when_every_edge_refuses_it() {
     }
     assert_eq!(rig.notices, [Notice::Failed(Failure::Closed(CloseReason::ExpiredTicket))]);
 
-    rig.session.renew(rig.now, pass(Some(SEAT)));
+    rig.session.renew(rig.now, pass(Some(SEAT))).unwrap();
     rig.settle();
     rig.welcome(3);
     rig.live(3, 1);
@@ -326,7 +326,9 @@ fn an_edge_that_advises_that_it_is_congested_is_given_longer_until_it_takes_that
 #[test]
 fn edges_that_are_said_to_be_down_come_last_but_for_the_first_attempt() {
     let mut rig = Rig::playing(3);
-    rig.session.renew(rig.now, Pass { edges: (2..=6).map(edge).collect(), ..pass(Some(SEAT)) });
+    rig.session
+        .renew(rig.now, Pass { edges: (2..=6).map(edge).collect(), ..pass(Some(SEAT)) })
+        .unwrap();
     rig.say(0, ServerMessage::Advice { is_congested: false, down: (2..=5).map(NodeId).collect() });
     let nodes = |rig: &Rig| Vec::from_iter(rig.conns.iter().map(|conn| conn.node));
     rig.wait(1450);

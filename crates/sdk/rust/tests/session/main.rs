@@ -3,6 +3,7 @@
 mod failover;
 mod inputs;
 mod rig;
+mod seats;
 mod snapshots;
 mod standby;
 mod turns;

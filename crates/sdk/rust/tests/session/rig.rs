@@ -4,7 +4,7 @@ use ironfield_client::{Config, ConnId, Effect, Notice, Request, Session, Trace};
 use ironfield_demo_game::{World, setup};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{
-    ANY_SNAPSHOT, Action, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
+    ANY_SNAPSHOT, Action, Aside, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
 };
 use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
@@ -29,14 +29,20 @@ pub const AFTER_HELLO: [ClientMessage; 1] = [ClientMessage::WantAdvice];
 pub const WITH_JOIN: ClientMessage = ClientMessage::Loaded { turn: ANY_SNAPSHOT };
 
 impl Conn {
-    /// What the client has sent, but for `AFTER_HELLO` and `WITH_JOIN`.
+    /// What the client has sent, but for `AFTER_HELLO`, `WITH_JOIN` and asides.
     pub fn messages(&self) -> Vec<ClientMessage<'_>> {
-        let is_routine = |it: &ClientMessage| AFTER_HELLO.contains(it) || *it == WITH_JOIN;
+        let is_routine = |it: &ClientMessage| {
+            AFTER_HELLO.contains(it) || *it == WITH_JOIN || Aside::of(*it).is_some()
+        };
         self.all_messages().into_iter().filter(|it| !is_routine(it)).collect()
     }
 
     pub fn all_messages(&self) -> Vec<ClientMessage<'_>> {
         frame::each(&self.wire).map(|body| frame::decode(body.unwrap()).unwrap()).collect()
+    }
+
+    pub fn asides(&self) -> Vec<Aside> {
+        self.all_messages().into_iter().filter_map(Aside::of).collect()
     }
 
     pub fn actions(&self) -> Vec<Action<'_>> {

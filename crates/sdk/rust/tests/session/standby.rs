@@ -331,7 +331,7 @@ fn an_edge_that_has_died_or_is_overloaded_is_left_alone_for_a_long_time() {
 fn a_cell_that_accepts_no_standby_is_asked_less_and_less_often() {
     let mut rig = Rig::with(Some(SEAT), true);
     let edges = (1..=12).map(edge).collect();
-    rig.session.renew(rig.now, Pass { edges, ..pass(Some(SEAT)) });
+    rig.session.renew(rig.now, Pass { edges, ..pass(Some(SEAT)) }).unwrap();
     rig.welcome(PRIMARY);
     rig.live(PRIMARY, 6000);
     // A steady wait of 1 to 10 s, after 3 s without an answer, would make about 70 dials.

@@ -97,7 +97,7 @@ impl Adversary {
             session.send_raw(now, GARBAGE[self.rng.usize(..GARBAGE.len())]);
         }
         if session.is_over() {
-            session.renew(now, self.bot_spec.pass.clone());
+            session.renew(now, self.bot_spec.pass.clone()).expect("it is the same pass");
         }
         if let Some(sender) = sender.filter(|_| self.does(Misbehaviour::Flood)) {
             sender.flood(now, session);

@@ -1,0 +1,44 @@
+//! What a player may add to its messages without knowing whether the edge understands it.
+//!
+//! An edge closes the connection on a tag that it does not know, and a client cannot ask what an edge
+//! knows before its `Hello`. So an aside travels as the piece of an `Upload` for a turn that no match
+//! has. Every edge takes that, and one that does not know the aside ignores it.
+
+use super::{Action, ClientMessage};
+use crate::{InputSeq, TurnNumber, frame};
+use serde::{Deserialize, Serialize};
+
+/// The turn of an `Upload` that carries an aside.
+const ASIDE_TURN: TurnNumber = TurnNumber::MAX;
+
+/// An optional message of a player's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aside {
+    /// Says which of the seat's games this is: the one whose first `Welcome` had this `first_seq`. It
+    /// answers that `Welcome`, and goes in one write with every later `Hello`, which then cannot take
+    /// the seat from a game that was started since.
+    Login(InputSeq),
+    /// Dates the outcome or `Leave` that follows: the game had played this many turns when it decided
+    /// on that.
+    Played(TurnNumber),
+}
+
+impl Aside {
+    /// Appends this aside to `out`, as one frame.
+    pub fn put(self, out: &mut Vec<u8>) {
+        let mut bytes = Vec::new();
+        frame::put_value(&mut bytes, &self);
+        let upload = Action::Upload { turn: ASIDE_TURN, packed_len: 0, offset: 0, bytes: &bytes };
+        frame::put(out, &ClientMessage::Act(upload));
+    }
+
+    /// The aside that `message` carries, if it has one that this build knows.
+    pub fn of(message: ClientMessage) -> Option<Aside> {
+        match message {
+            ClientMessage::Act(Action::Upload { turn: ASIDE_TURN, bytes, .. }) => {
+                frame::decode(bytes).ok()
+            }
+            _ => None,
+        }
+    }
+}
