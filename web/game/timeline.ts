@@ -2,12 +2,15 @@
 // reached quickly from one of them.
 
 import type { Replay } from "ironfield";
+import { hashWorld } from "./state.js";
 import { newWorld, step, type World } from "./world.js";
 
 /** The number of turns between two kept worlds. An hour's match keeps 144 of them. */
 const KEYFRAME_TURNS = 250;
 
 export class Timeline {
+  /** The world's hash after the turn that holds `ending`, once that has been played. */
+  finalHash: { turn: number; hash: bigint } | null = null;
   private readonly keyframes: World[];
   private world: World;
 
@@ -24,6 +27,9 @@ export class Timeline {
     }
     for (const turn of this.replay.turns.slice(this.world.turns, turns)) {
       step(this.world, turn);
+      if (turn.items.some(({ kind }) => kind === "ending")) {
+        this.finalHash = { turn: turn.number, hash: hashWorld(this.world) };
+      }
       if (this.world.turns === this.keyframes.length * KEYFRAME_TURNS) {
         this.keyframes.push(structuredClone(this.world));
       }

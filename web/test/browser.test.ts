@@ -60,8 +60,11 @@ test("a browser plays beside Rust bots, outlives the leader, and ends on their h
 
   await press(page, "Pause");
   const ending = turns.findIndex(({ items }) => items.some(({ kind }) => kind === "ending"));
-  await page.getByLabel("Turn").fill(String(ending + 1));
-  await until("the replay shows the live hash", async () => (await fact(page, "Hash")) === hash);
+  for (const played of [turns.length, ending + 1]) {
+    await page.getByLabel("Turn").fill(String(played));
+    await until("the replay is there", async () => (await turnOn(page)) === played);
+    assert.equal(await fact(page, "Final hash"), hash);
+  }
 });
 
 test("a player who reloads the page has the same seat, and the same world", async (t) => {

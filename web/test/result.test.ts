@@ -28,14 +28,23 @@ test("a seat that quits forfeits, unless it comes back or is the last to go", ()
 });
 
 /** The forfeits of an undecided duel whose turn 1 has these items, and in which every hash is 0. */
-function forfeitsAtOnce(items: object[], remarks?: Remarks): number[] {
+const forfeitsAtOnce = (items: object[], remarks?: Remarks) => ruleAtOnce(items, remarks).forfeits;
+
+function ruleAtOnce(items: object[], remarks?: Remarks) {
   const all = [[{ kind: "started", present: [0, 1] }], items, [{ kind: "ended", hashes: [] }]];
   const turns = all.map((items, number) => ({ number, items }));
   const seat = { noShow: false, removed: false, outcome: null };
   const replay = { turns, result: { seats: [seat, seat] }, remarks } as unknown as Replay;
   const game = { begin: () => null, step: () => {}, hash: () => 0n };
-  return adjudicate(game, replay, () => null).forfeits;
+  return adjudicate(game, replay, () => null);
 }
+
+test("an undecided match is resumed, unless a forfeit settles it or the backend ended it", () => {
+  const ending = (reason: string) => ({ kind: "ending", reason });
+  assert.equal(ruleAtOnce([ending("finished")]).resumeFrom, 1);
+  assert.equal(ruleAtOnce([ending("requested")]).resumeFrom, null);
+  assert.equal(ruleAtOnce([{ kind: "dropped", seat: 1 }, ending("finished")]).resumeFrom, null);
+});
 
 test("a seat forfeits if its drop ends the match", () => {
   const [ending, dropped] = [{ kind: "ending" }, (seat: number) => ({ kind: "dropped", seat })];

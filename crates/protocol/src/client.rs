@@ -307,9 +307,9 @@ pub enum CloseReason {
 /// How the detail of an `Unreachable` begins if the client's next turn is on no disk, so that no edge can help.
 pub const TURNS_LOST: &str = "turns lost:";
 
-/// How the detail of a `Displaced` begins if a game that was started later has the seat, so that
+/// The detail of a `Displaced` if a game that was started later has the seat, so that
 /// connecting again cannot help. Only a client that has sent [`Aside::Login`] is told so.
-pub const SUPERSEDED: &str = "superseded:";
+pub const SUPERSEDED: &str = "superseded: a game that was started later has this seat";
 
 /// How the detail of an `Ended` begins if the match was cut off. A space and the number of turns that
 /// were kept follow, and then a space and words for people.

@@ -106,9 +106,19 @@ pub enum ToHost<'a> {
         /// The turn that the player needs next, unless it starts from a snapshot. Only a held room heeds it.
         #[serde(default, with = "OptionalSince::<2>")]
         next_turn: Option<TurnNumber>,
+        /// The player's login, if it has named one. If a later one is known, the answer is `Superseded`.
+        #[serde(default, with = "OptionalSince::<2>")]
+        login: Option<InputSeq>,
     },
     /// Says that a seat's connection has closed.
-    Detach { feed: FeedId, seat: Seat, conn: u64 },
+    Detach {
+        feed: FeedId,
+        seat: Seat,
+        conn: u64,
+        /// For how long the player had been silent by then, if it had missed a ping.
+        #[serde(default, with = "OptionalSince::<2>")]
+        silent_ms: u32,
+    },
     /// Asks for old turns, and is answered by one `Page`.
     Fetch { feed: FeedId, from: TurnNumber, urgency: Urgency },
     /// Asks for the newest snapshot of a turn below `before`, and is answered by `Snapshot` within
@@ -148,6 +158,9 @@ pub enum ToHost<'a> {
         outcome: &'a [u8],
         /// Whether the player has yet to send some of the inputs that came before it.
         is_early: bool,
+        /// How many turns the player says that its game had played.
+        #[serde(default, with = "OptionalSince::<2>")]
+        played: Option<TurnNumber>,
     },
     /// This edge has players. If all the heartbeats of its node stop, a host of its cell says `Suspects`.
     Heartbeat,
@@ -159,6 +172,10 @@ pub enum ToHost<'a> {
     /// How many turns of the match this edge has been told are saved. It follows the `Open` of a feed
     /// that has been open before, and only a held room heeds it.
     Had { needs: Needs<2>, feed: FeedId, turns: TurnNumber },
+    /// The login that a player has named since its `Attach`. It is ignored unless this feed holds the seat.
+    Login { needs: Needs<2>, feed: FeedId, seat: Seat, login: InputSeq },
+    /// A `Leave` that was decided on after this many turns. It may be answered by `LeaveRefused`.
+    DatedLeave { needs: Needs<2>, feed: FeedId, seat: Seat, played: TurnNumber },
 }
 
 /// A message from a host to an edge.
@@ -204,7 +221,15 @@ pub enum ToEdge<'a> {
     /// The answer to a `Fetch` of turns that are on no disk.
     TurnsLost { feed: FeedId, from: TurnNumber },
     /// The answer to `FindSnapshot`. With no snapshot, the client starts from the seed.
-    Snapshot { feed: FeedId, before: TurnNumber, snapshot: Option<StoredSnapshot> },
+    Snapshot {
+        feed: FeedId,
+        before: TurnNumber,
+        snapshot: Option<StoredSnapshot>,
+        /// Whether the match names its players. Its snapshots then go only to clients that can be told
+        /// of a withdrawal.
+        #[serde(default, with = "OptionalSince::<2>")]
+        is_ranked: bool,
+    },
     /// A snapshot has lost its backing, for good. A feed is told when that happens,
     /// or else just after its `Opened`, before any turn. A follower that relays turns tells of it too.
     SnapshotWithdrawn { feed: FeedId, withdrawal: Withdrawal },
@@ -247,6 +272,10 @@ pub enum ToEdge<'a> {
     Paths { prompt: Vec<NodeId>, late: Vec<NodeId> },
     /// The match is cut off with this many `turns`, for good. It follows an `Opened` and its turns.
     CutOff { needs: Needs<2>, feed: FeedId, turns: TurnNumber },
+    /// The connection does not get the seat, because a game that was started later has had it.
+    Superseded { needs: Needs<2>, feed: FeedId, seat: Seat, conn: u64 },
+    /// The connection's `DatedLeave` is void, because the seat's rivals have come back since its date.
+    LeaveRefused { needs: Needs<2>, feed: FeedId, seat: Seat, conn: u64 },
 }
 
 /// Why a host closed a feed.

@@ -3,7 +3,7 @@
 import { equalBytes, type Reader } from "./postcard.js";
 import type { Replay } from "./replay.js";
 import type { Game } from "./runner.js";
-import { hasEvent, type SeatHash, type Turn } from "./turn.js";
+import { hasEvent, isRequestedEnding, type SeatHash, type Turn } from "./turn.js";
 
 /** An entry's index is its tag in a replay. */
 const AGREEMENTS = ["disagreed", "no_show", "agreed", "unconfirmed"] as const;
@@ -63,6 +63,12 @@ export interface Ruling {
    * a quitter.
    */
   forfeits: number[];
+  /**
+   * If the match has no result, the `turns` to resume it from. That is so if it stopped undecided, not
+   * at the backend's request, with two or more seats that do not forfeit. It is no draw, since a loser
+   * can bring that about.
+   */
+  resumeFrom: number | null;
 }
 
 export function readResult(from: Reader): MatchResult {
@@ -140,7 +146,10 @@ export function adjudicate<World>(
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
     lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
   );
-  return { outcome, honest, dishonest, forfeits };
+  const contenders = result.seats.filter((it, seat) => !it.removed && !forfeits.includes(seat));
+  const isOpen = outcome === null && contenders.length >= 2;
+  const resumeFrom = ending && isOpen && !isRequestedEnding(ending) ? ending.number : null;
+  return { outcome, honest, dishonest, forfeits, resumeFrom };
 }
 
 /**

@@ -3,7 +3,7 @@
 import type { Client } from "./client.js";
 import type { Request } from "./playback.js";
 import type { MatchSpec } from "./spec.js";
-import type { Turn } from "./turn.js";
+import { isRequestedEnding, type Turn } from "./turn.js";
 
 /** A deterministic game. Each function must depend on nothing but its arguments. */
 export interface Game<World> {
@@ -74,8 +74,7 @@ export class Runner<World> {
 }
 
 function isFinalWhistle(request: Request): boolean {
-  const items = request.kind === "play" ? request.turn.items : [];
-  return items.some((item) => item.kind === "ending" && item.reason === "requested");
+  return request.kind === "play" && isRequestedEnding(request.turn);
 }
 
 export function tryLoad<World>(game: Game<World>, state: Uint8Array): World | null {

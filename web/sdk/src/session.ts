@@ -19,7 +19,7 @@ import { CHUNK_TOKEN, Uploads } from "./uploads.js";
 /** How the detail of a `bye` begins if the next turn is on no disk, so that no edge can help. */
 const TURNS_LOST = "turns lost:";
 
-/** How it begins if a game that was started later has the seat. */
+/** How the detail of a `bye` begins if a game that was started later has the seat. */
 const SUPERSEDED = "superseded:";
 
 const TICK_MS = 20;

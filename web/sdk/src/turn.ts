@@ -140,3 +140,8 @@ function readSeats(from: Reader): number[] {
 function readHashes(from: Reader): SeatHash[] {
   return from.list(() => ({ seat: from.u8(), hash: from.hash() }));
 }
+
+/** Whether this is the turn in which the backend ends its match. */
+export function isRequestedEnding({ items }: Turn): boolean {
+  return items.some((item) => item.kind === "ending" && item.reason === "requested");
+}

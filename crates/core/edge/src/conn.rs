@@ -8,10 +8,11 @@ use crate::scheduler::{Class, Scheduler, Work};
 use crate::standby::Standby;
 use crate::unsaved::Unsaved;
 use crate::{ConnId, SocketKind};
-use ironfield_protocol::client::{ServerMessage, Start};
+use ironfield_protocol::client::{Action, ServerMessage, Start};
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::ticket::Grant;
-use ironfield_protocol::upstream::{Epoch, Urgency};
-use ironfield_protocol::{PackedDigest, Seat, Time, TurnNumber, frame};
+use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
+use ironfield_protocol::{InputSeq, PackedDigest, Seat, Time, TurnNumber, frame};
 
 pub struct Conn {
     pub state: ConnState,
@@ -71,6 +72,8 @@ pub struct Client {
     /// The turn of the snapshot that its world came from, if it has asked to be told should that be
     /// withdrawn.
     pub loaded: Option<TurnNumber>,
+    /// Whether it asked that in one write with its `Hello`, so that it is told in every case.
+    pub came_with_loaded: bool,
     /// Until when the match's last turn waits for its `Loaded`.
     pub loaded_due: Time,
     /// How many changes of the advice it has heard of, if it has asked for advice.
@@ -113,6 +116,31 @@ pub struct Player {
     pub outcome: Option<Box<[u8]>>,
     /// Whether that came in an `EarlyOutcome`, which no `Outcome` has followed yet.
     pub is_outcome_early: bool,
+    /// The date that it has given for its next outcome or `Leave`, and those that they came with.
+    pub next_date: Option<TurnNumber>,
+    pub outcome_date: Option<TurnNumber>,
+    pub leave_date: Option<TurnNumber>,
+    /// Which of the seat's games it is, if it has said.
+    pub login: Option<InputSeq>,
+}
+
+impl Player {
+    /// What tells the leader of this action, over an upstream connection of this `format`.
+    pub fn act<'a>(&self, feed: FeedId, format: Format, action: Action<'a>) -> ToHost<'a> {
+        let seat = self.seat;
+        match (action, self.leave_date, Needs::met_by(format)) {
+            (Action::Leave, Some(played), Some(needs)) => {
+                ToHost::DatedLeave { needs, feed, seat, played }
+            }
+            _ => ToHost::Act { feed, seat, action },
+        }
+    }
+
+    /// What tells the leader of its outcome, if it has given one.
+    pub fn outcome(&self, feed: FeedId) -> Option<ToHost<'_>> {
+        let (seat, is_early, played) = (self.seat, self.is_outcome_early, self.outcome_date);
+        Some(ToHost::Outcome { feed, seat, outcome: self.outcome.as_ref()?, is_early, played })
+    }
 }
 
 /// What a client is to be sent next. A client makes progress when its cursor changes.

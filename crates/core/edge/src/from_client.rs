@@ -4,18 +4,20 @@ use crate::capacity::{Claim, Kind, Verdict};
 use crate::conn::{Client, ConnState, Cursor, Player, Role};
 use crate::debts::Account;
 use crate::feed::{Feed, FeedKey, FeedState, Route};
+use crate::greeting::Greeting;
 use crate::scheduler::{Class, Work};
 use crate::standby::Intent;
-use crate::sweep::alive_after;
+use crate::sweep::{PING_MISSED_AFTER, alive_after};
 use crate::unsaved::Unsaved;
 use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::client::{
-    Action, ClientMessage, CloseReason, ServerMessage, Start, VERSION,
+    Action, Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage, Start, VERSION,
 };
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, OUTCOME_BYTES_MAX, SEATS_MAX};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{EdgeAddress, MatchId, Time, frame};
+use ironfield_protocol::{EdgeAddress, InputSeq, MatchId, Seat, Time, frame};
 use std::time::Duration;
 
 /// The most that is buffered for a connection that has shown no ticket. A `Hello` is about 100
@@ -60,7 +62,7 @@ impl Edge {
                 ConnState::Closing | ConnState::Lingering { .. } => return,
             };
             let outcome = match frame::take(&mut stream, frame_max) {
-                Ok(Some(body)) => self.on_frame(now, id, body),
+                Ok(Some(body)) => self.on_frame(now, id, body, stream),
                 Ok(None) => return conn.partial.extend_from_slice(stream),
                 Err(_) => Err((CloseReason::Malformed, "a frame's length is invalid or too great")),
             };
@@ -100,7 +102,14 @@ impl Edge {
         }
     }
 
-    fn on_frame(&mut self, now: Time, id: ConnId, body: &[u8]) -> Result<(), Disconnect> {
+    /// Handles one message. `rest` is what has come after it.
+    fn on_frame(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        body: &[u8],
+        rest: &[u8],
+    ) -> Result<(), Disconnect> {
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         conn.meter.charge_message(now, conn.rates());
         match (frame::decode(body), &mut conn.state) {
@@ -108,7 +117,7 @@ impl Edge {
                 Err((CloseReason::Malformed, "a second Hello"))
             }
             (Ok(ClientMessage::Hello { version: VERSION, ticket, start }), _) => {
-                self.on_hello(now, id, ticket, start)
+                self.on_hello(now, id, ticket, start, Greeting::of(rest))
             }
             (
                 Ok(ClientMessage::Standby { version: VERSION, ticket }),
@@ -143,7 +152,11 @@ impl Edge {
                     player.upload_bytes -= body.len();
                     conn.meter.refund_bytes(body.len());
                 }
-                self.on_action(now, id, action);
+                match Aside::of(ClientMessage::Act(action)) {
+                    Some(Aside::Played(turns)) => player.next_date = Some(turns),
+                    Some(Aside::Login(login)) => self.on_login(id, login),
+                    None => self.on_action(now, id, action),
+                }
                 Ok(())
             }
             (
@@ -195,6 +208,9 @@ impl Edge {
         let feed = &self.feeds[client.feed];
         let player = client.role.player().expect("only players act");
         let seat = player.seat;
+        if matches!(action, Action::Leave) {
+            player.leave_date = player.next_date.take();
+        }
         let is_crowded = |route: Route| self.upstreams[&route.host].is_crowded();
         if player.unsaved.has_burst() && feed.route().is_some_and(is_crowded) {
             player.unsaved.hold();
@@ -206,7 +222,9 @@ impl Edge {
             (Ok(true), _) => {
                 self.counts.inputs_taken += u64::from(matches!(action, Action::Input { .. }));
                 if let Some(route) = feed.route().filter(|_| !is_held) {
-                    self.upstream(route).send(&ToHost::Act { feed: route.id, seat, action });
+                    let upstream = self.upstreams.get_mut(&route.host);
+                    let upstream = upstream.expect("a route ends with its upstream connection");
+                    upstream.send(&player.act(route.id, upstream.format, action));
                 }
             }
             (Err(why), Action::Input { seq, .. }) => {
@@ -218,6 +236,19 @@ impl Edge {
         }
     }
 
+    /// Tells the leader of a login that did not come with the `Hello`. Each `Attach` repeats it.
+    fn on_login(&mut self, id: ConnId, login: InputSeq) {
+        let client = self.conns.client(id).expect("its bytes are being read");
+        let (route, player) = (self.feeds[client.feed].route(), client.role.player());
+        let player = player.expect("only players log in");
+        let (seat, is_news) = (player.seat, player.login.replace(login).is_none());
+        if let Some(route) = route.filter(|_| is_news)
+            && let Some(needs) = Needs::met_by(self.upstream(route).format)
+        {
+            self.upstream(route).send(&ToHost::Login { needs, feed: route.id, seat, login });
+        }
+    }
+
     fn on_outcome(&mut self, id: ConnId, outcome: &[u8], is_early: bool) -> Result<(), Disconnect> {
         if outcome.len() > OUTCOME_BYTES_MAX {
             return Err((CloseReason::Malformed, "an outcome is over 1,024 bytes"));
@@ -225,12 +256,15 @@ impl Edge {
         let client = self.conns.client(id).expect("its bytes are being read");
         let (route, player) = (self.feeds[client.feed].route(), client.role.player());
         let player = player.expect("only players have an outcome");
-        if player.outcome.is_none() || (player.is_outcome_early && !is_early) {
-            let outcome = player.outcome.get_or_insert_with(|| outcome.into());
+        let (date, is_first) = (player.next_date.take(), player.outcome.is_none());
+        if is_first {
+            (player.outcome, player.outcome_date) = (Some(outcome.into()), date);
+        }
+        if is_first || (player.is_outcome_early && !is_early) {
             player.is_outcome_early = is_early;
-            let seat = player.seat;
-            if let Some(route) = route.filter(|_| !player.unsaved.is_held()) {
-                let message = ToHost::Outcome { feed: route.id, seat, outcome, is_early };
+            if let Some(route) = route.filter(|_| !player.unsaved.is_held())
+                && let Some(message) = player.outcome(route.id)
+            {
                 self.upstreams.entry(route.host).and_modify(|upstream| upstream.send(&message));
             }
         }
@@ -243,6 +277,7 @@ impl Edge {
         id: ConnId,
         ticket: &str,
         start: Start,
+        greeting: Greeting,
     ) -> Result<(), Disconnect> {
         let arrived = match self.conns.get(id).map(|conn| &conn.state) {
             Some(&ConnState::Unauthenticated { since }) => since,
@@ -254,7 +289,7 @@ impl Edge {
             self.check_generation(now, key, seat, ticket.generation)?;
         }
         self.check_is_not_cut_off(now, ticket.match_id, ticket.grant)?;
-        self.displace_holder(now, ticket)?;
+        self.displace_holder(now, ticket, greeting.login)?;
         let kind =
             if matches!(ticket.grant, Grant::Seat(_)) { Kind::Player } else { Kind::Spectator };
         let claim = self.claim_place(now, id, kind, Account::of(&ticket))?;
@@ -279,6 +314,10 @@ impl Edge {
                     wants_departure: false,
                     outcome: None,
                     is_outcome_early: false,
+                    next_date: None,
+                    outcome_date: None,
+                    leave_date: None,
+                    login: greeting.login,
                 }))
             }
             Grant::View { serial: view } => {
@@ -294,6 +333,7 @@ impl Edge {
             role,
             cursor: Cursor::Welcome(start),
             loaded: None,
+            came_with_loaded: greeting.has_loaded,
             loaded_due: Time::ZERO,
             advice_heard: None,
             catching_up_since: Some(arrived),
@@ -332,8 +372,14 @@ impl Edge {
         self.check_can_serve(now, ticket.match_id).map(|()| ticket)
     }
 
-    /// Disconnects the client that is using the same ticket at this edge, if there is one.
-    fn displace_holder(&mut self, now: Time, ticket: Ticket) -> Result<(), Disconnect> {
+    /// Disconnects the client that is using the same ticket at this edge, if there is one. It fails
+    /// instead if that is a game which was started later than the one with this `login`.
+    fn displace_holder(
+        &mut self,
+        now: Time,
+        ticket: Ticket,
+        login: Option<InputSeq>,
+    ) -> Result<(), Disconnect> {
         let feed = self.feeds.of_match(ticket.match_id).map(|key| &self.feeds[key]);
         // Replacing this refused feed would disconnect the clients who are still reading the end of
         // the match from it.
@@ -347,6 +393,14 @@ impl Edge {
             Grant::View { serial } => feed.views.get(&serial).copied(),
         });
         if let Some(holder) = holder {
+            let player = self.conns.client(holder).and_then(|client| client.role.player());
+            let is_reissued = |seat: Seat| {
+                feed.is_some_and(|feed| feed.pass_generations[seat] < ticket.generation)
+            };
+            if player.is_some_and(|it| login.is_some() && it.login > login && !is_reissued(it.seat))
+            {
+                return Err((CloseReason::Displaced, SUPERSEDED));
+            }
             self.disconnect(now, holder, CloseReason::Displaced, "");
         }
         Ok(())
@@ -485,8 +539,15 @@ impl Edge {
             Role::Player(player) => {
                 feed.players[player.seat] = None;
                 if let Some(route) = feed.route() {
+                    let silence = Some(now - conn.heard_at).filter(|&it| it >= PING_MISSED_AFTER);
+                    let silent_ms = silence.map_or(0, |it| it.as_millis() as u32);
                     let (seat, conn) = (player.seat, client.claim.serial);
-                    self.upstream(route).send(&ToHost::Detach { feed: route.id, seat, conn });
+                    self.upstream(route).send(&ToHost::Detach {
+                        feed: route.id,
+                        seat,
+                        conn,
+                        silent_ms,
+                    });
                 }
             }
             Role::Spectator { view, .. } => {

@@ -6,7 +6,7 @@ use crate::fetch_queue::Fetch;
 use crate::scheduler::{Class, Work};
 use crate::snapshots::Added;
 use crate::{ConnId, Edge};
-use ironfield_protocol::client::{CloseReason, ServerMessage, TURNS_LOST};
+use ironfield_protocol::client::{CloseReason, SUPERSEDED, ServerMessage, TURNS_LOST};
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge};
@@ -77,6 +77,8 @@ impl Edge {
             | ToEdge::Closed { feed, .. }
             | ToEdge::Attached { feed, .. }
             | ToEdge::Displaced { feed, .. }
+            | ToEdge::Superseded { feed, .. }
+            | ToEdge::LeaveRefused { feed, .. }
             | ToEdge::Confirmed { feed }
             | ToEdge::CutOff { feed, .. }
             | ToEdge::Receipt { feed, .. }
@@ -134,6 +136,19 @@ impl Edge {
                     self.disconnect(now, id, CloseReason::Displaced, "");
                 }
             }
+            ToEdge::Superseded { seat, conn, .. } => {
+                if let Some((id, _)) = self.seated(key, seat, conn) {
+                    self.disconnect(now, id, CloseReason::Displaced, SUPERSEDED);
+                }
+            }
+            ToEdge::LeaveRefused { seat, conn, .. } => {
+                if let Some((id, client)) = self.seated(key, seat, conn) {
+                    client.role.player().expect("only players are seated").unsaved.forget_leave();
+                    let conn = self.conns.get_mut(id).expect("it holds a seat");
+                    conn.notify(&ServerMessage::LeaveRefused);
+                    self.scheduler.push(Class::Turn, Work::Write(id), now);
+                }
+            }
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
                 self.upstream(route).fetches.answered(Fetch::Page { feed, from });
@@ -149,7 +164,8 @@ impl Edge {
                 self.upstream(route).fetches.answered(Fetch::Page { feed, from });
                 self.dismiss_waiters_for(now, key, from);
             }
-            ToEdge::Snapshot { before, snapshot, .. } => {
+            ToEdge::Snapshot { before, snapshot, is_ranked, .. } => {
+                self.feeds[key].snapshot_lookups.is_ranked |= is_ranked;
                 self.feeds[key].snapshot_lookups.answer(now, before, snapshot);
                 self.wake_waiters(now, key);
             }

@@ -27,6 +27,7 @@ mod fetch_queue;
 mod from_client;
 mod from_host;
 mod gate;
+mod greeting;
 mod interface;
 mod meter;
 mod pages;

@@ -163,6 +163,7 @@ impl Edge {
             epoch,
             generation,
             next_turn: client.cursor.next_turn(),
+            login: player.login,
         });
         player.unsaved.rewind();
         self.release_held_actions(conn);
@@ -181,12 +182,11 @@ impl Edge {
         }
         let (seat, seen, feed) = (player.seat, feed.seen(player.seat), route.id);
         player.unsaved.release(seen, |action| upstream.send(&ToHost::Act { feed, seat, action }));
-        if let Some(outcome) = &player.outcome {
-            let is_early = player.is_outcome_early;
-            upstream.send(&ToHost::Outcome { feed, seat, outcome, is_early });
+        if let Some(outcome) = player.outcome(feed) {
+            upstream.send(&outcome);
         }
         for action in player.unsaved.goodbyes() {
-            upstream.send(&ToHost::Act { feed, seat, action });
+            upstream.send(&player.act(feed, upstream.format, action));
         }
     }
 

@@ -47,6 +47,8 @@ pub enum Lookup {
 
 #[derive(Default)]
 pub struct SnapshotLookups {
+    /// Whether an answer has said that the match names its players.
+    pub is_ranked: bool,
     asked: Vec<(TurnNumber, Time)>,
     answers: Vec<Answer>,
     /// The last snapshots that the leader has withdrawn.

@@ -29,6 +29,10 @@ const LINGER: Duration = Duration::from_secs(15);
 /// s, so by then it has missed three pings.
 const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
 
+/// A player that has been silent for longer has missed a ping, and counts as away since it was last
+/// heard. In a match that drops seats sooner than the limit above, it is disconnected as soon, but never before this.
+pub const PING_MISSED_AFTER: Duration = Duration::from_secs(8);
+
 /// How long a client's socket may stay full before the client is disconnected.
 const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
 
@@ -204,7 +208,10 @@ impl Edge {
             }
         }
         let is_player = matches!(client.role, Role::Player(_));
-        if is_player && now - conn.heard_at >= PLAYER_SILENT_FOR_MAX {
+        let drop_after_s = feed.spec.as_ref().map_or(u32::MAX, |spec| spec.drop_after_s);
+        let silence_max = Duration::from_secs(drop_after_s.into())
+            .clamp(PING_MISSED_AFTER, PLAYER_SILENT_FOR_MAX);
+        if is_player && now - conn.heard_at >= silence_max {
             return Err((CloseReason::TimedOut, "a player must send something every 5 s"));
         }
         match conn.blocked_since {

@@ -206,6 +206,10 @@ impl Unsaved {
         }
     }
 
+    pub fn forget_leave(&mut self) {
+        self.leave = false;
+    }
+
     /// The player's `Finish` and `Leave`, which follow all that was released, and its outcome.
     pub fn goodbyes(&self) -> impl Iterator<Item = Action<'static>> {
         [self.finish.then_some(Action::Finish), self.leave.then_some(Action::Leave)]

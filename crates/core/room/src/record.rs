@@ -38,6 +38,12 @@ pub(crate) enum Note {
     FirstSeq(Seat, InputSeq),
     /// A connection with this epoch has taken the seat, so none with a lower one may.
     Seated(Seat, Epoch),
+    /// A game with this login has had the seat, so none with a lower one may take it.
+    LoggedIn(Needs<2>, Seat, InputSeq),
+    /// This record's turn holds `Joined` for the seat.
+    Joining(Needs<2>, Seat),
+    /// The seat says that its game had played this many turns when it gave its outcome.
+    OutcomeDated(Needs<2>, Seat, TurnNumber),
 }
 
 /// A fact about a match's result, or about what its officials have done.

@@ -46,8 +46,14 @@ impl GivenOutcome {
     pub fn note_report(&mut self, turn: TurnNumber, last: TurnNumber) {
         if Some(turn) > self.reported {
             let due = if turn == last { turn } else { turn + REPORT_DELAY_TURNS_MAX };
-            self.turns_played_max = self.turns_played_max.min(due + 1);
+            self.date(due + 1);
         }
+    }
+
+    /// Notes that the outcome rests on no more than this many turns, by its own seat's word. A false
+    /// date gains nothing, since an agreement needs the honest seats' outcomes in time too.
+    pub fn date(&mut self, played: TurnNumber) {
+        self.turns_played_max = self.turns_played_max.min(played);
     }
 }
 

@@ -94,6 +94,11 @@ impl Room {
         self.state.officials.removed = registration.removed;
     }
 
+    /// Whether the match names its players.
+    pub fn is_ranked(&self) -> bool {
+        !self.state.results.players.is_empty()
+    }
+
     /// Adds the next turn of a recorded log. On an error nothing changes.
     pub fn preload(&mut self, bytes: &[u8]) -> Result<(), PreloadError> {
         self.check_recorded(bytes)?;

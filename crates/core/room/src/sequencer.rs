@@ -9,6 +9,7 @@ mod divergence;
 mod goodbyes;
 mod inputs;
 mod lifecycle;
+mod logins;
 mod orders;
 mod owed_flags;
 mod record_builder;
@@ -35,6 +36,7 @@ use ironfield_protocol::{
 use lifecycle::Lifecycle;
 use record_builder::RecordBuilder;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use uploads::Uploads;
 
@@ -77,6 +79,8 @@ pub struct Sequencer {
     inputs: Inputs,
     lifecycle: Lifecycle,
     detector: DivergenceDetector,
+    /// The latest login of each seat, even while the cell's format cannot save it.
+    logins: BTreeMap<Seat, InputSeq>,
     /// How many reports and vouches each seat's present connection has sent.
     reports_received: PerSeat<u64>,
     /// The seats that have sent one since their last receipt.
@@ -106,6 +110,7 @@ impl Sequencer {
             inputs: Inputs::new(&spec, &room.state),
             lifecycle: Lifecycle::new(&spec, &room.state, now),
             detector: DivergenceDetector::new(room),
+            logins: room.state.logins.clone(),
             reports_received: PerSeat::default(),
             owed_receipts: SeatSet::EMPTY,
             told_of_departure: SeatSet::EMPTY,
@@ -128,7 +133,7 @@ impl Sequencer {
             return 0;
         }
         self.detach(now, seat);
-        self.lifecycle.attach(seat, &self.record.state);
+        self.lifecycle.attach(now, seat, &self.record.state);
         self.uploads.attach(seat);
         self.detector.attach(seat);
         self.reports_received[seat] = 0;
@@ -163,10 +168,10 @@ impl Sequencer {
         self.record.state.phase != Phase::Ended && self.record.finish_without_turn(out)
     }
 
-    /// Notes that the seat's connection has gone.
-    pub fn detach(&mut self, now: Time, seat: Seat) {
+    /// Notes that the seat's connection has gone, and was last heard at `heard`.
+    pub fn detach(&mut self, heard: Time, seat: Seat) {
         if self.lifecycle.attached().contains(seat) {
-            self.lifecycle.detach(now, seat);
+            self.lifecycle.detach(heard, seat);
             self.uploads.detach(seat);
         }
     }
@@ -242,9 +247,25 @@ impl Sequencer {
         }
     }
 
+    /// Takes a `Leave` that the game decided on after `played` turns, and returns whether it stands.
+    pub fn leave_after(&mut self, now: Time, seat: Seat, played: TurnNumber) -> bool {
+        let stands = !self.lifecycle.is_leave_overtaken(seat, played, &self.record.state);
+        if stands {
+            self.act(now, seat, Action::Leave);
+        }
+        stands
+    }
+
     /// Takes what a seat says that the outcome was. Only its first counts, so that it cannot change
-    /// its story. If it `is_early`, inputs that came before it are still to be sent.
-    pub fn report_outcome(&mut self, seat: Seat, outcome: &[u8], is_early: bool) {
+    /// its story. If it `is_early`, inputs that came before it are still to be sent. The seat may say
+    /// how many turns its game had `played`.
+    pub fn report_outcome(
+        &mut self,
+        seat: Seat,
+        outcome: &[u8],
+        is_early: bool,
+        played: Option<TurnNumber>,
+    ) {
         let state = &self.record.state;
         if !(self.lifecycle.attached() - state.left).contains(seat)
             || state.phase == Phase::Ended
@@ -262,6 +283,9 @@ impl Sequencer {
         let reported = state.reported[seat].max(self.detector.newest_queued(seat));
         let outcome = Outcome(outcome.to_vec());
         self.record.league_note(LeagueNote::Outcome { seat, outcome, reported });
+        if let Some(played) = played {
+            self.record.note_since_2(|needs| Note::OutcomeDated(needs, seat, played));
+        }
         self.lifecycle.outcome(seat, last_input, is_early);
         // The next record may be written before the next tick, and must hold both or neither.
         self.lifecycle.save_attendance(&mut self.record);

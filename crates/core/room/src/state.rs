@@ -8,6 +8,7 @@ use crate::results::{GivenOutcome, Results};
 use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
 use ironfield_protocol::api::{Phase, Presence};
+use ironfield_protocol::format::Since;
 use ironfield_protocol::registration::Policy;
 use ironfield_protocol::turn::{EndReason, Event, Input};
 use ironfield_protocol::upstream::Epoch;
@@ -89,6 +90,12 @@ pub(crate) struct MatchState {
     pub results: Results,
     /// The turn that last dropped each seat or started without it, unless an official has paused since.
     pub absent_at: PerSeat<Option<TurnNumber>>,
+    /// The turn that last held `Joined` for each seat.
+    #[serde(default, with = "Since::<2>")]
+    pub joined_at: BTreeMap<Seat, TurnNumber>,
+    /// The latest login of each seat's present player.
+    #[serde(default, with = "Since::<2>")]
+    pub logins: BTreeMap<Seat, InputSeq>,
 }
 
 impl MatchState {
@@ -121,6 +128,8 @@ impl MatchState {
             officials: Officials::default(),
             results: Results::default(),
             absent_at: PerSeat::filled(spec.seats, None),
+            joined_at: BTreeMap::new(),
+            logins: BTreeMap::new(),
         }
     }
 
@@ -144,6 +153,13 @@ impl MatchState {
                 self.await_the_absent_if_ordered();
             }
             Note::Seated(seat, epoch) => _ = self.epochs.insert(seat, epoch),
+            Note::LoggedIn(_, seat, login) => _ = self.logins.insert(seat, login),
+            Note::Joining(_, seat) => _ = self.joined_at.insert(seat, self.turns),
+            Note::OutcomeDated(_, seat, played) => {
+                if let Some(given) = self.results.outcomes.get_mut(&seat) {
+                    given.date(played);
+                }
+            }
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
     }
@@ -179,6 +195,7 @@ impl MatchState {
                 results.players.extend(player.map(|id| (seat, id)));
                 results.outcomes.remove(&seat);
                 results.reissued_at.insert(seat, self.turns);
+                self.logins.remove(&seat);
             }
         }
     }

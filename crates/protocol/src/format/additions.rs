@@ -86,6 +86,12 @@ impl<const N: u8> Needs<N> {
             false => Err(format!("a variant of format {N} is used")),
         }
     }
+
+    /// The marker, if what is encoded at this moment is in format `N` or later. It is for code that
+    /// encodes its value at once, inside a caller's [`Format::scope`].
+    pub fn met_by_scope() -> Option<Needs<N>> {
+        Needs::met_by(Format::current())
+    }
 }
 
 impl<const N: u8> Serialize for Needs<N> {

@@ -80,6 +80,9 @@ impl Referee {
                     answer => answer?.bytes()?,
                 };
                 let ruling = adjudicate(&Replay::read(&file, BODY_BYTES_MAX)?, Tug::outcome)?;
+                if let Some(turns) = ruling.resume_from {
+                    return Ok(format!("no result; resume it from its replay, with turns={turns}"));
+                }
                 let [honest, dishonest, forfeits] =
                     [ruling.honest, ruling.dishonest, ruling.forfeits]
                         .map(|seats| names(seats.iter().map(|seat| seat.index()).collect()));

@@ -5,7 +5,7 @@
 
 use crate::Game;
 use ironfield_protocol::replay::Replay;
-use ironfield_protocol::turn::Event;
+use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber};
 use std::collections::BTreeMap;
 
@@ -25,6 +25,10 @@ pub struct Ruling {
     /// game was never decided, those that quit it. A seat that an official removed is neither a
     /// no-show nor a quitter.
     pub forfeits: SeatSet,
+    /// If the match has no result, the `turns` to resume it from. That is so if it stopped undecided,
+    /// not at the backend's request, with two or more seats that do not forfeit. It is no draw, since a
+    /// loser can bring that about.
+    pub resume_from: Option<TurnNumber>,
 }
 
 /// Why a replay cannot settle its match.
@@ -71,11 +75,11 @@ pub fn adjudicate<G: Game>(
             }
         }
     }
-    let is_ending = |event| matches!(event, Event::Ending { .. });
-    let ending = replay.turns().find(|turn| turn.events().any(is_ending)).map(|it| it.number());
-    let in_play = decided.clone().filter(|&(turn, _)| ending.is_none_or(|last| turn <= last));
+    let reason = |event| if let Event::Ending { reason } = event { Some(reason) } else { None };
+    let ending = replay.turns().find_map(|it| Some((it.number(), it.events().find_map(reason)?)));
+    let in_play = decided.clone().filter(|&(turn, _)| ending.is_none_or(|(last, _)| turn <= last));
     let quitters = if in_play.is_none() { quitters(replay, result) } else { SeatSet::EMPTY };
-    let mut absent = SeatSet::EMPTY;
+    let (mut absent, mut contenders) = (SeatSet::EMPTY, 0);
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {
             spoke.insert(seat);
@@ -89,9 +93,21 @@ pub fn adjudicate<G: Game>(
         if !said.removed && (said.no_show || quitters.contains(seat)) {
             absent.insert(seat);
         }
+        contenders += usize::from(!said.removed && !(dishonest | absent).contains(seat));
     }
     let outcome = in_play.map(|(_, outcome)| outcome);
-    Ok(Ruling { outcome, honest: spoke - dishonest, dishonest, forfeits: dishonest | absent })
+    let resume_from = ending
+        .filter(|&(_, reason)| {
+            outcome.is_none() && contenders >= 2 && reason != EndReason::Requested
+        })
+        .map(|(last, _)| last);
+    Ok(Ruling {
+        outcome,
+        honest: spoke - dishonest,
+        dishonest,
+        forfeits: dishonest | absent,
+        resume_from,
+    })
 }
 
 /// The seats that left, or were dropped and did not come back, while the match went on without

@@ -88,7 +88,8 @@ fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
     for (case, (events, outcomes, (honest, dishonest))) in cases.into_iter().enumerate() {
         let (honest, dishonest) = (SeatSet::from_bits(honest), SeatSet::from_bits(dishonest));
         let outcome = Some(Outcome(vec![5]));
-        let expected = Ruling { outcome, honest, dishonest, forfeits: dishonest };
+        let expected =
+            Ruling { outcome, honest, dishonest, forfeits: dishonest, resume_from: None };
         assert_eq!(rule(&replay(events, outcomes)), Ok(expected), "case {case}");
     }
 }
@@ -96,7 +97,8 @@ fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
 #[test]
 fn claiming_an_outcome_before_the_game_is_decided_is_dishonest() {
     let (honest, dishonest) = (SeatSet::from_bits(0b01), SeatSet::from_bits(0b10));
-    let expected = Ruling { outcome: None, honest, dishonest, forfeits: dishonest };
+    let expected =
+        Ruling { outcome: None, honest, dishonest, forfeits: dishonest, resume_from: None };
     assert_eq!(rule(&replay(played(3, &[], &[3, 3]), [None, Some(5)])), Ok(expected));
 }
 
@@ -116,7 +118,8 @@ fn the_turns_after_ending_decide_nothing_and_make_no_liar_of_a_seat_that_plays_t
     let mut events = played(4, &first, &[4]);
     events.insert(4, Event::SnapshotDue);
     let (honest, forfeits) = (SeatSet::from_bits(0b01), SeatSet::from_bits(0b10));
-    let expected = Ruling { outcome: None, honest, dishonest: SeatSet::EMPTY, forfeits };
+    let expected =
+        Ruling { outcome: None, honest, dishonest: SeatSet::EMPTY, forfeits, resume_from: None };
     assert_eq!(rule(&replay(events, [Some(5), None])), Ok(expected));
     let in_time = replay(played(5, &first, &[5]), [Some(5), None]);
     assert_eq!(rule(&in_time).unwrap().outcome, Some(Outcome(vec![5])));

@@ -420,8 +420,11 @@ impl Bot {
                 Notice::Failed(Failure::Closed(
                     CloseReason::Malformed | CloseReason::Displaced,
                 )) if matches!(self.behaviour, Behaviour::Garbling | Behaviour::Restarting) => {
-                    self.session.renew(world.events.now, self.pass.clone());
+                    self.session
+                        .renew(world.events.now, self.pass.clone())
+                        .expect("it is the same pass");
                 }
+                Notice::LeaveRefused => self.session.leave(world.events.now),
                 _ => self.checker.heard(notice, &mut world.oracle),
             }
         }

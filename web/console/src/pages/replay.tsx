@@ -100,6 +100,12 @@ class Playhead {
     return this.scene;
   }
 
+  /** The hash after the turn that holds `ending`, once the playhead has passed that. */
+  get finalHash(): bigint | null {
+    const { finalHash } = this.timeline;
+    return finalHash && this.scene.world.turns > finalHash.turn ? finalHash.hash : null;
+  }
+
   toggle(): void {
     if (this.position === this.replay.turns.length) this.position = 0;
     this.playing = !this.playing;
@@ -112,10 +118,13 @@ function Viewer({ replay }: { replay: Replay }) {
   const lines = useMemo(() => turns.flatMap(linesOf), []);
   const commands = useMemo(() => commandsIn(replay), []);
   useTicks(PANEL_MS);
-  const { world } = head.scene;
+  const [{ world }, { finalHash }] = [head.scene, head];
   const facts = {
     Turn: `${count(world.turns)} of ${count(turns.length)}`,
-    Hash: <span class="mono">{formatHash(hashWorld(world))}</span>,
+    // The turns after `ending` only wait for the seats' hashes, which are of the turn that holds it.
+    [finalHash === null ? "Hash" : "Final hash"]: (
+      <span class="mono">{formatHash(finalHash ?? hashWorld(world))}</span>
+    ),
     "Commands in all": count(commands),
   };
   const marks = lines.filter(({ tone }) => tone !== "idle").slice(0, MARKS_MAX);

@@ -8,6 +8,7 @@ mod inputs;
 mod load;
 mod revocation;
 mod rig;
+mod seats;
 mod second_path;
 mod spectators;
 mod standby;

@@ -120,6 +120,7 @@ pub struct Rig {
     pub carrier: SocketKind,
     /// Whether the hosts open a feed for any match, and not only for the usual one.
     pub has_every_match: bool,
+    pub is_ranked: bool,
     /// The clients whose sockets are full after each bulk write.
     pub fills_up: Vec<usize>,
     pub hold: u64,
@@ -152,6 +153,7 @@ impl Rig {
             log: Vec::new(),
             carrier: SocketKind::Dedicated,
             has_every_match: false,
+            is_ranked: false,
             fills_up: Vec::new(),
             hold: 0,
             due_in_ms: None,
@@ -336,7 +338,7 @@ impl Rig {
             }
             ToHost::FindSnapshot { feed, before } => {
                 let snapshot = snapshot.filter(|(turn, _)| *turn < before).map(stored);
-                ToEdge::Snapshot { feed, before, snapshot }
+                ToEdge::Snapshot { feed, before, snapshot, is_ranked: self.is_ranked }
             }
             ToHost::Confirm { feed } => ToEdge::Confirmed { feed },
             ToHost::FetchSnapshot { feed, name, offset } => {
@@ -351,6 +353,7 @@ impl Rig {
                 bytes.extend(packed.iter().skip(offset as usize).take(PART_BYTES));
                 ToEdge::SnapshotPart { feed, name, offset, bytes: &bytes }
             }
+            ToHost::Login { .. } | ToHost::DatedLeave { .. } => return,
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
             ToHost::Outcome { .. } | ToHost::Heartbeat | ToHost::Late => return,
             ToHost::Forward { .. }

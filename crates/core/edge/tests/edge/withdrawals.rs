@@ -98,11 +98,24 @@ fn the_last_turn_waits_for_a_snapshot_to_be_named_in_answer_to_the_welcome() {
     name_it_late(450);
 }
 
-/// A known bug: see `journal/bugs/an-older-client-is-not-told-of-an-undisputed-withdrawal.md`.
 #[test]
-#[should_panic(expected = "it keeps a withdrawn snapshot")]
-fn a_client_is_told_however_long_after_its_hello_it_names_its_snapshot() {
-    name_it_late(3000);
+fn a_ranked_matchs_snapshot_goes_only_to_a_client_that_can_always_be_told_of_its_withdrawal() {
+    let (any, start) =
+        (ClientMessage::Loaded { turn: ANY_SNAPSHOT }, Start::Snapshot { before: TurnNumber::MAX });
+    for is_ranked in [true, false] {
+        let mut rig = watched();
+        (rig.is_ranked, rig.hosts[0].snapshot) = (is_ranked, Some((SNAPSHOT, vec![1; 1000])));
+        let [silent, late] = [(); 2].map(|()| rig.spectator(start));
+        rig.says(late, &any);
+        let prompt = rig.connect();
+        hello_with(&mut rig, prompt, any, start);
+        rig.wait_ms(300);
+        assert_eq!(rig.clients[prompt].turns(), run(SNAPSHOT + 1..100));
+        for client in [silent, late].map(|it| &rig.clients[it]) {
+            assert_eq!(client.snapshot().is_empty(), is_ranked);
+            assert_eq!(client.turns(), run(if is_ranked { 0 } else { SNAPSHOT + 1 }..100));
+        }
+    }
 }
 
 #[test]

@@ -32,7 +32,7 @@ pub fn on_feed(feed: Feed, slot: Slot, message: ToHost, state: &State, cx: &mut 
             ToEdge::Attached { feed, seat, conn, epoch, first_seq: 0 }
         }
         (ToHost::FindSnapshot { feed, before }, _) => {
-            ToEdge::Snapshot { feed, before, snapshot: None }
+            ToEdge::Snapshot { feed, before, snapshot: None, is_ranked: false }
         }
         _ => return,
     };

@@ -91,6 +91,8 @@ impl Host {
                 message @ (ToHost::Act { feed, .. }
                 | ToHost::Forward { feed, .. }
                 | ToHost::Outcome { feed, .. }
+                | ToHost::Login { feed, .. }
+                | ToHost::DatedLeave { feed, .. }
                 | ToHost::Close { feed }
                 | ToHost::Confirm { feed }
                 | ToHost::Had { feed, .. }

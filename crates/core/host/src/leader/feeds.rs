@@ -7,9 +7,10 @@ use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::client::Action;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
 use ironfield_protocol::{MatchId, Seat, TurnNumber};
+use std::time::Duration;
 
 const SNAPSHOT_PART_BYTES: usize = 64 << 10;
 
@@ -69,10 +70,22 @@ impl Leading<'_> {
                     return;
                 }
             }
-            ToHost::Outcome { seat, outcome, is_early, .. }
+            ToHost::Outcome { seat, outcome, is_early, played, .. }
                 if subscribers.holder(seat) == Some(feed) =>
             {
-                sequencer.report_outcome(seat, outcome, is_early);
+                sequencer.report_outcome(seat, outcome, is_early, played);
+            }
+            ToHost::Login { seat, login, .. } if subscribers.holder(seat) == Some(feed) => {
+                sequencer.log_in(seat, login);
+            }
+            ToHost::DatedLeave { needs, seat, played, .. } => {
+                let holder = subscribers.places[seat].holder;
+                if let Some(Holder { conn, .. }) = holder.filter(|holder| holder.feed == feed)
+                    && !sequencer.leave_after(now, seat, played)
+                {
+                    let refusal = ToEdge::LeaveRefused { needs, feed: id, seat, conn };
+                    self.tell_once_confirmed(feed, slot, refusal);
+                }
             }
             ToHost::Forward { seat, generation, .. } if sequencer.is_revoked(seat, generation) => {
                 cov_mark::hit!(leader_ignores_an_input_of_a_revoked_standby);
@@ -81,19 +94,32 @@ impl Leading<'_> {
                 cov_mark::hit!(leader_ignores_a_revoked_pass);
             }
             ToHost::Forward { seat, action, .. } => return sequencer.act_by_standby(seat, action),
-            ToHost::Attach { seat, conn, epoch, next_turn, .. }
+            ToHost::Attach { seat, conn, login: Some(login), .. }
+                if sequencer.is_superseded(seat, login)
+                    && let Some(needs) = Needs::met_by(self.cx.out.edge_format(edge)) =>
+            {
+                self.tell_once_confirmed(
+                    feed,
+                    slot,
+                    ToEdge::Superseded { needs, feed: id, seat, conn },
+                );
+            }
+            ToHost::Attach { seat, conn, epoch, next_turn, login, .. }
                 if seat.0 < hosted.room.spec().seats =>
             {
+                if let Some(login) = login {
+                    sequencer.log_in(seat, login);
+                }
                 self.leader.hear_seat(hosted, seat, next_turn);
                 self.attach(slot, seat, Holder { feed, conn }, epoch);
             }
             ToHost::Attach { seat, conn, .. } => {
                 self.cx.out.edge(edge, &ToEdge::Displaced { feed: id, seat, conn });
             }
-            ToHost::Detach { seat, conn, .. } => {
+            ToHost::Detach { seat, conn, silent_ms, .. } => {
                 if subscribers.places[seat].holder == Some(Holder { feed, conn }) {
                     subscribers.unseat(seat);
-                    sequencer.detach(now, seat);
+                    sequencer.detach(now - Duration::from_millis(silent_ms.into()), seat);
                 }
             }
             ToHost::Close { .. } => {
@@ -128,6 +154,7 @@ impl Leading<'_> {
             }
             ToHost::Act { .. }
             | ToHost::Outcome { .. }
+            | ToHost::Login { .. }
             | ToHost::Open { .. }
             | ToHost::Ping
             | ToHost::Late

@@ -54,7 +54,9 @@ impl Leading<'_> {
                         self.cx.snapshots.get((room, stored.name));
                     }
                     if let Some(feed) = subscribers.named(requester) {
-                        let answer = ToEdge::Snapshot { feed: feed.id, before, snapshot };
+                        let is_ranked = hosted.room.is_ranked();
+                        let answer =
+                            ToEdge::Snapshot { feed: feed.id, before, snapshot, is_ranked };
                         self.cx.out.edge(feed.edge, &answer);
                     }
                 }

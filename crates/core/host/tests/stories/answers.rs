@@ -43,6 +43,7 @@ fn attach(cell: &mut Cell, host: NodeId, feed: FeedId) {
             epoch: None,
             generation: Default::default(),
             next_turn: None,
+            login: None,
         },
     );
 }

@@ -410,8 +410,11 @@ impl Cell {
 
     fn claim_through(&mut self, feed: FeedId, leader: NodeId, seat: Seat, next_turn: Option<u32>) {
         let (conn, generation) = (RETURNING, Default::default());
-        self.tell(leader, &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn });
-        self.tell(leader, &ToHost::Detach { feed, seat, conn });
+        self.tell(
+            leader,
+            &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn, login: None },
+        );
+        self.tell(leader, &ToHost::Detach { feed, seat, conn, silent_ms: 0 });
     }
 
     pub fn tell(&mut self, host: NodeId, message: &ToHost) {

@@ -155,7 +155,15 @@ fn reports_that_are_on_no_disk_cost_neither_the_replay_nor_the_flags_of_other_tu
         let (conn, generation) = (seat.0.into(), Default::default());
         cell.tell(
             leader,
-            &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn: None },
+            &ToHost::Attach {
+                feed,
+                seat,
+                conn,
+                epoch: None,
+                generation,
+                next_turn: None,
+                login: None,
+            },
         );
     }
     let report = |cell: &mut Cell, seat, turn, hash: u64| {
@@ -274,7 +282,15 @@ fn a_disk_from_an_era_that_every_host_forgot_does_not_pass_for_one_of_the_presen
         cell.tell(leader, &open);
         cell.tell(
             leader,
-            &ToHost::Attach { feed, seat, conn: 0, epoch: None, generation, next_turn: None },
+            &ToHost::Attach {
+                feed,
+                seat,
+                conn: 0,
+                epoch: None,
+                generation,
+                next_turn: None,
+                login: None,
+            },
         );
         cell.run_ms(200);
         cell.tell(leader, &ToHost::Act { feed, seat, action });

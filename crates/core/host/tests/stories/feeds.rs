@@ -15,6 +15,7 @@ fn attach(feed: u64, seat: u8) -> ToHost<'static> {
         epoch: None,
         generation: Default::default(),
         next_turn: None,
+        login: None,
     }
 }
 
@@ -52,7 +53,15 @@ fn a_player_is_not_displaced_by_its_own_attach_on_a_feed_that_its_edge_has_given
             cell.tell(leader, &ToHost::Open { feed, match_id, from: None, urgency });
             cell.tell(
                 leader,
-                &ToHost::Attach { feed, seat, conn: 7, epoch, generation, next_turn: None },
+                &ToHost::Attach {
+                    feed,
+                    seat,
+                    conn: 7,
+                    epoch,
+                    generation,
+                    next_turn: None,
+                    login: None,
+                },
             );
             cell.run_ms(200);
         }
@@ -70,7 +79,10 @@ fn a_displaced_connection_has_no_say_at_the_next_leader() {
     let attach_with = |cell: &mut Cell, host, feed, conn, epoch| {
         let feed = FeedId(feed);
         cell.tell(host, &ToHost::Open { feed, match_id, from: None, urgency });
-        cell.tell(host, &ToHost::Attach { feed, seat, conn, epoch, generation, next_turn: None });
+        cell.tell(
+            host,
+            &ToHost::Attach { feed, seat, conn, epoch, generation, next_turn: None, login: None },
+        );
     };
     for conn in [0, 1] {
         attach_with(&mut cell, first, 1000 + conn, conn, None);

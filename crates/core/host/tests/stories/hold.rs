@@ -36,8 +36,10 @@ impl Story {
         let (feed, leader, generation) = (self.cell.feed(), self.leader(), Default::default());
         for seat in (0..3).map(Seat) {
             let (conn, epoch, next_turn) = (seat.0.into(), None, Some(0));
-            self.cell
-                .tell(leader, &ToHost::Attach { feed, seat, conn, epoch, generation, next_turn });
+            self.cell.tell(
+                leader,
+                &ToHost::Attach { feed, seat, conn, epoch, generation, next_turn, login: None },
+            );
             self.act(seat.0, Action::Ready);
         }
         self.cell.run_ms(8000);
@@ -312,7 +314,10 @@ fn a_held_room_takes_no_order_and_its_timers_stand_still() {
 fn a_room_with_nobody_to_hear_goes_on_after_half_a_minute() {
     let give_outcome = |story: &mut Story| {
         let (feed, seat, outcome) = (story.cell.feed(), Seat(0), b"0 won");
-        story.cell.tell(story.leader(), &ToHost::Outcome { feed, seat, outcome, is_early: false });
+        story.cell.tell(
+            story.leader(),
+            &ToHost::Outcome { feed, seat, outcome, is_early: false, played: None },
+        );
     };
     let pause = |story: &mut Story| drop(story.call(Call::Officiate(story.id, pause())).unwrap());
     let drop_all = |story: &mut Story| {

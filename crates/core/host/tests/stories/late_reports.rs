@@ -19,6 +19,7 @@ fn report(cell: &mut Cell, seat: u8, turn: u32, hash: u64) {
         epoch: None,
         generation,
         next_turn: None,
+        login: None,
     };
     cell.tell(LEADER, &attach);
     let action = Action::Report { turn, hash: hash.into() };

@@ -29,6 +29,7 @@ fn attach(generation: u32) -> ToHost<'static> {
         epoch: None,
         generation,
         next_turn: None,
+        login: None,
     }
 }
 
@@ -73,7 +74,15 @@ fn takes_nothing_in_the_substitutes_name(after_a_failover: bool) {
     for (seat, generation) in [(SEAT, PassGeneration(1)), (rival, PassGeneration(0))] {
         cell.tell(
             leader,
-            &ToHost::Attach { feed, seat, conn: 7, epoch: None, generation, next_turn: None },
+            &ToHost::Attach {
+                feed,
+                seat,
+                conn: 7,
+                epoch: None,
+                generation,
+                next_turn: None,
+                login: None,
+            },
         );
     }
     let status = |cell: &mut Cell| {
@@ -101,9 +110,15 @@ fn takes_nothing_in_the_substitutes_name(after_a_failover: bool) {
     }
     cell.tell(
         leader,
-        &ToHost::Outcome { feed: FEED, seat: SEAT, outcome: b"forged", is_early: false },
+        &ToHost::Outcome {
+            feed: FEED,
+            seat: SEAT,
+            outcome: b"forged",
+            is_early: false,
+            played: None,
+        },
     );
-    cell.tell(leader, &ToHost::Detach { feed: FEED, seat: SEAT, conn: 7 });
+    cell.tell(leader, &ToHost::Detach { feed: FEED, seat: SEAT, conn: 7, silent_ms: 0 });
     for seat in [SEAT, rival] {
         cell.tell(leader, &act(feed, seat, report(&cell, 1)));
     }
@@ -113,7 +128,10 @@ fn takes_nothing_in_the_substitutes_name(after_a_failover: bool) {
     for (seat, hash) in [(SEAT, 666), (rival, 1)] {
         cell.tell(leader, &act(feed, seat, report(&cell, hash)));
     }
-    cell.tell(leader, &ToHost::Outcome { feed, seat: SEAT, outcome: b"honest", is_early: false });
+    cell.tell(
+        leader,
+        &ToHost::Outcome { feed, seat: SEAT, outcome: b"honest", is_early: false, played: None },
+    );
     let after = status(&mut cell);
     assert_eq!(after.room.divergences.len(), 1);
     assert_eq!(after.result.unwrap().seats[0].outcome.as_ref().unwrap().0, b"honest");

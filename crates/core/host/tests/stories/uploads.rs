@@ -28,7 +28,15 @@ fn cell_that_wants_a_snapshot() -> Cell {
         let (conn, generation) = (seat.0.into(), Default::default());
         cell.tell(
             LEADER,
-            &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn: None },
+            &ToHost::Attach {
+                feed,
+                seat,
+                conn,
+                epoch: None,
+                generation,
+                next_turn: None,
+                login: None,
+            },
         );
         cell.tell(LEADER, &ToHost::Act { feed, seat, action: Action::Ready });
     }
@@ -77,7 +85,15 @@ fn a_follower_tells_of_a_withdrawal_once_and_ahead_of_the_later_turns_that_it_re
             let conn = seat.0.into();
             cell.tell(
                 LEADER,
-                &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn: None },
+                &ToHost::Attach {
+                    feed,
+                    seat,
+                    conn,
+                    epoch: None,
+                    generation,
+                    next_turn: None,
+                    login: None,
+                },
             );
             cell.tell(LEADER, &ToHost::Act { feed, seat, action });
         }

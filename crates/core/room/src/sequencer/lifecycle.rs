@@ -132,21 +132,24 @@ impl Lifecycle {
         self.goodbyes.forget(seat);
     }
 
-    pub fn attach(&mut self, seat: Seat, state: &MatchState) {
+    pub fn attach(&mut self, now: Time, seat: Seat, state: &MatchState) {
         // Its game may have restarted, with everything still to load.
         let is_missed = state.phase == Phase::Paused && !self.attendance.connected.contains(seat);
         if is_missed || (state.phase != Phase::Waiting && !state.playing.contains(seat)) {
             self.attendance.ready.remove(seat);
         }
         self.attached.insert(seat);
+        self.away_since[seat] = now;
         self.cut_off.remove(seat);
         self.attendance_mut().seen.insert(seat);
         self.attendance_mut().connected.insert(seat);
     }
 
-    pub fn detach(&mut self, now: Time, seat: Seat) {
+    /// Takes the loss of a connection that was last heard at `heard`. No time counts against the seat
+    /// from before it was attached.
+    pub fn detach(&mut self, heard: Time, seat: Seat) {
         self.attached.remove(seat);
-        self.away_since[seat] = now;
+        self.away_since[seat] = heard.max(self.away_since[seat]);
     }
 
     pub fn note_edge(&mut self, now: Time, seat: Seat, is_heard: bool) {
@@ -170,6 +173,21 @@ impl Lifecycle {
     pub fn leave(&mut self, seat: Seat) {
         self.goodbyes.leaving.insert(seat);
         self.next_review = Time::ZERO;
+    }
+
+    /// Whether a `Leave` that was decided on after `played` turns would have ended the match then, and
+    /// would now make its seat the quitter, because its only rivals have joined since.
+    pub fn is_leave_overtaken(&self, seat: Seat, played: TurnNumber, state: &MatchState) -> bool {
+        let staying = state.playing & self.staying(state);
+        let is_back = |&it: &Seat| it != seat && state.joined_at.get(&it) >= Some(&played);
+        let back: SeatSet = staying.iter().filter(is_back).collect();
+        let mut others = staying - back - self.out(state);
+        others.remove(seat);
+        matches!(state.phase, Phase::Playing | Phase::Paused)
+            && staying.contains(seat)
+            && !state.seats_with_outcomes().contains(seat)
+            && !back.is_empty()
+            && others.is_empty()
     }
 
     /// Takes the `Finish` of a seat whose inputs up to `last_input` still wait for a turn.
@@ -489,7 +507,10 @@ impl Lifecycle {
             let delay = delay.min(RECONNECT_GRACE);
             let has_waited = |at| spec.period() * (record.state.turns - at) > delay;
             match may_join && record.state.absent_at[seat].is_none_or(has_waited) {
-                true => record.event(Event::Joined { seat }),
+                true => {
+                    record.note_since_2(|needs| Note::Joining(needs, seat));
+                    record.event(Event::Joined { seat });
+                }
                 false => self.next_review = now,
             }
         }

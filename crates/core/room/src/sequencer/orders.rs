@@ -131,6 +131,7 @@ impl Sequencer {
         self.detach(now, seat);
         self.inputs.restart(seat, &self.record.state);
         self.detector.forget_early(seat);
+        self.logins.remove(&seat);
         self.lifecycle.forget_requests(seat, &self.record.state);
     }
 }

@@ -5,6 +5,7 @@
 
 use crate::record::{LeagueNote, Note};
 use crate::state::MatchState;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::turn::{Event, TurnWriter};
 use ironfield_protocol::{MatchSpec, frame};
 
@@ -28,6 +29,13 @@ impl RecordBuilder {
     pub fn note(&mut self, note: Note) {
         self.notes.push(note.clone());
         self.state.note(note);
+    }
+
+    /// Adds a note of format 2, or does without it in a record of format 1.
+    pub fn note_since_2(&mut self, note: impl FnOnce(Needs<2>) -> Note) {
+        if let Some(needs) = Needs::met_by_scope() {
+            self.note(note(needs));
+        }
     }
 
     pub fn league_note(&mut self, note: LeagueNote) {

@@ -3,13 +3,13 @@
 
 use crate::table::{Table, spec};
 use ironfield_client::{Game, adjudicate};
-use ironfield_core_room::{END_RULES, EndWait};
+use ironfield_core_room::{END_RULES, EndWait, Room, UploadPolicy};
 use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::registration::Policy;
+use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::replay::{Header, Replay};
 use ironfield_protocol::turn::{Event, Turn};
-use ironfield_protocol::{Agreement, InputSeq, MatchSpec, Seat, SeatSet, StateHash};
+use ironfield_protocol::{Agreement, InputSeq, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
 
 #[test]
 fn the_documents_print_the_table() {
@@ -449,6 +449,26 @@ impl Trial {
         true
     }
 
+    /// Makes a new match of the first `turns`, and plays it out. Both players come, and play honestly.
+    fn resumed(&self, turns: TurnNumber) -> Trial {
+        let mut room = Room::new(self.table.room.spec().clone(), true);
+        let players = self.table.room.result().seats.into_iter().flat_map(|seat| seat.player);
+        room.register(Registration { players: players.collect(), ..Registration::default() }, None);
+        let mut trial = Trial::new(self.others, Reply::PlayOn, Moment::InPlay);
+        let log = self.table.turns[..turns as usize].to_vec();
+        for turn in &log {
+            room.preload(turn).unwrap();
+            trial.race.step(&Turn::parse(turn).unwrap());
+        }
+        room.finish_loading();
+        (trial.table, trial.next_seq) = (Table::around(room, UploadPolicy::OnDemand), [None; 2]);
+        (trial.table.turns, trial.is_cheat_ready) = (log, true);
+        trial.table.seat_everyone();
+        [CHEAT, RIVAL].into_iter().for_each(|seat| trial.flip_connection(seat));
+        trial.play(Moment::BeforeItIsReady, &[]);
+        trial
+    }
+
     /// What a referee who follows `docs/season.md` makes of the match, or `None` if it is not over.
     fn fates(&self) -> Option<[Fate; 2]> {
         let result = self.table.room.result();
@@ -461,6 +481,9 @@ impl Trial {
             replay.set_result(Some(result));
             replay.set_remarks(self.table.room.status().remarks);
             let ruling = adjudicate(&replay, |race: &Race| Some(vec![race.winner?])).unwrap();
+            if let Some(turns) = ruling.resume_from {
+                return self.resumed(turns).fates();
+            }
             (ruling.outcome, ruling.forfeits)
         };
         Some([CHEAT, RIVAL].map(|seat| match &outcome {
@@ -495,11 +518,7 @@ fn try_every_sequence(others: &'static [Action], reply: Reply, moment: Moment) {
     }
     for moves in sequences(&MOVES, moment.moves_max()) {
         let [cheat, rival] = fates(&moves);
-        // The test below shows what a rival gives away by finishing early.
-        let may_draw = reply == Reply::FinishEarly
-            && moves.iter().any(|it| matches!(it, Move::Finish | Move::Leave));
-        let best = if may_draw { Fate::Undecided } else { honest[0] };
-        assert!(cheat <= best, "the cheat gets {cheat:?} by {}", story(&moves));
+        assert!(cheat <= honest[0], "the cheat gets {cheat:?} by {}", story(&moves));
         assert!(rival >= Fate::Undecided, "its rival gets {rival:?} by {}", story(&moves));
     }
 }
@@ -543,9 +562,7 @@ fn a_lone_cheat_never_ends_up_better_off_than_by_playing_on_honestly() {
     });
 }
 
-/// No rule can tell this from an agreed draw: see `journal/bugs/an-early-finish-gives-a-draw.md`.
 #[test]
-#[should_panic(expected = "the loser has a draw")]
 fn a_loser_gets_no_draw_from_a_rival_who_finishes_before_it_is_dropped() {
     let mut trial = Trial::new(&[], Reply::FinishEarly, Moment::InPlay);
     trial.play(Moment::InPlay, &[Move::Finish, Move::FlipConnection]);

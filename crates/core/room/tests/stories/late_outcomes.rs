@@ -5,7 +5,7 @@ use crate::table::{TRUE, Table, spec};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::turn::Event;
-use ironfield_protocol::{Agreement, TurnNumber};
+use ironfield_protocol::{Agreement, Seat, TurnNumber};
 
 const OUTCOME: &[u8] = b"0 won";
 
@@ -148,16 +148,26 @@ fn a_late_outcome_confirms_a_game_that_was_decided_in_play_and_no_other() {
     }
 }
 
-/// The room gets the same from a seat that has lost in the turns after `Ending`: see
-/// `journal/bugs/an-outcome-behind-its-final-hash-confirms-nothing.md`.
-#[test]
-#[should_panic(expected = "an honest duel is unconfirmed")]
-fn an_honest_outcome_that_arrives_behind_its_final_hash_confirms_the_result() {
+/// Seat 1's outcome comes behind its final hash, and is dated `after` turns after those before `Ending`.
+fn dated(after: i32) -> Agreement {
     let mut table = Table::playing(spec(2));
     table.finish_with(0, OUTCOME);
     let last = run_to_ending(&mut table);
     table.run(5);
     table.report(1, last, TRUE);
-    table.finish_with(1, OUTCOME);
-    assert!(agreement(&mut table) == Agreement::Agreed, "an honest duel is unconfirmed");
+    let played = Some(last.strict_add_signed(after));
+    table.format.scope(|| table.sequencer.report_outcome(Seat(1), OUTCOME, false, played));
+    table.save_notes();
+    table.fail_over();
+    agreement(&mut table)
+}
+
+#[test]
+fn an_honest_outcome_that_arrives_behind_its_final_hash_confirms_the_result() {
+    assert_eq!([-100, -1, 0].map(dated), [Agreement::Agreed; 3]);
+}
+
+#[test]
+fn an_outcome_that_is_dated_after_ending_confirms_nothing() {
+    assert_eq!([1, 2, 1000].map(dated), [Agreement::Unconfirmed; 3]);
 }

@@ -3,6 +3,7 @@ use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::turn::{EndReason, Event};
 use ironfield_protocol::{MatchSpec, Seat};
+use std::time::Duration;
 
 fn prompt(spec: MatchSpec) -> Table {
     let mut table = Table::playing(spec);
@@ -151,16 +152,73 @@ fn a_dropped_seat_waits_longer_only_by_the_silence_of_its_rivals_edge_and_never_
     }
 }
 
-/// A known bug: see `journal/bugs/a-rivals-slow-answer-lets-a-quitter-back.md`.
 #[test]
-#[should_panic(expected = "the quitter is back")]
-fn a_dropped_seat_does_not_get_in_ahead_of_an_answer_that_its_rivals_own_network_holds_up() {
-    let mut table = back_after_a_drop();
+fn an_answer_to_a_drop_that_its_own_network_holds_up_makes_no_quitter_of_its_player() {
+    for (held_up, fails_over, finishes) in
+        [(15, false, false), (200, true, false), (15, false, true)]
+    {
+        let mut table = back_after_a_drop();
+        let played = table.room.turns();
+        table.run(held_up);
+        if fails_over {
+            table.fail_over();
+            table.join(1);
+        }
+        if finishes {
+            table.act(1, Action::Finish);
+        }
+        table.join(0);
+        assert!(!table.leave_after(0, played));
+        table.act(0, Action::Input { seq: 9000, payload: b"" });
+        table.run(20);
+        assert_eq!((table.room.phase(), table.inputs().len()), (Phase::Playing, 1));
+        assert!(!story(&table).contains(&Event::Left { seat: Seat(0) }), "she is the quitter");
+    }
+}
+
+#[test]
+fn a_leave_stands_if_it_comes_in_time_or_knows_of_the_return_or_follows_an_outcome() {
+    for (held_up, knows, has_outcome) in [(5, 0, false), (15, 11, false), (15, 0, true)] {
+        let mut table = back_after_a_drop();
+        let played = table.room.turns() + knows;
+        table.run(held_up);
+        if has_outcome {
+            table.finish_with(0, b"0 won");
+        }
+        assert!(table.leave_after(0, played), "{held_up} {knows}");
+        table.run(1);
+        assert!(story(&table).contains(&Event::Left { seat: Seat(0) }));
+    }
+}
+
+#[test]
+fn a_leave_stands_if_the_match_would_have_gone_on_anyway() {
+    let mut table = Table::waiting(MatchSpec { start_timeout_s: 1, ..spec(3) });
+    (0..2).for_each(|seat| table.join(seat));
     table.run(15);
-    table.join(0);
-    table.act(0, Action::Leave);
+    let played = table.room.turns();
+    table.join(2);
+    table.run(20);
+    assert!(story(&table).contains(&Event::Joined { seat: Seat(2) }));
+    assert!(table.leave_after(0, played));
     table.run(1);
-    assert!(!story(&table).contains(&Event::Joined { seat: Seat(1) }), "the quitter is back");
+    assert!(!table.leave_after(1, played));
+}
+
+#[test]
+fn a_seat_is_away_from_when_it_was_last_heard_but_not_from_before_it_came() {
+    for (connected_turns, dropped_after) in [(200, 140), (60, 240)] {
+        let mut table = prompt(spec(2));
+        table.run(300);
+        table.join(1);
+        table.run(connected_turns);
+        let lost_at = table.room.turns() - 1;
+        table.sequencer.detach(table.now - Duration::from_secs(16), Seat(1));
+        table.run(300);
+        let waited = table.when(|it| matches!(it, Event::Dropped { .. }))[0] - lost_at;
+        // The timers are checked every five turns.
+        assert!((dropped_after..dropped_after + 5).contains(&waited), "{waited}");
+    }
 }
 
 #[test]
@@ -190,7 +248,7 @@ fn a_seat_that_crashes_again_before_it_has_joined_must_be_ready_again() {
 fn a_match_ends_in_time_though_most_of_its_outcomes_owe_inputs() {
     let mut table = prompt(spec(3));
     table.finish_with(0, b"0 won");
-    (1..3).for_each(|seat| table.sequencer.report_outcome(Seat(seat), b"0 won", true));
+    (1..3).for_each(|seat| table.sequencer.report_outcome(Seat(seat), b"0 won", true, None));
     table.run(102);
     assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
 }
@@ -543,7 +601,7 @@ fn an_early_outcome_is_saved_at_once_but_its_seat_is_done_only_when_it_says_so_a
         let mut table = prompt(spec(2));
         table.finish_with(0, b"0 won");
         for _ in 0..2 {
-            table.sequencer.report_outcome(Seat(1), b"0 won", true);
+            table.sequencer.report_outcome(Seat(1), b"0 won", true, None);
             table.run(10);
             assert!(table.room.result().seats[1].outcome.is_some());
             table.fail_over();

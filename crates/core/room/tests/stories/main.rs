@@ -5,6 +5,7 @@ mod endings;
 mod inputs;
 mod late_outcomes;
 mod lifecycle;
+mod logins;
 mod officials;
 mod recorded;
 mod results;

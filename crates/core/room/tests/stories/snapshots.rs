@@ -643,13 +643,6 @@ fn a_withdrawn_snapshot_is_flagged_when_a_hash_differs_however_much_later() {
     }
 }
 
-/// P17 (divergence flagged) forbids a flag here, and such a client understands nothing else.
-#[test]
-#[should_panic(expected = "no flag tells of the withdrawal")]
-fn a_client_that_sends_no_loaded_is_told_though_no_seat_has_disputed_its_snapshot() {
-    assert!(forged_in_silence().flagged().contains(&1200), "no flag tells of the withdrawal");
-}
-
 #[test]
 fn seats_whose_uploads_a_full_host_gave_up_are_asked_again_after_a_wait() {
     let mut table = uploading(2);

@@ -125,7 +125,12 @@ impl Table {
     }
 
     pub fn say_outcome(&mut self, seat: u8, outcome: &[u8]) {
-        self.format.scope(|| self.sequencer.report_outcome(Seat(seat), outcome, false));
+        self.format.scope(|| self.sequencer.report_outcome(Seat(seat), outcome, false, None));
+    }
+
+    /// Sends a dated `Leave`, and returns whether it stands.
+    pub fn leave_after(&mut self, seat: u8, played: TurnNumber) -> bool {
+        self.format.scope(|| self.sequencer.leave_after(self.now, Seat(seat), played))
     }
 
     pub fn finish_with(&mut self, seat: u8, outcome: &[u8]) {

@@ -13,4 +13,5 @@ mod long_match;
 mod membership;
 mod placement;
 mod restarts;
+mod seats;
 mod stale;

@@ -1,0 +1,27 @@
+//! What a client has sent in one write with its `Hello`. The edge needs that before it answers.
+
+use ironfield_protocol::client::{Aside, ClientMessage};
+use ironfield_protocol::{InputSeq, frame};
+
+/// How many messages after a `Hello` are looked at. Every optional one fits.
+const MESSAGES_MAX: usize = 8;
+
+#[derive(Clone, Copy, Default)]
+pub struct Greeting {
+    pub login: Option<InputSeq>,
+    pub has_loaded: bool,
+}
+
+impl Greeting {
+    /// Looks at the bytes that follow a `Hello`. Their messages are still handled in turn afterwards.
+    pub fn of(rest: &[u8]) -> Greeting {
+        let mut greeting = Greeting::default();
+        for message in frame::each(rest).flatten().take(MESSAGES_MAX).flat_map(frame::decode) {
+            greeting.has_loaded |= matches!(message, ClientMessage::Loaded { .. });
+            if let Some(Aside::Login(login)) = Aside::of(message) {
+                greeting.login = Some(login);
+            }
+        }
+        greeting
+    }
+}
