@@ -61,6 +61,11 @@ async def within(seconds, promise, text, *tasks):
 async def play(cell, backend, nemesis, scenario, seed):
     for node in cell.nodes:
         await cell.start(node)
+    for _ in range(150 * (scenario.cells > 1)):
+        if any("etcd lists no cell" in it for it in await nemesis.complaints(0)):
+            if (await cell.http(cell.hosts_of(0)[0], "POST", "/v1/cluster/init"))[0] == 200:
+                break
+        await sleep(0.2)
     assert not await nemesis.complaints(30), "the cell did not start"
     rooms = [Room(backend, name, **settings) for name, settings in scenario.matches.items()]
     callees = cell.gateways if scenario.hosts_change else cell.hosts_of(0)

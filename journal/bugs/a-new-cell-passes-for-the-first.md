@@ -1,6 +1,6 @@
 # A new cell beside an emptied etcd passes for the cluster's first
 
-**State:** open, no fix is possible. **Found by:** an independent tester of the operator's tools.
+**State:** fixed. **Found by:** an independent tester of the operator's tools.
 
 ## How it showed
 
@@ -10,15 +10,25 @@ etcd has lost its data. A new cell starts before any old one has written itself 
 
 The new cell has only etcd to learn of others from. What it reads is just what a cluster's first cell reads.
 
+A second form showed in an independent review. A new cell that started while etcd was down passed `health` and took matches that had no key. If its number then proved
+to be taken, its hosts stopped, and the cluster denied those matches.
+
 ## Fix
 
-[A cell that saw the outage waits](a-new-cell-read-etcd-too-early.md). Making every first cell wait would only narrow the rest, since the old cells may be cut off from etcd for any length of time.
-The runbook says to start no new cell until etcd lists the old ones.
+We had called this impossible to mend, since [waiting](a-new-cell-read-etcd-too-early.md) only narrows it. But the operator knows. A cell now takes no match until etcd has listed it,
+and lists itself only beside another cell. The first is listed by `admin init` (`membership/src/listing.rs`). A cell whose hosts were seen to run without etcd needs no command,
+so the usual way to grow is unchanged.
+
+We first meant to list the cell at once, with a mark that refuses only keyed creates. That needs a new field, which an older node would drop, and it lets the cell take a number
+whose owner has yet to write itself back. Not listing needs no stored state at all.
+
+One `init` does one thing. If it has to found the cell, it does not also call it the first, since it may have been given only for an absent host.
 
 ## Test
 
-`a_cell_that_begins_beside_an_emptied_etcd_does_not_take_itself_for_the_first`, which is expected to fail.
+`a_cell_that_begins_beside_an_emptied_etcd_does_not_take_itself_for_the_first`, `a_cell_that_etcd_has_never_listed_takes_no_match_and_fails_health`,
+`a_cell_that_began_without_etcd_is_the_first_with_no_command`.
 
 ## Cost
 
-None.
+One command in the life of a cluster that begins with etcd. A new cell takes its first match about half a second later.

@@ -185,6 +185,9 @@ impl Rpc for Deliver {
     type Response = CoreResult;
 
     async fn handle(self, node: &Node) -> Result<CoreResult> {
+        if matches!(self.call, Call::Allocate) {
+            node.ensure_listed()?;
+        }
         let host = match self.to {
             Recipient::Leader => return AtLeader(self.call).handle(node).await,
             Recipient::Any { attempt } => node.next_to_try(attempt as usize),

@@ -41,10 +41,20 @@ impl Node {
     /// Fails until this node has a list of cells. Without one it could look for an idempotency key
     /// in the wrong cell, or leave cells out of a listing.
     pub(crate) fn ensure_cells_known(&self) -> Result<()> {
-        match self.membership.view().knows_cells() {
-            true => Ok(()),
-            false => Err(Error::unavailable("this node has yet to hear from etcd or its hosts")),
+        if self.membership.view().knows_cells() {
+            return Ok(());
         }
+        self.ensure_listed()?;
+        Err(Error::unavailable("this node has yet to hear from etcd or its hosts"))
+    }
+
+    /// Fails while this node's cell must take no match, because etcd has never listed it.
+    pub(crate) fn ensure_listed(&self) -> Result<()> {
+        let Some(why) = self.membership.view().awaited_listing() else { return Ok(()) };
+        Err(Error::unavailable(format_args!(
+            "cell {} takes no match so far: {why}",
+            self.info.cell
+        )))
     }
 
     /// Fails unless `cell` is known here and not retired. A caller takes "not found" as final, so

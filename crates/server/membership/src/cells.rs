@@ -110,7 +110,7 @@ impl View {
     /// This is false while there may be other cells and nothing has told this node of any.
     pub fn knows_cells(&self) -> bool {
         let has_read_registry = self.me().has_registry && !self.awaits_registry;
-        !self.records.is_empty() || has_read_registry || self.is_only_cell()
+        !self.records.is_empty() || self.has_run_alone && has_read_registry || self.is_only_cell()
     }
 
     pub fn record(&self, cell: CellId) -> Option<&CellRecord> {

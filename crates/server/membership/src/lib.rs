@@ -26,6 +26,7 @@ mod cells;
 mod entry;
 mod etcd;
 pub mod gossip;
+mod listing;
 mod liveness;
 mod load;
 mod other_cells;
@@ -39,6 +40,7 @@ pub use admission::Rejection;
 pub use cells::{Bequest, CellRecord, Stage};
 pub use entry::{Entry, RunId};
 pub use etcd::Etcd;
+pub use listing::Unlisted;
 pub use liveness::{Liveness, Member, Status};
 pub use load::{Effort, GroupLoad, Load, NodeLimits, NodeLoad};
 pub use registry::{Draft, Registry};
@@ -113,6 +115,7 @@ impl Membership {
 
     /// Changes the view. `change` returns whether it changed anything that readers should hear of.
     pub fn update(&self, change: impl FnOnce(&mut View) -> bool) {
+        let change = |view: &mut View| change(view) | view.note_if_alone();
         if self.0.view.send_if_modified(|view| change(Arc::make_mut(view))) {
             self.0.generation.fetch_add(1, Ordering::Release);
         }

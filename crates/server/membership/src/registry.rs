@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! /ironfield/nodes/<cell>/<node>   an Entry, which only that cell watches
-//! /ironfield/cells/<cell>          a CellRecord, written once the cell is founded
+//! /ironfield/cells/<cell>          a CellRecord, written once the cell is founded (see `listing`)
 //! ```
 //!
 //! etcd may come back empty or from an old backup, so a key that it lacks means nothing, and hosts
@@ -104,6 +104,16 @@ impl Registry {
         let there = published.record(cell).map(|it| it.record.identity);
         ensure!(there.is_none_or(|it| it == record.identity), "it lists another cell {cell}");
         Ok(Draft { registry: self, etcd, published, record })
+    }
+
+    /// Lists this node's cell as its cluster's first, on an operator's word.
+    pub async fn list_as_first(&self) -> Result<()> {
+        let etcd = self.etcd.as_ref().context("this host has no `--etcd`")?;
+        let record = self.membership.view().own_record().context("the cell needs three hosts")?;
+        let mut published = Published::new((self.secrets)());
+        let is_written = self.write(etcd, &mut published, record).await?;
+        ensure!(is_written, "etcd has a record under the cell's number; see `admin health`");
+        Ok(())
     }
 
     async fn follow_for_ever(self, etcd: Etcd) {

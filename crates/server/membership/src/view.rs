@@ -57,6 +57,8 @@ pub struct View {
     pub(crate) other_cells: BTreeMap<CellId, Arc<[Member]>>,
     /// This node has a registry, and has not yet read it.
     pub(crate) awaits_registry: bool,
+    /// This node has seen its cell run without a registry, so the cell is its cluster's first.
+    pub(crate) has_run_alone: bool,
     /// The registry gives this cell's number to another cell, as this says.
     pub(crate) registry_conflict: Option<String>,
     /// Another process with this node's id, which outranks this one and may be dead.

@@ -38,6 +38,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     nodes::hosts_hear_each_other,
     nodes::hosts_are_admitted,
     groups::cell_is_founded,
+    nodes::cell_is_listed,
     nodes::certificates_are_valid,
     nodes::clocks_agree,
     keys::all_are_read,

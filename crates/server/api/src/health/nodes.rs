@@ -13,6 +13,11 @@ pub fn nobody_clashes(evidence: &Evidence) -> Vec<String> {
     clashes.into_iter().map(|clash| format!("Identities clash: {clash}.")).collect()
 }
 
+pub fn cell_is_listed(evidence: &Evidence) -> Vec<String> {
+    let reasons: BTreeSet<_> = evidence.reports.iter().flat_map(|it| &it.unlisted).collect();
+    reasons.into_iter().map(|why| format!("The cell has not joined its cluster: {why}.")).collect()
+}
+
 pub fn all_are_ready(evidence: &Evidence) -> Vec<String> {
     let members: BTreeSet<_> = evidence.reports.iter().map(|it| it.status.info.id).collect();
     let known_to_cores: BTreeSet<_> =

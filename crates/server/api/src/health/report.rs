@@ -5,6 +5,7 @@ use crate::{Node, Result, telemetry};
 use ironfield_core_host::{Call, Overview, Reply};
 use ironfield_protocol::NodeInfo;
 use ironfield_protocol::api::{NodeState, NodeStatus};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_server_membership::Load;
 use ironfield_server_net::keys::KeysSummary;
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,9 @@ pub struct NodeReport {
     pub keys: KeysSummary,
     /// The time by the node's own clock, if it answered.
     pub unix_s: Option<i64>,
+    /// Why etcd does not list the cell, if this is a host of a founded cell that uses etcd.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub unlisted: Option<String>,
 }
 
 impl NodeReport {
@@ -94,7 +98,11 @@ impl Rpc for GetReport {
             rss_bytes: usage.rss_bytes,
         };
         let now = ironfield_server_net::clock::unix_s().cast_signed();
+        let view = node.membership.view();
+        let unlisted =
+            view.unlisted().filter(|_| node.host.is_some() && view.me().founding.is_some());
         Ok(NodeReport {
+            unlisted: unlisted.map(|why| why.to_string()),
             status,
             core: overview,
             segments_verified,

@@ -66,6 +66,7 @@ fn sound_cell() -> Evidence {
             load: Load::default(),
             archive_problem: None,
             clashes: Vec::new(),
+            unlisted: None,
         }
     };
     Evidence { reports: HOSTS.map(report).into() }

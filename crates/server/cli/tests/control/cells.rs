@@ -27,6 +27,12 @@ pub fn await_cells(lab: &Lab, node: u32, count: usize) {
     });
 }
 
+/// Tells the cell of `node` that it is the cluster's first.
+pub fn init(lab: &Lab, node: u32) {
+    lab.await_problem(node, "etcd lists no cell");
+    until("it is listed", || lab.run(node, "admin init").status.success().then_some(()));
+}
+
 /// Node `n` is in cell `n / 10`. All hosts share one archive.
 pub fn join(lab: &mut Lab, id: u32, role: &str, etcd: SocketAddr) {
     let shared = if role == "host" { "--archive archive --linger-s 0.2" } else { "" };
@@ -42,6 +48,7 @@ fn cells_find_each_other_through_etcd_and_go_on_without_it() {
     let hosts = [11, 12, 13, 21, 22, 23];
     hosts.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
     join(&mut lab, 24, "gateway", ports[0]);
+    init(&lab, 11);
     lab.await_members(11, 3);
     lab.await_members(21, 4);
     hosts.into_iter().chain([24]).for_each(|id| await_cells(&lab, id, 2));
@@ -112,6 +119,7 @@ fn a_retry_gets_the_same_match_after_a_cell_is_added_and_after_it_is_retired() {
         keys.map(|key| api.create(&key.to_string(), json!({})).status.id).collect()
     };
     [11, 12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 11);
     let first = create(&lab, 11, 0..20);
 
     [21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
@@ -154,6 +162,7 @@ fn a_cell_is_neither_forgotten_with_etcds_data_nor_confused_with_the_next_at_its
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
     let etcd = start_etcd(&lab, "etcd", ports);
     [11, 12, 13, 21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 11);
     [11, 12, 13].into_iter().for_each(|id| await_cells(&lab, id, 2));
     let api = lab.api(11);
     let mut made = (0..).map(|key: u32| (key, api.create(&key.to_string(), json!({})).status.id));
@@ -187,6 +196,7 @@ fn a_cell_is_reached_through_a_host_that_it_gained_after_its_founding() {
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
     let _etcd = start_etcd(&lab, "etcd", ports);
     [11, 21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 21);
     await_cells(&lab, 11, 2);
     join(&mut lab, 24, "host", ports[0]);
     lab.await_members(24, 4);
@@ -211,6 +221,7 @@ fn a_gateway_without_etcd_learns_of_other_cells_from_its_hosts_and_denies_none()
     assert_eq!(status(), 503, "before it has heard from a host");
     lab.start(11);
     [12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 11);
     lab.await_members(14, 4);
     assert_eq!(status(), 503, "before the cell exists");
 
@@ -230,6 +241,7 @@ fn an_edge_serves_the_matches_of_two_cells_whose_hosts_have_the_same_ids() {
         lab.plan(slot, "host", &format!("--etcd http://{} --cell {cell} --id {id}", ports[0]));
         lab.start(slot);
     }
+    init(&lab, 11);
     [11, 21].into_iter().for_each(|id| await_cells(&lab, id, 2));
     let api = lab.api(11);
     let create = |cell: u16| {
@@ -255,6 +267,7 @@ fn a_cell_whose_number_is_in_use_is_refused() {
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
     let _etcd = start_etcd(&lab, "etcd", ports);
     [4, 5, 6].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 4);
     // A node of another cell shows when cell 0 has been published.
     join(&mut lab, 10, "host", ports[0]);
     await_cells(&lab, 10, 2);
@@ -277,6 +290,7 @@ fn a_refused_request_for_passes_leaves_another_cell_its_room() {
         lab.plan(id, "host", &flags);
         lab.start(id);
     }
+    init(&lab, 11);
     for id in [11, 21] {
         lab.await_members(id, 3);
         await_cells(&lab, id, 2);
@@ -306,6 +320,7 @@ fn retry_at_a_new_cell_beside_an_empty_etcd(after_its_return: bool) {
     let etcd = start_etcd(&lab, "etcd", ports);
     let (old, new) = ([11, 12, 13], [21, 22, 23]);
     old.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 11);
     let first = lab.api(11).create("k", json!({})).status.id;
     Intruder(ports[0]).await_record("cells/1", |_| true);
     drop(etcd);
@@ -321,10 +336,14 @@ fn retry_at_a_new_cell_beside_an_empty_etcd(after_its_return: bool) {
         until("etcd is back", || Intruder(ports[0]).call("range", b"cells/1", json!({})));
         new.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
     }
-    until("the new cell has read etcd", || {
+    until("the new cell has read etcd, and waits", || {
         assert!(retry(&lab, 21).is_none_or(|it| it.status == 503), "a second match was made");
-        (!after_its_return && waits_for_other_cells(&lab, 21)).then_some(())
+        let problems = lab.api(21).try_get::<Cluster>("/v1/cluster")?.problems;
+        let asks_for_init = problems.iter().any(|it| it.contains("etcd lists no cell"));
+        (if after_its_return { asks_for_init } else { waits_for_other_cells(&lab, 21) })
+            .then_some(())
     });
+    retry(&lab, 21).unwrap().assert_refused(503, ProblemCode::Unavailable, "takes no match");
     old.into_iter().for_each(|id| lab.signal(id, libc::SIGCONT));
     assert_eq!(lab.api(21).create("k", json!({})).status.id, first);
 }
@@ -338,11 +357,47 @@ fn a_new_cell_that_has_waited_for_etcd_lets_the_others_write_themselves_back() {
     retry_at_a_new_cell_beside_an_empty_etcd(false);
 }
 
-/// A known bug: see `journal/bugs/a-new-cell-passes-for-the-first.md`.
 #[test]
-#[should_panic(expected = "a second match was made")]
 fn a_cell_that_begins_beside_an_emptied_etcd_does_not_take_itself_for_the_first() {
     retry_at_a_new_cell_beside_an_empty_etcd(true);
+}
+
+#[test]
+fn a_cell_that_etcd_has_never_listed_takes_no_match_and_fails_health() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    (1..=3).for_each(|id| lab.plan(id, "host", &format!("--etcd http://{}", ports[0])));
+    let peers = Vec::from_iter((1..=3).map(|id| lab.as_peer(id)));
+    lab.servers.values_mut().for_each(|server| server.arguments.extend(peers.clone()));
+    (1..=3).for_each(|id| lab.start(id));
+    lab.await_problem(1, "it has yet to read etcd");
+    for (key, body) in [(None, "{}"), (Some("k"), r#"{"cell":0}"#)] {
+        let answer = lab.api(1).try_send("POST /v1/matches", key, body.into()).unwrap();
+        answer.assert_refused(503, ProblemCode::Unavailable, "takes no match");
+    }
+    assert!(!lab.run(1, "admin init").status.success());
+
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    init(&lab, 2);
+    lab.await_members(1, 3);
+    lab.api(1).create("k", json!({}));
+}
+
+#[test]
+fn a_cell_that_began_without_etcd_is_the_first_with_no_command() {
+    let mut lab = Lab::new(false).with_cell("");
+    let first = lab.api(1).create("k", json!({})).status.id;
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    for id in 1..=3 {
+        lab.kill(id);
+        lab.server(id).arguments.push(format!("--etcd=http://{}", ports[0]));
+        lab.start(id);
+        lab.await_members(id, 3);
+    }
+    [11, 12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    lab.await_members(11, 3);
+    assert_eq!(lab.api(11).create("k", json!({})).status.id, first);
 }
 
 #[test]
@@ -352,6 +407,7 @@ fn a_waiting_cell_takes_no_number_whose_record_is_the_second_to_be_written_back(
     let (etcd, by_hand) = (start_etcd(&lab, "etcd", ports), Intruder(ports[0]));
     let old = [4, 5, 6, 11, 12, 13];
     old.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 11);
     let records =
         ["cells/1", "cells/0"].map(|key| (key, until("it is there", || by_hand.get(key))));
     old.into_iter().for_each(|id| lab.kill(id));

@@ -1,6 +1,6 @@
 //! Somebody who can read and write etcd, and has none of the cluster's keys.
 
-use crate::cells::{await_cells, join, start_etcd};
+use crate::cells::{await_cells, init, join, start_etcd};
 use crate::lab::{Lab, until};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
@@ -51,6 +51,7 @@ fn records_that_are_forged_moved_or_garbled_in_etcd_change_nothing() {
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
     let (_etcd, intruder) = (start_etcd(&lab, "etcd", ports), Intruder(ports[0]));
     [11, 12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 11);
     lab.await_members(11, 3);
     let cell = intruder.await_record("cells/1", |_| true);
     let changed = |record: &Value, field: &str, to: Value| {
@@ -85,6 +86,7 @@ fn records_follow_a_rotation_and_those_of_the_retired_key_are_ignored() {
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
     let (_etcd, intruder) = (start_etcd(&lab, "etcd", ports), Intruder(ports[0]));
     [11, 12, 13, 21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 11);
     [11, 12, 13].into_iter().for_each(|id| await_cells(&lab, id, 2));
     [21, 22, 23].into_iter().for_each(|id| lab.kill(id));
     let old = intruder.get("cells/2").unwrap();

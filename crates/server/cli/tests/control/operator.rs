@@ -120,9 +120,11 @@ fn every_key_is_rotated_under_a_running_cluster() {
 
 #[test]
 fn prometheus_accepts_the_metrics_and_the_alerts_and_dashboard_use_only_real_ones() {
-    let mut lab = Lab::new(false);
-    let etcd = format!("--etcd http://{}", lab.ports.claim().unwrap());
-    let lab = lab.with_cell(&etcd);
+    let mut lab = Lab::new(false).with_cell("");
+    let etcd = format!("--etcd=http://{}", lab.ports.claim().unwrap());
+    lab.kill(1);
+    lab.server(1).arguments.push(etcd);
+    lab.start(1);
     let api = lab.api(1);
     api.create("k", json!({ "cell": 0 }));
     let deployed = |name| fs::read_to_string(root().join("deploy").join(name)).unwrap();

@@ -1,7 +1,7 @@
 //! Retiring a cell by the runbook, and every short cut that would lose a replay or a result.
 
 use crate::archive_faults::folder;
-use crate::cells::{await_cells, join, start_etcd};
+use crate::cells::{await_cells, init, join, start_etcd};
 use crate::lab::{Lab, text, until};
 use ironfield_loadtest::cluster::{ChildGuard, disk};
 use ironfield_protocol::api::{FeedEvent, FeedPage, ProblemCode};
@@ -20,6 +20,7 @@ fn two_cells(flags: &str) -> (Lab, ChildGuard) {
         lab.start(id);
     }
     LEAVING.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
+    init(&lab, 11);
     [11, 12, 21, 22, 23].into_iter().for_each(|id| await_cells(&lab, id, 2));
     (lab, etcd)
 }

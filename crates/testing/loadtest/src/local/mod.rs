@@ -8,7 +8,7 @@ mod workers;
 
 pub use workers::work;
 
-use crate::api::{Access, Api};
+use crate::api::{Access, Api, retry_for};
 use crate::clock::{self, MeasuredWindow};
 use crate::cluster::{Cluster, Cores, Launch, Role, disk};
 use crate::context::{Assignment, Edges, Ramp};
@@ -72,12 +72,20 @@ pub fn run(run: &RunOptions, options: &Options) -> Result<bool> {
     };
     let results = Cluster::start(launch.clone())
         .context("cannot start the cluster")
+        .and_then(|cluster| if launch.etcd { init(cluster) } else { Ok(cluster) })
         .and_then(|cluster| play(run, &plan, &cluster, &allocation));
     if !options.keep_data {
         launch.clean()?;
     }
     disk::wipe(&run.out.join(workers::FOLDER))?;
     report::publish(&results?, None, &run.out)
+}
+
+/// Tells a cell that has begun with etcd that it is its cluster's first.
+fn init(cluster: Cluster) -> Result<Cluster> {
+    let api = Api::new(cluster.access())?;
+    retry_for(Duration::from_secs(60), || api.init()).context("cannot list the cell in etcd")?;
+    Ok(cluster)
 }
 
 fn play(

@@ -1,0 +1,62 @@
+//! Whether this node's cell has been listed in etcd, without which it takes no match.
+//!
+//! Until then its number may prove to be another cell's, and it may not know the cells that hold
+//! idempotency keys. An etcd that lists no cell may have lost its data. So a new cell lists itself only beside
+//! another, and a cluster's first is listed by an operator, unless it began without etcd.
+
+use crate::view::HOSTS_MIN;
+use crate::{Entry, View};
+
+/// Why a cell that uses etcd is not listed there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unlisted {
+    #[error("it has yet to read etcd")]
+    Unread,
+    #[error(
+        "etcd lists no cell. If this is the cluster's first, run `ironfield admin init`. If etcd has lost its data, wait for the other cells to write themselves back"
+    )]
+    NoOtherCell,
+    #[error("it has yet to be written to etcd, which takes three hosts and a free number")]
+    Unwritten,
+}
+
+impl View {
+    /// Why this node's cell is not listed, if it should be.
+    pub fn unlisted(&self) -> Option<Unlisted> {
+        if self.record(self.me().info.cell).is_some() || !self.me().has_registry {
+            None
+        } else if self.awaits_registry {
+            Some(Unlisted::Unread)
+        } else if !self.may_list_itself() {
+            Some(Unlisted::NoOtherCell)
+        } else {
+            Some(Unlisted::Unwritten)
+        }
+    }
+
+    /// Why this node's cell takes no match. One that began without etcd goes on while it is given one.
+    pub fn awaited_listing(&self) -> Option<Unlisted> {
+        let is_listed = self.record(self.me().info.cell).is_some();
+        let is_awaited =
+            !is_listed && !self.has_run_alone && self.described_hosts().any(|it| it.has_registry);
+        is_awaited.then(|| self.unlisted().unwrap_or(Unlisted::Unwritten))
+    }
+
+    pub(crate) fn may_list_itself(&self) -> bool {
+        self.has_run_alone || !self.records.is_empty()
+    }
+
+    /// Notes whether the cell's other hosts are seen to run without etcd, and returns whether that is news.
+    pub(crate) fn note_if_alone(&mut self) -> bool {
+        let others = || self.described_hosts().filter(|it| it.info.id != self.me().info.id);
+        let is_news = !self.has_run_alone
+            && others().filter(|it| it.founding.is_some()).count() >= HOSTS_MIN - 1
+            && !others().any(|it| it.has_registry);
+        self.has_run_alone |= is_news;
+        is_news
+    }
+
+    fn described_hosts(&self) -> impl Iterator<Item = &Entry> {
+        self.entries().filter(|it| !it.removed && it.is_host() && it.is_described())
+    }
+}
