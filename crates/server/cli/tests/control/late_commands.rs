@@ -34,7 +34,7 @@ struct Network {
 /// Whether these bytes have an HTTP/2 data frame that begins with a format's number and `command`.
 fn carries(bytes: &[u8], command: &[u8]) -> bool {
     let is_it =
-        |it: &[u8]| matches!(it, [0, 0, _, 0, 1, 0, _, _, _, 1, rest @ ..] if rest == command);
+        |it: &[u8]| matches!(it, [0, 0, _, 0, 1, 0, _, _, _, 1..=9, rest @ ..] if rest == command);
     bytes.windows(10 + command.len()).any(is_it)
 }
 
