@@ -2,8 +2,19 @@
 
 import type { EdgeAddress } from "ironfield";
 
-export const PHASES = ["loading", "waiting", "playing", "paused", "ending", "ended"] as const;
+export const PHASES = [
+  "loading",
+  "waiting",
+  "playing",
+  "paused",
+  "ending",
+  "ended",
+  "cut_off",
+] as const;
 export type Phase = (typeof PHASES)[number];
+
+/** Whether a match will never have another turn, and so has a replay. */
+export const isOver = (phase: Phase): boolean => phase === "ended" || phase === "cut_off";
 
 export interface MatchStatus {
   id: string;
@@ -37,6 +48,14 @@ export interface MatchStatus {
     ended_unix_s: number | null;
     seats: SeatResult[];
   } | null;
+  cut_off: CutOff | null;
+}
+
+export interface CutOff {
+  turns: number;
+  reason: "sealed" | "ahead" | "unconfirmed";
+  ahead: number[];
+  confirming: number[];
 }
 
 export type Agreement = "agreed" | "disagreed" | "no_show" | "unconfirmed";
@@ -117,7 +136,7 @@ export interface Dev {
 }
 
 export interface FeedPage {
-  events: ({ kind: "result"; status: MatchStatus } | { kind: "divergence" })[];
+  events: ({ kind: "result" | "cut_off"; status: MatchStatus } | { kind: "divergence" })[];
   cursor: string;
 }
 

@@ -9,7 +9,8 @@ import { Action, Badge, Card, Empty, Facts, Metric, Heading } from "../parts/bas
 import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
 import { MatchFaults } from "../parts/dev.js";
 import { PauseOrResume, Players, Times } from "../parts/officials.js";
-import type { Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
+import type { CutOff, Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
+import { isOver } from "../wire.js";
 
 const REFRESH_MS = 1000;
 /** The lag at which a seat's bar is full. */
@@ -33,9 +34,10 @@ export function MatchPage({ id }: { id: string }) {
   return (
     <>
       <Heading title={title} about={<span class="mono">{id}</span>}>
-        {room.phase === "ended" ? <EndedActions id={id} /> : <LiveActions match={match} />}
+        {isOver(room.phase) ? <EndedActions id={id} /> : <LiveActions match={match} />}
       </Heading>
       <Problem error={error} />
+      {match.cut_off && <CutOffNotice cutOff={match.cut_off} />}
       <div class="columns four">
         <Card>
           <Metric name="Turns" note={`${spec.turn_hz} a second`}>
@@ -74,7 +76,25 @@ export function MatchPage({ id }: { id: string }) {
   );
 }
 
+const CUT_OFF_REASONS: Record<CutOff["reason"], string> = {
+  sealed: "An operator gave up disks that may have held later turns.",
+  ahead: "After the hosts restarted, a player or a gateway had more turns than they did.",
+  unconfirmed: "After the hosts restarted, no player came back to confirm their turns.",
+};
+
+function CutOffNotice({ cutOff: { turns, reason, ahead, confirming } }: { cutOff: CutOff }) {
+  return (
+    <div class="notice warn">
+      Cut off after {plural(turns, "turn")}, with no result. {CUT_OFF_REASONS[reason]}
+      {ahead.length > 0 && ` Claimed more turns: ${seatList(ahead)}.`}
+      {confirming.length > 0 && ` Confirmed the hosts' turns: ${seatList(confirming)}.`} To go on,
+      create a new match from its replay.
+    </div>
+  );
+}
+
 function lengthNote({ room }: MatchStatus): string {
+  if (room.phase === "cut_off") return "cut off";
   if (room.end_reason) return `ended: ${room.end_reason}`;
   return room.paused_by ? `paused by: ${room.paused_by}` : "so far";
 }
@@ -120,9 +140,9 @@ function EndedActions({ id }: { id: string }) {
 
 export function presenceOf(seat: SeatStatus, phase: Phase) {
   const tones = { expected: "idle", connected: "good", away: "warn", dropped: "bad", left: "idle" };
-  const connected = seat.presence === "connected" && phase !== "ended";
+  const connected = seat.presence === "connected" && !isOver(phase);
   const as = (tone: string, words: string) => ({ tone: tone as Tone, words, connected });
-  if (phase === "ended") return as("idle", "Gone");
+  if (isOver(phase)) return as("idle", "Gone");
   if (connected && seat.lagging) return as("warn", "Lagging");
   return as(tones[seat.presence], sentence(seat.presence));
 }
@@ -135,7 +155,7 @@ function lagSeconds({ room, spec }: MatchStatus, seat: SeatStatus): number {
 
 function Seats({ match }: { match: MatchStatus }) {
   const { room } = match;
-  const ended = room.phase === "ended";
+  const ended = isOver(room.phase);
   return (
     <Card title="Seats" note={!ended && "lag is how long a seat's next hash is overdue"}>
       <Table columns={["Seat", "State", ended ? "Final hash" : "Lag", "#Last hash at turn"]}>

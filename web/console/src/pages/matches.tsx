@@ -6,7 +6,7 @@ import { useMayManageMatches } from "../cell.js";
 import { clock, count, matchName, plural, sentence } from "../format.js";
 import { pageParameter, useFetched } from "../hooks.js";
 import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
-import { PHASES, type MatchPage, type MatchStatus } from "../wire.js";
+import { isOver, PHASES, type MatchPage, type MatchStatus } from "../wire.js";
 import { presenceOf } from "./match.js";
 
 const PAGE_ROWS = 25;
@@ -139,7 +139,7 @@ export function MatchTable({ matches }: { matches: MatchStatus[] }) {
           <td class="number">{clock(room.turns / match.spec.turn_hz)}</td>
           <td class="number">{match.leader === null ? "–" : `Host ${match.leader}`}</td>
           <td class="number">
-            {room.phase === "ended" ? (
+            {isOver(room.phase) ? (
               <a href={`#/replays/${match.id}`}>Replay</a>
             ) : (
               mayWatch && <a href={`#/matches/${match.id}/watch`}>Watch</a>

@@ -26,7 +26,7 @@ export function ReplaysPage() {
   };
   return (
     <>
-      <Heading title="Replays" about="Matches that have ended and gone to the archive">
+      <Heading title="Replays" about="Matches that are over and have gone to the archive">
         <form class="actions" onSubmit={open}>
           <input type="search" name="id" placeholder="Match id" pattern="[0-9a-f]{32}" required />
           <button>Open</button>
@@ -51,17 +51,21 @@ export function ReplaysPage() {
   );
 }
 
+/** A result outranks a cut-off of the same match, and a longer cut-off a shorter one. */
+const rank = ({ cut_off }: MatchStatus) => cut_off?.turns ?? Infinity;
+
 function feedFollower(cell: number) {
   let [cursor, read] = ["", 0];
   let matches: MatchStatus[] = [];
   return async () => {
     while (read < EVENTS_MAX) {
-      const page: FeedPage = await get("/v1/feed", { cell: String(cell), cursor });
+      const page: FeedPage = await get("/v1/feed", { cell: String(cell), cursor, cut_off: "true" });
       [cursor, read] = [page.cursor, read + page.events.length];
       for (const event of page.events) {
-        if (event.kind !== "result") continue;
-        const others = matches.filter(({ id }) => id !== event.status.id);
-        matches = [event.status, ...others].slice(0, ROWS);
+        if (event.kind === "divergence") continue;
+        const known = matches.find(({ id }) => id === event.status.id);
+        if (known && rank(known) > rank(event.status)) continue;
+        matches = [event.status, ...matches.filter((it) => it !== known)].slice(0, ROWS);
       }
       if (page.events.length === 0) break;
     }

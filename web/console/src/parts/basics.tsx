@@ -98,6 +98,7 @@ const PHASE_TONES: Record<Phase, Tone> = {
   paused: "warn",
   ending: "idle",
   ended: "idle",
+  cut_off: "bad",
 };
 
 export function PhaseBadge({ phase }: { phase: Phase }) {

@@ -28,7 +28,7 @@ export function Players({ match }: { match: MatchStatus }) {
   const { id, result, room } = match;
   if (!result) return null;
   const isOver = room.end_reason !== null;
-  const hasOrders = mayManage && !isOver;
+  const hasOrders = mayManage && !isOver && !match.cut_off;
   const remove = async (seat: number) => {
     if (!confirm(`Remove seat ${seat} from ${matchName(match)} for good?`)) return;
     await post(`/v1/matches/${id}/seats/${seat}/remove`);
@@ -65,7 +65,7 @@ export function Players({ match }: { match: MatchStatus }) {
           </tr>
         ))}
       </Table>
-      {reissued && !isOver && (
+      {reissued && hasOrders && (
         <label class="pass">
           Give this pass to the player of seat {reissued.seat}
           <input

@@ -15,9 +15,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+const NO_END: &str = "the match's end is missing, as it is if the match was cut off";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Download an ended match's replay
+    /// Download the replay of a match that has ended or been cut off
     Fetch {
         id: MatchId,
         /// [default: ID.replay]
@@ -58,6 +60,9 @@ pub async fn run(command: Command) -> Result<ExitCode> {
             let out = out.unwrap_or_else(|| format!("{id}.replay").into());
             std::fs::write(&out, &file).with_context(|| out.display().to_string())?;
             println!("{}: {turns} turns in {} bytes", out.display(), file.len());
+            if !replay.is_complete() {
+                println!("the match was cut off, so it has no end and no result");
+            }
         }
         Command::Inspect { file, inputs } => {
             let replay = Replay::read(&read(&file)?, BODY_BYTES_MAX)?;
@@ -103,6 +108,9 @@ fn inspect(replay: &Replay, with_inputs: bool, out: &mut impl Write) -> io::Resu
             writeln!(out, "turn {:>6}  {text}", turn.number())?;
         }
     }
+    if !replay.is_complete() {
+        writeln!(out, "{NO_END}")?;
+    }
     Ok(())
 }
 
@@ -136,7 +144,7 @@ pub fn describe(event: &Event) -> String {
 fn verify(file: &[u8], simulate: bool) -> Result<()> {
     let replay = Replay::read(file, BODY_BYTES_MAX)?;
     let turns = replay.turn_count();
-    ensure!(replay.is_complete(), "its {turns} turns are sound, but the match's end is missing");
+    ensure!(replay.is_complete(), "its {turns} turns are sound, but {NO_END}");
     println!("{turns} turns, chained from the seed to the end");
     if simulate { check_hashes(&replay) } else { Ok(()) }
 }
