@@ -17,10 +17,12 @@ mod archiver;
 mod copies;
 mod feed;
 mod name;
+mod quorum;
 mod spread;
 
 pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId};
 pub use copies::{COPIES_NEEDED, COPIES_WANTED, Keeper, Storage, with_failure_domains};
 pub use feed::Batch;
 pub use name::Name;
+pub use quorum::is_majority;
 pub use spread::missing_copies;

@@ -33,6 +33,11 @@ pub trait Cell: Sync {
         std::future::ready(true)
     }
 
+    /// The hosts that are known here to have run in the cell, and that [`keepers`](Self::keepers) lacks.
+    fn unlisted(&self) -> impl Future<Output = Vec<NodeId>> + Send {
+        std::future::ready(Vec::new())
+    }
+
     /// The hosts whose loss an operator has accepted.
     fn lost(&self) -> impl Future<Output = Vec<NodeId>> + Send {
         std::future::ready(Vec::new())

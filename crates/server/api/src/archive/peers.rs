@@ -57,6 +57,11 @@ impl Cell for Node {
         self.left_out(&asked, named.concat()).await.is_empty()
     }
 
+    async fn unlisted(&self) -> Vec<NodeId> {
+        let listed = Vec::from_iter(self.own_hosts().iter().map(|host| host.id));
+        self.left_out(&listed, KnownHosts.handle(self).await.unwrap_or_default()).await
+    }
+
     async fn lost(&self) -> Vec<NodeId> {
         self.lost_hosts().await.unwrap_or_default()
     }

@@ -123,7 +123,9 @@ impl ReadResults {
         if events.is_empty() {
             held_up?;
             if archive.may_have_left_bucket(node).await {
-                return Err(Error::unavailable("the archive may have moved"));
+                return Err(Error::unavailable(
+                    "the archive may have moved, or too few hosts answer to rule that out",
+                ));
             }
             ensure_nothing_is_hidden(node, &silent).await?;
             ensure_others_are_current(node, &silent, &lists).await?;

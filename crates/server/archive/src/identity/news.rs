@@ -3,12 +3,16 @@
 //! A host that was only frozen or cut off runs on as before. So before it serves a match from its folder, or
 //! denies what its bucket lacks, it asks the others what they have recorded. It need not if it did that so lately
 //! that no loss can have been accepted since. A host that has just started uses its bucket only once it has asked.
+//!
+//! A minority of a cell cannot rule out that the rest has gone on without it, in another bucket. So it says of
+//! nothing that it is absent. Folders need no such rule, since they must nearly all answer in any case.
 
 use super::{Record, Roster, State, Whereabouts};
 use crate::store::Standing;
 use crate::{Archive, Cell, Keeper};
 use futures_util::TryFutureExt;
 use futures_util::future::join_all;
+use ironfield_core_archive::is_majority;
 use ironfield_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -35,10 +39,12 @@ pub struct News {
 }
 
 /// The last time that this host asked.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Asked {
     at: Instant,
+    /// Whether each host that answered would miss this one's folder.
     is_recorded: bool,
+    heard: Vec<NodeId>,
 }
 
 impl State {
@@ -86,16 +92,29 @@ impl Archive {
         if self.store.is_folder() {
             return false;
         }
-        self.hear_news(cell).await;
-        *self.store.standing() == Standing::Doubted
+        let Asked { heard, .. } = self.ask_for_news(cell).await;
+        let has_answered = |host| host == cell.me() || heard.contains(&host);
+        let mut hosts = cell.keepers();
+        hosts.extend(cell.unlisted().await.into_iter().map(Keeper::alone));
+        // Only the replica thread knows who is lost, so it is asked only if that matters.
+        let has_quorum = is_majority(hosts.clone(), has_answered) || {
+            let lost = cell.lost().await;
+            hosts.retain(|it| !lost.contains(&it.id));
+            is_majority(hosts, has_answered)
+        };
+        !has_quorum || *self.store.standing() == Standing::Doubted
     }
 
     /// Brings the roster up to date, and returns whether each host that answered would miss this one's folder.
     pub(crate) async fn hear_news(&self, cell: &impl Cell) -> bool {
+        self.ask_for_news(cell).await.is_recorded
+    }
+
+    async fn ask_for_news(&self, cell: &impl Cell) -> Asked {
         let now = Instant::now();
         let mut last = self.identity.asked.lock().await;
-        if let Some(last) = last.filter(|it| now < it.at + FRESH_FOR) {
-            return last.is_recorded;
+        if let Some(last) = last.as_ref().filter(|it| now < it.at + FRESH_FOR) {
+            return last.clone();
         }
         let (at, mut others) = (Instant::now(), cell.keepers());
         others.retain(|it| it.id != cell.me());
@@ -106,14 +125,14 @@ impl Archive {
             let patience = if is_hasty { PATIENCE_WITH_SUSPECT } else { PATIENCE };
             // The first call may find that its connection has died in a freeze.
             let call = || cell.news(host.id);
-            timeout(patience, call().or_else(|_| call())).await.ok()?.ok()
+            Some((host.id, timeout(patience, call().or_else(|_| call())).await.ok()?.ok()?))
         };
-        let mut is_recorded = true;
-        for news in join_all(others.iter().map(ask)).await.into_iter().flatten() {
-            is_recorded &= !news.lacks_folder;
+        let mut asked = Asked { at, is_recorded: true, heard: Vec::new() };
+        for (host, news) in join_all(others.iter().map(ask)).await.into_iter().flatten() {
+            asked.is_recorded &= !news.lacks_folder;
+            asked.heard.push(host);
             self.take_in(news.record, &news.roster);
         }
-        *last = Some(Asked { at, is_recorded });
-        is_recorded
+        last.insert(asked).clone()
     }
 }

@@ -6,6 +6,7 @@ use crate::archive_place::restart;
 use crate::lab::{Lab, until};
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::Cluster;
+use std::time::{Duration, Instant};
 
 fn accept_archive(lab: &Lab) {
     until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
@@ -56,9 +57,7 @@ fn a_host_on_a_backup_from_before_a_move_does_not_believe_the_old_bucket() {
     assert_the_feed_does_not_end_before(&lab, &cursor, HAS_HEARD);
 }
 
-/// A known bug: see `journal/bugs/a-host-that-missed-a-move-used-the-old-bucket.md`.
 #[test]
-#[should_panic(expected = "it believes the old bucket")]
 fn a_host_that_stays_cut_off_during_a_move_does_not_believe_the_old_bucket() {
     let mut lab = Lab::new(false);
     let address = plan_s3(&mut lab);
@@ -70,9 +69,17 @@ fn a_host_that_stays_cut_off_during_a_move_does_not_believe_the_old_bucket() {
     lab.switch(3, "isolate on");
     until("it is lost", || lab.run(1, "admin accept-loss 3").status.success().then_some(()));
     move_to_new_prefix(&mut lab, &[1, 2]);
-    archive_a_match(&lab, "newer");
+    let newer = archive_a_match(&lab, "newer");
     (1..=2).for_each(|host| lab.kill(host));
     lab.switch(3, "isolate off");
+    // This is long enough for it to give up on the others, and to reach its bucket again.
+    let (api, began) = (lab.api(3), Instant::now());
+    while began.elapsed() < Duration::from_secs(10) {
+        for path in [format!("/v1/feed?cursor={cursor}"), format!("/v1/matches/{newer}")] {
+            assert_eq!(api.call(&format!("GET {path}")).status, 503, "it believes the old bucket");
+        }
+    }
+    lab.start(1);
     assert_the_feed_does_not_end_before(&lab, &cursor, HAS_HEARD);
 }
 
