@@ -430,6 +430,9 @@ pub struct GroupStatus {
     pub behind: Vec<NodeId>,
     /// The replicas that a restarted replica must hear from before the group can go on.
     pub waiting_for: Vec<NodeId>,
+    /// If the group may have lost a saved turn, the matches that `accept-damage` would cut off.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub stopped: Option<Vec<MatchId>>,
 }
 
 /// The body of `POST /v1/nodes`.

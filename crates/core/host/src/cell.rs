@@ -17,6 +17,7 @@ mod issuer;
 pub mod placement;
 pub mod reach;
 pub mod register;
+pub mod seals;
 pub mod status;
 pub mod tombstones;
 pub mod untraced;
@@ -28,12 +29,12 @@ use crate::cell::decisions::Verdict;
 use crate::cell::incarnation::Incarnation;
 use crate::cell::issuer::Issuer;
 use crate::cell::register::Register;
+use crate::cell::seals::ANNOUNCED_WITHIN;
 use crate::cell::status::Status;
 use crate::cell::tombstones::Tombstones;
 use crate::interface::{Config, Member};
 use crate::outbox::Outbox;
 use crate::raft::members::Members;
-use crate::raft::position::era;
 use crate::wire::PeerMessage;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,9 +48,6 @@ pub const SILENT_AFTER: Duration = Duration::from_millis(450);
 
 /// A host must have been well for this long before it is given work, since it may fail again.
 pub const SETTLED_AFTER: Duration = Duration::from_secs(3);
-
-/// A leader announces itself every second. One that has not for this long gives way to that of a lower era.
-const ERA_ABANDONED_AFTER: Duration = Duration::from_secs(3);
 
 /// A running host has connected to one that has just started within this time.
 const DIALLED_WITHIN: Duration = Duration::from_secs(2);
@@ -76,13 +74,23 @@ pub struct Peer {
     last_unwell: Time,
     /// When it was last silent, or had a replica that was recovering or had no leader.
     last_unled: Time,
+    last_silent: Time,
 }
 
 impl Peer {
     fn new(now: Time, member: Member) -> Peer {
         let (status, contact) = Default::default();
         let (heard, last_unwell, last_unled) = (now, now, now);
-        Peer { member, status, contact, heard, ever_heard: false, last_unwell, last_unled }
+        Peer {
+            member,
+            status,
+            contact,
+            heard,
+            ever_heard: false,
+            last_unwell,
+            last_unled,
+            last_silent: now,
+        }
     }
 
     /// A slow link also spaces messages unevenly, so it is given longer.
@@ -178,6 +186,9 @@ impl Cell {
             }
             if was_silent || status.groups_recovering > 0 || status.groups_leaderless > 0 {
                 peer.last_unled = now;
+            }
+            if was_silent {
+                peer.last_silent = now;
             }
             (peer.status, peer.heard, peer.ever_heard) = (status, now, true);
         }
@@ -304,8 +315,8 @@ impl Cell {
             return;
         }
         let known = self.leaders.entry(group).or_insert((term, leader, now));
-        // After a slow clock, a group may go on in a lower era than one whose logs are all lost.
-        let is_abandoned = era(known.0) > era(term) && now - known.2 > ERA_ABANDONED_AFTER;
+        // A sealed replica that has gone gives way to one that knows less.
+        let is_abandoned = term > seals::rank(0) && now - known.2 >= ANNOUNCED_WITHIN;
         if is_abandoned || (term, leader) >= (known.0, known.1) {
             *known = (term, leader, now);
             self.unheld.remove(&group);
@@ -402,11 +413,6 @@ impl Cell {
             true => self.may_be_alive(now, host) && !peer.status.degraded,
             false => now - peer.heard <= DIALLED_WITHIN,
         })
-    }
-
-    /// Whether that host is heard and has a working disk, so that it answers a survey sooner or later.
-    pub fn can_answer(&self, now: Time, host: NodeId) -> bool {
-        !self.is_silent(now, host) && !self.refuses_writes(host)
     }
 
     /// Whether this host hears from any other.

@@ -4,7 +4,7 @@ use crate::api::call::Health;
 use crate::cell::Cell;
 use crate::cell::failure_detector::FailureDetector;
 use crate::cell::formats::Formats;
-use crate::cell::incarnation::{Incarnation, Incarnations};
+use crate::cell::incarnation::Incarnation;
 use crate::cell::reach::Reach;
 use crate::cell::register::Register;
 use crate::feeds::Feeds;
@@ -45,7 +45,7 @@ const HAND_OVER_AFTER: Duration = Duration::from_millis(250);
 /// The state that all of a host's replicas share. It is passed to nearly every function as `cx`.
 pub struct Context {
     pub now: Time,
-    /// The wall clock, which dates matches and accepted losses.
+    /// The wall clock, which dates matches.
     pub unix_s: u64,
     pub config: Config,
     pub rng: Rng,
@@ -67,8 +67,6 @@ pub struct Context {
     /// Whether other hosts cannot reach this one's API. It then avoids leading.
     pub is_api_unreachable: bool,
     pub transfers: Transfers,
-    /// For each group whose era this run began, the incarnations that had answered its survey.
-    pub forgiven: BTreeMap<GroupId, Incarnations>,
     pub catch_up: BTreeMap<NodeId, CatchUpBudget>,
     /// The earliest time at which this host may begin another handover.
     pub next_handover: Time,
@@ -106,7 +104,6 @@ impl Context {
             uploading: 0,
             is_api_unreachable: false,
             transfers: Transfers::default(),
-            forgiven: BTreeMap::new(),
             catch_up: BTreeMap::new(),
             next_handover: now,
             unsure_until: now,

@@ -1,35 +1,32 @@
 //! A replica that has finished recovery. It saves its group's entries, applies the committed ones,
 //! and may lead.
 
-mod archive_check;
 mod archiving;
 pub mod command;
 mod due_hold;
-#[allow(dead_code)]
 pub mod ended_feeds;
 pub mod history;
 pub mod hold;
 pub mod idempotency;
 mod opening;
 pub mod relays;
+pub mod replay;
+pub mod sealed;
 mod standing;
 pub mod state;
 mod vintage;
 
 use crate::api::call::{GroupView, RECENT_ELECTIONS, Role};
 use crate::context::Context;
-use crate::group::archive_check::ArchiveCheck;
 use crate::group::command::Command;
 use crate::group::due_hold::DueHold;
 use crate::group::relays::{RelayRequest, Relays};
 use crate::group::state::{Outcome, SavedTurn, State, read_checkpoint};
-use crate::interface::InArchive;
 use crate::leader::state::{Leader, Leading};
 use crate::raft::consensus::Consensus;
 use crate::raft::log::{Body, Checkpoint, Entry, HardState, Image, Log};
 use crate::raft::members::Members;
-use crate::raft::position::{Position, era};
-use crate::recovery::lost_majority;
+use crate::raft::position::Position;
 use crate::schedule::pace::Closings;
 use crate::storage::compaction::Compaction;
 use crate::storage::segments::Loss;
@@ -55,8 +52,6 @@ pub struct Group {
     /// The leader's state. It exists once this replica leads and has applied everything from
     /// earlier terms.
     leader: Option<Box<Leader>>,
-    /// It stands in for `leader` while a new era waits for the archive.
-    archive_check: Option<ArchiveCheck>,
     /// The hold that this replica must log before it leads, and its term as leader.
     due_hold: Option<(u64, DueHold)>,
     relays: Relays,
@@ -88,7 +83,6 @@ impl Group {
             compaction: Compaction::default(),
             uncompacted_bytes: 0,
             leader: None,
-            archive_check: None,
             due_hold: None,
             relays: Relays::default(),
             elections_won: VecDeque::new(),
@@ -127,21 +121,8 @@ impl Group {
 
     /// Takes an edge's request to be sent a room's saved turns by this replica. See [`relays`].
     pub fn relay(&mut self, request: RelayRequest, room: MatchId, hold: u64, cx: &mut Context) {
-        if self.state.hold_id() == hold
-            && !self.is_hold_due()
-            && !lost_majority::is_unconfirmed(self.consensus.log())
-            && self.has_begun_era()
-        {
+        if self.state.hold_id() == hold && !self.is_hold_due() {
             self.relays.grant(request, room, &self.state, cx);
-        }
-    }
-
-    /// Takes the archive's answer to a question that was asked in this term.
-    pub fn on_archive_answer(&mut self, room: MatchId, answer: InArchive, cx: &mut Context) {
-        if let Some(check) = &mut self.archive_check {
-            check.on_answer(room, answer, &mut self.consensus, cx);
-        } else if let Some(mut leading) = self.leading(cx) {
-            leading.on_archive_answer(room, answer);
         }
     }
 
@@ -162,10 +143,6 @@ impl Group {
         due.advance(self.applied.index, &self.state, &mut self.consensus, cx);
     }
 
-    fn has_begun_era(&self) -> bool {
-        self.state.era() == era(self.consensus.term())
-    }
-
     /// Does whatever is due: applies committed entries, compacts, runs Raft's timers and closes
     /// turns.
     pub fn tick(&mut self, cx: &mut Context) {
@@ -175,17 +152,13 @@ impl Group {
             let (group, index) = (self.consensus.group, self.applied.index);
             return cx.out.halt(why.in_reading(format_args!("entry {index} of group {group}")));
         }
-        if !lost_majority::is_unconfirmed(self.consensus.log()) || self.compaction.is_backed_up() {
-            self.compaction.tick(&mut self.consensus, &mut self.state, cx);
-        }
+        self.compaction.tick(&mut self.consensus, &mut self.state, cx);
         self.consensus.set_blocked(self.compaction.is_backed_up());
         self.consensus.tick(cx);
         self.check_role(cx);
         let uncompacted_bytes = self.uncompacted_bytes;
         if let Some(mut leading) = self.leading(cx) {
             leading.tick(uncompacted_bytes);
-        } else if let Some(check) = &mut self.archive_check {
-            check.tick(&mut self.consensus, &self.state, cx);
         }
         self.consensus.flush(cx);
     }
@@ -208,10 +181,7 @@ impl Group {
             self.resign(cx);
         }
         let may_lead = term.is_some_and(|term| self.has_applied_all_before(term));
-        // Any other term begins without `may_lead`, so no check outlives its own.
-        let must_check = may_lead && !self.has_begun_era();
-        self.archive_check = must_check.then(|| self.archive_check.take().unwrap_or_default());
-        if self.leader.is_none() && may_lead && !must_check {
+        if self.leader.is_none() && may_lead {
             if term != Some(self.applied.term) {
                 cov_mark::hit!(successor_led_before_its_first_entry_was_saved);
                 self.consensus.resume_probes();
@@ -267,12 +237,7 @@ impl Group {
                     self.consensus.apply_change(at, change, cx);
                     Outcome::Nothing
                 }
-                Body::LossAccepted((losses, _)) if losses.is_empty() => Outcome::Nothing,
-                Body::LossAccepted(_) => {
-                    // The log's lineage counts the order only if that is known to be committed.
-                    self.consensus.save_commit(cx);
-                    Outcome::Nothing
-                }
+                Body::LossAccepted(_) => Outcome::Nothing,
                 Body::Command(command) if command.is_empty() => Outcome::Nothing,
                 Body::Command(command) => {
                     bytes += command.len();
@@ -340,12 +305,9 @@ impl Group {
             }),
             recent_elections: self.elections_won.iter().filter(is_recent).count() as u32,
             log_lost: false,
+            stopped_matches: Vec::new(),
             rival: None,
-            waits_for_archive: self
-                .archive_check
-                .as_ref()
-                .is_some_and(ArchiveCheck::has_been_held_up)
-                || self.leader().is_some_and(Leader::waits_for_archive),
+            waits_for_archive: self.leader().is_some_and(Leader::waits_for_archive),
             turns_lost: rooms
                 .filter(|&id| cx.segments.loss(id) == Some(Loss::Unresolved))
                 .collect(),

@@ -11,7 +11,6 @@ mod jobs;
 mod key_group;
 mod late_reports;
 mod lookup;
-mod losses;
 mod membership;
 mod orders;
 mod overview;
@@ -20,11 +19,12 @@ mod periodic;
 mod prefetch;
 mod register;
 mod replicas;
+mod sealing;
 pub mod state;
 
 use crate::context::Context;
 use crate::host::replicas::{Replica, Replicas};
-use crate::host::state::{Allocations, Founding, Host, Lookups, PeriodicTasks, RoomCounts};
+use crate::host::state::{Allocations, Founding, Host, LoggedMatches, Lookups, PeriodicTasks};
 use crate::inspect::{ActiveReplica, Age, Incarnation};
 use crate::interface::{Config, Effect, GroupSize, Input, Stats};
 use crate::raft::log::Log;
@@ -83,8 +83,9 @@ impl Host {
             allocations,
             founding,
             tombstones_last_shared: 0,
+            seals_seen: 0,
             periodic,
-            room_counts: RoomCounts::default(),
+            logged_matches: LoggedMatches::default(),
             unsaved_orders: Vec::new(),
             lookups: Lookups::default(),
             last_tick: now,
@@ -98,7 +99,7 @@ impl Host {
         self.in_format(|host| host.route(now, input));
     }
 
-    /// Sets the wall clock. It dates matches, and the losses that operators accept.
+    /// Sets the wall clock. It dates matches.
     pub fn set_unix_s(&mut self, unix_s: u64) {
         self.cx.unix_s = unix_s;
     }
@@ -156,6 +157,7 @@ impl Host {
         self.cx.check_disk();
         self.cx.cell.add_recorded_hosts(now);
         self.cx.cell.admit_hosts(now, |register| self.cx.wal.has_saved_register(register));
+        self.tend_sealed_groups();
         self.start_over_if_superseded();
         self.run_periodic_tasks();
         self.suspect_silent_nodes();

@@ -5,10 +5,9 @@
 
 pub use crate::cell::ages::{Age, Ages, Past};
 pub use crate::cell::incarnation::Incarnation;
-pub use crate::raft::lineage::Lineage;
 pub use crate::raft::log::{Entry, Log};
 pub use crate::raft::members::{Change, Members};
-pub use crate::raft::position::{ERAS_PER_SECOND, Position, TERMS_PER_ERA};
+pub use crate::raft::position::Position;
 pub use crate::recovery::answer::{Answer, Holding, Tombstone};
 pub use crate::recovery::caveats::Caveats;
 pub use crate::recovery::damage::Extent;

@@ -51,7 +51,6 @@ impl Leader {
         cx: &mut Context,
     ) -> Leader {
         let (group, term) = (consensus.group, consensus.term());
-        let has_followed_an_order = consensus.log().lineage().last_order() > 0;
         let mut leader = Leader {
             term,
             rooms: Vec::new(),
@@ -65,8 +64,6 @@ impl Leader {
             maintenance: Maintenance::new(cx),
             handover: None,
             serial: 0,
-            losses_logged: Default::default(),
-            time_logged: has_followed_an_order.then_some(0),
             live_rooms: 0,
             turns_per_s: 0,
             uploading: 0,
@@ -205,7 +202,6 @@ impl Leader {
 impl Leading<'_> {
     /// Closes the turns that are due, and then attends to waiting calls and maintenance.
     pub fn tick(&mut self, uncompacted_bytes: usize) {
-        self.log_accepted_losses();
         self.close_turns();
         self.tick_hearings();
         self.tick_calls();
@@ -244,7 +240,6 @@ impl Leading<'_> {
         }
         // A receipt needs an entry even if it is only for repeats, whose first copies may be unsaved.
         if !records.is_empty() || !receipts.is_empty() {
-            self.log_time();
             // The sequencers have already moved on to the next turn, so these records must not be
             // dropped.
             let index = self.consensus.propose(&Command::Records(&records), self.cx);

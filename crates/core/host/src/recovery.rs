@@ -13,27 +13,27 @@
 pub mod answer;
 pub mod caveats;
 pub mod damage;
-mod eras;
-pub mod lost_majority;
 pub mod missing;
 pub mod repair;
 mod salvage;
 pub mod survey;
 pub mod transfers;
 
-use crate::cell::incarnation::Incarnations;
 use crate::context::Context;
 use crate::ids::SegmentId;
 use crate::raft::log::{Image, Log};
-use crate::raft::position::{Position, era, new_era};
+use crate::raft::position::Position;
 use crate::recovery::answer::{Answer, Holding};
+use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::{Damage, Extent, Remains};
-use crate::recovery::eras::LatestEra;
 use crate::recovery::repair::{Findings, Repair, Verdict};
 use crate::recovery::survey::{Absence, Survey};
 use crate::wire::GroupMessage;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{GroupId, NodeId, Time};
+use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -47,6 +47,10 @@ const REFRESH_EVERY: Duration = Duration::from_secs(1);
 /// and doubles for a log that really takes longer.
 const TRANSFER_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const TRANSFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
+
+/// A host that a survey has not heard may have used the next terms, if another disk is a backup. Terms name
+/// entries and segments, so a replica that goes on without such a host skips a random number of them.
+const TERMS_SKIPPED_MAX: u64 = 1 << 20;
 
 const NUDGE_EVERY: Duration = Duration::from_millis(500);
 const WARN_EVERY: Duration = Duration::from_secs(10);
@@ -74,13 +78,6 @@ impl Step {
     }
 }
 
-/// A complete survey's conclusion that any copy which reaches `at_least` will do.
-#[derive(Clone, Copy)]
-struct Requested {
-    at_least: Position,
-    after_loss: Option<u64>,
-}
-
 /// The nonce of every replica that only fell behind. It has forgotten nothing, so a copy that it
 /// asked for at any time will do, if that is no shorter than its own log.
 const BEHIND_NONCE: u64 = 0;
@@ -101,8 +98,8 @@ pub struct Recovery {
     /// The same for copies of logs and of their pieces. It outlasts a survey, because on a slow link a
     /// copy takes longer than any timeout.
     copy_nonce: u64,
-    /// What the surveys so far would have accepted, had a copy come in time.
-    requested: Option<Requested>,
+    /// Any copy that reaches this far will do, as the surveys so far have found.
+    requested: Option<Position>,
     log: Option<Log>,
     /// The segments that it has made from a log which it gave up. That stays on disk until they are.
     salvaged: Vec<SegmentId>,
@@ -111,20 +108,10 @@ pub struct Recovery {
     /// Set if this replica has been running all along, and only fell behind. Its own log is then
     /// still safe to vote with.
     only_fell_behind: bool,
-    /// Set if it goes on without something that it needed, to the time when an operator accepted the loss.
-    after_loss: Option<u64>,
-    /// A host that is in a later era, and may be no member of any log that this replica knows.
-    newcomer: Option<NodeId>,
-    /// The end of the best log that a complete survey has approved.
-    approved: Position,
-    /// Whether this host is no member of that log.
+    /// The caveats that come with the log which it goes on from.
+    caveats: Caveats,
+    /// Whether this host is no member of the best log that a complete survey has approved.
     is_left_out: bool,
-    /// The latest era that the last complete survey showed.
-    latest_era: LatestEra,
-    /// The date of an order whose log prevails over that of a higher era, if the survey shows one.
-    prevailing_order: Option<u64>,
-    /// The incarnations that answered the last complete survey.
-    answered: Incarnations,
     step: Step,
     waiting_for: BTreeSet<NodeId>,
     timeout: Duration,
@@ -146,7 +133,7 @@ pub fn answer(
         last: log.last(),
         members: log.possible_members(),
         committed_voters: log.committed_voters(),
-        lineage: log.lineage(),
+        lineage: log.checkpoint.lineage.clone(),
         has_taken_part: notes.has_taken_part(group),
         is_active,
     });
@@ -163,7 +150,7 @@ pub fn answer(
         past: notes.register().ages.of(cx.me()).clone(),
         owned_up: notes.owned_up(),
         sound_since: cx.wal.doubt().map(|doubt| doubt.since.clone()).unwrap_or_default(),
-        forgiven: cx.forgiven.get(&group).cloned().unwrap_or_default(),
+        forgiven: Default::default(),
         caveats: notes.caveats(group),
     }
 }
@@ -188,13 +175,8 @@ impl Recovery {
             salvaged: Vec::new(),
             repair: Repair::new(damage),
             only_fell_behind: false,
-            after_loss: None,
-            newcomer: None,
-            approved: Position::default(),
+            caveats: Caveats::default(),
             is_left_out: false,
-            latest_era: LatestEra::default(),
-            prevailing_order: None,
-            answered: Incarnations::default(),
             step: Step::asking(cx.now),
             waiting_for: BTreeSet::new(),
             timeout: TRANSFER_TIMEOUT_MIN,
@@ -207,7 +189,7 @@ impl Recovery {
     /// It copies the leader's log, and need not ask anyone else.
     pub fn behind(group: GroupId, log: Log, leader: NodeId, cx: &mut Context) -> Box<Recovery> {
         let step = Step::Transferring { source: leader, until: None };
-        let requested = Some(Requested { at_least: log.last(), after_loss: None });
+        let requested = Some(log.last());
         let recovery = Recovery::new(group, Some(log), None, cx);
         Box::new(Recovery {
             only_fell_behind: true,
@@ -231,11 +213,6 @@ impl Recovery {
         &self.repair
     }
 
-    /// Whether a survey has found that this replica's log is to give way to one of a later era.
-    pub fn has_given_way(&self) -> bool {
-        self.log.as_ref().is_some_and(|log| era(log.last().term) < era(self.approved.term))
-    }
-
     /// Whether it only waits to be dismissed, and so will never apply its log.
     pub fn awaits_its_dismissal(&self) -> bool {
         self.is_left_out
@@ -249,18 +226,6 @@ impl Recovery {
     /// Whether this replica is waiting for other transfers to finish before it starts its own.
     pub fn waits_for_transfer(&self) -> bool {
         matches!(self.step, Step::Transferring { until: None, .. })
-    }
-
-    /// Goes on from the longest log that can be assembled, because an operator has accepted the
-    /// damage.
-    pub fn accept_damage(&mut self, cx: &mut Context) {
-        self.repair.accept_loss(cx.unix_s);
-        self.ask_again(cx.now, cx);
-    }
-
-    /// Has the survey wait for this host too, for as long as that can answer.
-    pub fn also_ask(&mut self, host: NodeId) {
-        self.newcomer = Some(host);
     }
 
     /// Takes a peer's answer to the survey.
@@ -281,29 +246,15 @@ impl Recovery {
     pub fn on_log_copy(&mut self, nonce: u64, image: Image, cx: &mut Context) {
         let Some(requested) = self.requested.filter(|_| nonce == self.copy_nonce) else { return };
         // The peer may itself have restarted since it answered, and now hold less than it said.
-        let Some(log) = Log::from_image(image).filter(|log| log.last() >= requested.at_least)
-        else {
+        let Some(log) = Log::from_image(image).filter(|log| log.last() >= requested) else {
             return;
         };
-        if era(log.hard_state.term) > era(self.term) {
-            return self.survey_later_era(cx);
-        }
-        self.after_loss = requested.after_loss;
         let log = match &self.log {
             Some(own) => log.grafted_onto(own),
             None => log,
         };
         self.salvage(&log, cx);
         self.adopt(log, cx);
-    }
-
-    /// A copy has come from an era that no survey has shown. It may be a rival of this replica's log.
-    fn survey_later_era(&mut self, cx: &mut Context) {
-        if let (Step::Transferring { source, .. }, true) = (&self.step, self.only_fell_behind) {
-            (self.newcomer, self.only_fell_behind) = (Some(*source), false);
-        }
-        self.requested = None;
-        self.ask_again(cx.now, cx);
     }
 
     /// Writes the segments that this replica's log can make, before `successor` takes its place.
@@ -329,6 +280,7 @@ impl Recovery {
         }
         self.request_log(cx);
         if matches!(self.step, Step::Fetching) && !self.waits_for_segments(cx) {
+            cx.wal.add_caveats(self.group, &self.caveats);
             return self.log.take().map(Box::new).map_or(Progress::Unwanted, Progress::Recovered);
         }
         self.nudge(cx);
@@ -358,7 +310,7 @@ impl Recovery {
         let own = answer(self.group, self.log.as_ref(), self.repair.damage(), false, cx);
         answers.insert(cx.me(), own);
         let mut survey = Survey { me: cx.me(), answers };
-        self.prevailing_order = survey.set_aside_earlier_orders(cx.unix_s);
+        survey.set_aside_refused_logs();
         Some(survey)
     }
 
@@ -370,23 +322,18 @@ impl Recovery {
             false => Absence::Unexplained,
         };
         let mut missing = survey.needed(cx.cell.others().map(|host| (host, absence(host))));
-        let is_left_behind = era(cx.cell.last_term(self.group)) > era(survey.log_term());
-        let leader = cx.cell.last_leader(self.group).filter(|_| is_left_behind);
-        let in_a_later_era = leader.into_iter().chain(self.newcomer);
-        missing.extend(in_a_later_era.filter(|&host| cx.cell.can_answer(cx.now, host)));
         missing.retain(|host| !survey.answers.contains_key(host));
         // If no host knows anything of the group, there is nothing to protect. Should it exist, its
         // members will get in touch again.
         let is_unknown = survey.has_found_nothing();
         // An old disk may bring back a loss that has been withdrawn. So just after a start, even a
         // lost host is given the time to be heard.
-        let is_awaited = |&host: &NodeId| {
-            cx.cell.may_be_alive(cx.now, host) || !(is_unknown || cx.cell.is_lost(host))
-        };
+        // Format 1 could not record that the group has gone on without it.
+        let is_lost =
+            |host| cx.cell.is_lost(host) && Needs::<2>::met_by(cx.formats.in_use).is_some();
+        let is_awaited =
+            |&host: &NodeId| cx.cell.may_be_alive(cx.now, host) || !(is_unknown || is_lost(host));
         self.waiting_for = missing.iter().copied().filter(is_awaited).collect();
-        // A replica that only follows a peer into its era begins none, or the two would take turns for ever.
-        let begins_an_era = !missing.is_empty() && self.newcomer.is_none();
-        self.after_loss = begins_an_era.then(|| last_loss_unix_s(cx));
         if self.waiting_for.is_empty() && cx.cell.get(cx.me()).is_some() {
             return true;
         }
@@ -424,24 +371,16 @@ impl Recovery {
         if survey.has_found_nothing() {
             return true;
         }
-        if survey.awaits_an_election() {
-            cov_mark::hit!(better_log_waited_for_a_new_eras_election);
-            self.requested = None;
-            self.ask_again(cx.now + ASK_EVERY, cx);
-            return false;
-        }
-        // An era that only an earlier survey showed may belong to a rival, which this one does not reach.
-        let highest = survey.highest_term();
-        self.term = if era(self.term) > era(highest) { highest } else { self.term.max(highest) };
+        self.term = self.term.max(survey.highest_term());
         let own = self.log.as_ref().filter(|_| survey.holdings().any(|(host, _)| host == cx.me()));
         let (group, nonce) = (self.group, self.copy_nonce);
         match self.repair.judge(&Findings { group, nonce, survey, own }, cx) {
             Verdict::Proceed => return true,
-            Verdict::ProceedAfterLoss(ordered_at) => {
-                self.after_loss = self.after_loss.max(Some(ordered_at));
-                return true;
-            }
             Verdict::Wait => {}
+            // A log that this host assembled would be refused like its own, so that is left to the others.
+            Verdict::Assembled(_) if self.is_refused_by(survey, cx) => {
+                self.ask_again(cx.now + REFRESH_EVERY, cx);
+            }
             Verdict::Assembled(log) => {
                 self.salvage(&log, cx);
                 self.log = Some(*log);
@@ -449,81 +388,58 @@ impl Recovery {
             }
             Verdict::AskAgain { at } => self.ask_again(at, cx),
         }
-        if self.repair.rival().is_some() {
-            self.save_dispute(cx);
-            for host in survey.hosts_to_stop(cx.unix_s) {
-                cx.out.group(host, self.group, GroupMessage::Disputed);
-            }
-        }
         self.requested = None;
         false
-    }
-
-    fn save_dispute(&mut self, cx: &mut Context) {
-        if let Some(log) = self.log.as_mut().filter(|log| !log.checkpoint.lineage.is_disputed) {
-            log.checkpoint.lineage.is_disputed = true;
-            cx.wal.remains(cx.now, self.group, Some(log), self.repair.damage());
-        }
     }
 
     /// Decides which log to go on from. Returns false if this host has no part in the group.
     fn choose_log(&mut self, survey: &Survey, cx: &mut Context) -> bool {
         let Some(best) = survey.best() else { return false };
-        (self.approved, self.latest_era) = (best.last, survey.latest_era());
-        self.answered.merge(survey.answers.iter().map(|(&host, it)| (host, it.incarnation)));
-        let earlier = self.requested.take().filter(|it| it.after_loss == self.after_loss);
+        let earlier = self.requested.take();
         let is_member = best.members.contains(cx.me());
         self.is_left_out = !is_member;
-        if !is_member && self.log.is_none() {
+        let is_obsolete = self.is_refused_by(survey, cx) && survey.is_vouched_for(best);
+        if !is_member && (self.log.is_none() || is_obsolete) {
             return false;
         }
-        if is_member {
-            cx.wal.add_caveats(self.group, &survey.caveats_after());
-        }
-        if lost_majority::is_lost_for(survey, best, &cx.cell) {
-            self.go_on_without_majority(survey, best.last, cx);
-        } else if !is_member {
+        if !is_member {
             // This replica was replaced while it was away. It keeps its copy until a member that is
-            // active says so. If it has the last copy, or the last of its era, nobody else can draw the
-            // voters in.
-            let mut of_its_era =
-                survey.holdings().filter(|it| era(it.1.term) >= era(best.last.term));
-            if !of_its_era.any(|(host, _)| best.members.contains(host)) {
-                let last = self.log.as_ref().map(Log::last).unwrap_or_default();
+            // active says so. If it has the last copy, nobody else can draw the voters in.
+            if !survey.holdings().any(|(host, _)| best.members.contains(host)) {
                 for &voter in &best.members.voters {
-                    cx.out.group(voter, self.group, GroupMessage::Stray(last));
+                    cx.out.group(voter, self.group, GroupMessage::Stray(best.last));
                 }
             }
             self.ask_again(cx.now + REFRESH_EVERY, cx);
-        } else if let Some(own) = self.log.take_if(|_| best.holder == cx.me()) {
+            return true;
+        }
+        // A lost host that returns from now on must hear of this, even before the log has been copied.
+        self.caveats = survey.caveats_after();
+        cx.wal.add_caveats(self.group, &self.caveats.clone().except_of(cx.me()));
+        if !survey.is_vouched_for(best)
+            && cx.cell.others().any(|host| !survey.answers.contains_key(&host))
+            && Needs::<2>::met_by(cx.formats.in_use).is_some()
+        {
+            cov_mark::hit!(recovered_without_a_host);
+            // Incarnations are random, and replicas that recover together see the same ones.
+            let answered = Vec::from_iter(survey.answers.values().map(|it| it.incarnation));
+            let skipped = FxBuildHasher.hash_one(answered) % TERMS_SKIPPED_MAX;
+            self.term = self.term.max(self.caveats.hold_from + skipped);
+        }
+        if let Some(own) = self.log.take_if(|_| best.holder == cx.me()) {
             self.adopt(own, cx);
         } else {
             // A group that is playing would otherwise stay ahead of every copy.
-            let at_least = earlier.map_or(best.last, |it| it.at_least.min(best.last));
-            self.requested = Some(Requested { at_least, after_loss: self.after_loss });
+            self.requested = Some(earlier.map_or(best.last, |it| it.min(best.last)));
             self.step = Step::Transferring { source: best.holder, until: None };
         }
         true
     }
 
-    /// Recovers a group whose majority is lost. Of the hosts whose logs end at `best`, the lowest
-    /// forces a change of members. The rest copy nothing until it has, so that no second host can
-    /// come to think that the task is its own.
-    fn go_on_without_majority(&mut self, survey: &Survey, best: Position, cx: &mut Context) {
-        let first = survey.holdings().find(|(_, held)| held.last == best).map(|(host, _)| host);
-        let own = self.log.as_ref().filter(|_| first == Some(cx.me()));
-        let Some(changes) = own.and_then(|log| lost_majority::changes(log, cx)) else {
-            return self.ask_again(cx.now + ASK_EVERY * 2, cx);
-        };
-        cov_mark::hit!(members_were_forced);
-        tracing::warn!(group = %self.group, ?changes, "going on without a lost majority");
-        self.after_loss = self.after_loss.max(Some(last_loss_unix_s(cx)));
-        if let Some(log) = self.log.take() {
-            self.adopt(log, cx);
-        }
-        if let Some(log) = &mut self.log {
-            lost_majority::force(log, changes);
-        }
+    /// Whether the survey has set aside what this replica has.
+    fn is_refused_by(&self, survey: &Survey, cx: &Context) -> bool {
+        let own = answer(self.group, self.log.as_ref(), self.repair.damage(), false, cx);
+        own.is_refused(cx.me(), &survey.caveats())
     }
 
     fn request_log(&mut self, cx: &mut Context) {
@@ -584,20 +500,6 @@ impl Recovery {
         // for itself in that term, which nobody counts and which stops it from voting again.
         let hold_from = cx.wal.notes.hold_from(self.group);
         log.hard_state.term = log.hard_state.term.max(self.term).max(hold_from);
-        if let Some(ordered_at) = self.after_loss {
-            cov_mark::hit!(recovered_after_a_loss);
-            cx.forgiven.insert(self.group, self.answered.clone());
-            log.hard_state.term = new_era(log.hard_state.term, ordered_at, cx.rng.u8(..));
-        } else if !self.latest_era.admits(log.last()) {
-            cov_mark::hit!(better_log_began_an_era_of_its_own);
-            log.hard_state.term = new_era(log.hard_state.term, 0, cx.rng.u8(..));
-        }
-        if let Some(ordered_at) = self.prevailing_order
-            && log.hard_state.term < new_era(0, ordered_at, 0)
-        {
-            cov_mark::hit!(later_order_prevailed_over_a_higher_era);
-            log.hard_state.term = new_era(log.hard_state.term, ordered_at, cx.rng.u8(..));
-        }
         log.hard_state.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();
         tracing::debug!(group = %self.group, last = ?log.last(), log.hard_state.commit, ?holders, "taking up a log");
@@ -615,10 +517,6 @@ impl Recovery {
         self.log = Some(log);
         self.step = Step::Fetching;
     }
-}
-
-fn last_loss_unix_s(cx: &Context) -> u64 {
-    cx.cell.register.decisions.last_loss_unix_s()
 }
 
 fn is_learner(log: &Log, cx: &Context) -> bool {

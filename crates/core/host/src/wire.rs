@@ -43,7 +43,7 @@ pub enum PeerMessage<'a> {
     Status(Status, Probe),
     /// The sender leads these groups, in these terms.
     Leads(Vec<(GroupId, u64)>),
-    /// Asks for a segment's file. `term` is that of the asker's replica.
+    /// Asks for a segment's file. `term` is that of the asker's replica, for builds of format 1.
     WantSegment {
         id: SegmentId,
         term: u64,
@@ -123,7 +123,7 @@ pub enum GroupMessage {
     /// A replica that has no vote, and hears from no leader, asks whether it is still a member. Its log
     /// ends here.
     Stray(Position),
-    /// The receiver is no member as of this committed entry, of a log with this lineage.
+    /// The receiver is no member as of this committed entry.
     NotAMember {
         at: Position,
         lineage: Lineage,
@@ -132,7 +132,7 @@ pub enum GroupMessage {
     Committed(Position),
     /// The founder of a new group asks the receiver to join it, with these members.
     Invite(Members),
-    /// The sender's log is a rival of the receiver's, so the receiver must stop and ask for it.
+    /// Only builds of format 1 send this.
     Disputed,
 }
 

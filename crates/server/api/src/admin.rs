@@ -58,8 +58,6 @@ impl Rpc for AdminCommand {
                 if !node.membership.view().removed().any(|removed| removed == id) {
                     ensure_host(node, id)?;
                 }
-                // Logs count whole seconds. If the host has stopped playing, the order's date must show that.
-                tokio::time::sleep(Duration::from_secs(1)).await;
                 ensure_stopped(node, id).await?;
                 // An order that fails may have reached some hosts, and then counts.
                 let outcome = node.command_hosts(Call::AcceptLoss(id), as_of, Some(id)).await;

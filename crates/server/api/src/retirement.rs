@@ -163,7 +163,8 @@ impl Rpc for ConfirmEmpty {
         let Reply::Overview(overview) = host.core.call(Call::Overview).await? else {
             return Err(unexpected());
         };
-        if let rooms @ 1.. = overview.groups.iter().map(|group| group.rooms).sum::<u32>() {
+        let rooms = overview.groups.iter().map(|group| group.rooms as usize);
+        if let rooms @ 1.. = rooms.sum::<usize>() + overview.sealed_matches.len() {
             let why = format!("it holds {rooms} match(es) that are live or wait for the archive");
             return Err(Error::conflict(why));
         }

@@ -1,11 +1,11 @@
 //! `ironfield admin`: each command is one request, and prints the cell's health afterwards.
 
 use crate::remote::Remote;
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use ironfield_protocol::api::{AddNode, Cluster};
 use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_api::Client;
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -48,14 +48,20 @@ enum Command {
     },
     /// Forget a node that is stopped. Refused while it may have the last copy of anything
     Remove { node: NodeId },
-    /// Let groups that wait for a host go on without it. Only if its disk is gone for good: turns
-    /// that no surviving disk holds are lost
+    /// Let groups that wait for a host go on without it. Only if its disk is gone for good. It cuts no
+    /// match off: a group that may have lost a turn stays stopped
     AcceptLoss { host: NodeId },
-    /// Let a group go on without the data that `health` reports as damaged on every disk. Its
-    /// matches lose those turns for good
+    /// Give up the data that `health` reports as lost. A group that has stopped is sealed: its live
+    /// matches are cut off for good, and can be resumed only under new ids
     AcceptDamage {
-        #[arg(required_unless_present = "untraced")]
+        #[arg(required_unless_present_any = ["all", "untraced"])]
         group: Option<GroupId>,
+        /// List every group that has stopped, with its matches. With --yes, seal them
+        #[arg(long, conflicts_with_all = ["group", "untraced"])]
+        all: bool,
+        /// Seal the groups that --all lists
+        #[arg(long, requires = "all")]
+        yes: bool,
         /// Give up every group of which no disk has a trace, so that unknown matches get a 404 again
         #[arg(long, conflicts_with = "group")]
         untraced: bool,
@@ -105,12 +111,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             .request(Method::POST, &format!("/v1/cells/{number}/retire"))
             .query(&[("accept_loss", accept_loss)]),
         Command::AcceptArchive => client.request(Method::POST, "/v1/cluster/accept-archive"),
+        Command::AcceptDamage { all: true, yes, .. } => {
+            seal_all(&client, args.cell, *yes).await?;
+            client.request(Method::GET, "/v1/cluster")
+        }
         Command::AcceptDamage { group: None, .. } => {
             client.request(Method::POST, "/v1/cluster/accept-damage")
         }
-        Command::AcceptDamage { group: Some(group), .. } => {
-            client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))
-        }
+        Command::AcceptDamage { group: Some(group), .. } => accept_damage(&client, *group),
     };
     let mut cluster: Cluster = Client::json(request.query(&[("cell", args.cell)])).await?;
     // Nodes compare their keys only with each other's, which all agree if a copy reached none of them.
@@ -128,6 +136,30 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     let is_unwell = matches!(args.command, Command::Health) && !cluster.problems.is_empty();
     Ok(ExitCode::from(u8::from(is_unwell)))
+}
+
+fn accept_damage(client: &Client, group: GroupId) -> RequestBuilder {
+    client.request(Method::POST, &format!("/v1/groups/{group}/accept-damage"))
+}
+
+/// Lists the groups that have stopped, and seals them if that `is_confirmed`.
+async fn seal_all(client: &Client, cell: Option<CellId>, is_confirmed: bool) -> Result<()> {
+    let in_cell = [("cell", cell)];
+    let cluster: Cluster =
+        Client::json(client.request(Method::GET, "/v1/cluster").query(&in_cell)).await?;
+    let stopped =
+        Vec::from_iter(cluster.groups.into_iter().filter_map(|it| Some((it.id, it.stopped?))));
+    ensure!(!stopped.is_empty(), "nothing changed: no group has stopped");
+    for (group, matches) in &stopped {
+        eprintln!("Group {group} has stopped. Matches to cut off: {}", matches.len());
+        matches.iter().for_each(|id| eprintln!("  {id}"));
+    }
+    ensure!(is_confirmed, "nothing changed: to seal these groups, repeat the command with --yes");
+    for (group, _) in stopped {
+        let sealed = Client::json::<Cluster>(accept_damage(client, group).query(&in_cell)).await;
+        sealed.with_context(|| format!("group {group}"))?;
+    }
+    Ok(())
 }
 
 fn print(cluster: &Cluster) {

@@ -338,7 +338,7 @@ impl Driver {
             Effect::Job(job) => self.helpers.jobs.submit(job),
             Effect::Reply(id, reply) => {
                 // The caller may have given up.
-                self.callers.remove(&id).map(|caller| caller.reply.send(reply));
+                self.callers.remove(&id).map(|caller| caller.reply.send(reply).ok());
             }
         }
     }

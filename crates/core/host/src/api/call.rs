@@ -7,6 +7,7 @@ use crate::ids::SegmentNumber;
 use bytes::Bytes;
 use ironfield_core_room::Order;
 use ironfield_protocol::api::{MatchStatus, Phase};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId};
 use serde::{Deserialize, Serialize};
@@ -73,15 +74,14 @@ pub enum Call {
     /// Starts or stops replacing that host's replicas, without waiting for its timeout. The caller
     /// sends this to every host. The answer is `Reply::Done`.
     GiveUp { host: NodeId, given_up: bool },
-    /// Lets groups recover without hearing from that host, whose disk is gone for good. Turns that
-    /// only it and a damaged disk held are lost. The caller sends this to every host. The answer is
-    /// `Reply::Done`.
+    /// Lets groups recover without hearing from that host, whose disk is gone for good. It seals none. The
+    /// caller sends this to every host. The answer is `Reply::Done`.
     AcceptLoss(NodeId),
     /// Founds a new cell without its absent hosts, or a new key group in place of one that damage may
     /// have erased. It must be sent to one host only. The answer is `Reply::Done`.
     Init,
-    /// Lets this group go on without the part of its data that is damaged on every disk. The caller
-    /// sends this to every host. The answer is `Reply::Done`.
+    /// Seals this group if it has stopped, and otherwise gives up its old turns that are on no disk. The
+    /// caller sends this to every host. The answer is `Reply::Done`.
     AcceptDamage(GroupId),
     /// A `GiveUp`, `AcceptLoss` or `AcceptDamage` that may be held up on its way. It is refused if
     /// something has been decided since the caller read this one of [`Overview::versions`], or this term of
@@ -205,6 +205,9 @@ pub struct Overview {
     pub versions: Vec<(NodeId, u64)>,
     /// The groups with a replica on this host.
     pub groups: Vec<GroupView>,
+    /// The matches of sealed groups that this host has yet to archive. Those groups are not in `groups`.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub sealed_matches: Vec<MatchId>,
     /// Segments that this host should have, and of which it has no sound copy.
     pub segments_missing: u32,
     /// Names the times when groups may have been lost without a trace, less those that are accepted.
@@ -266,12 +269,14 @@ pub struct GroupView {
     pub commits: bool,
     /// Elections that this replica won within [`RECENT_ELECTIONS`]. Handovers are not counted.
     pub recent_elections: u32,
-    /// Whether it waits for a part of its log that may be on no disk.
+    /// Whether the group has stopped: a part of its log may be on no disk, or most of its voters are lost.
     pub log_lost: bool,
-    /// Set with `log_lost` if two parts of the cell have each gone on after a loss, and no order shows
-    /// which is to give way. It is a host with the log that `AcceptDamage` would keep.
+    /// If it has, the matches that this replica knows.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub stopped_matches: Vec<MatchId>,
+    /// Only builds of format 1 set this.
     pub rival: Option<NodeId>,
-    /// Whether it has gone on after a loss, and cannot learn which of its matches are archived.
+    /// Whether it is held, and cannot learn which of its matches are archived.
     pub waits_for_archive: bool,
     /// On a leader, the matches with turns in a lost segment whose loss no operator has accepted.
     pub turns_lost: Vec<MatchId>,

@@ -15,16 +15,12 @@ pub enum Verdict {
     InService,
 }
 
-/// Hosts whose loss has been accepted, each with the time of that order by the wall clock.
-pub type Losses = BTreeMap<NodeId, u64>;
-
 /// One host's copy of the cell's decisions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Decisions {
     /// The verdict on each host, with its version.
     hosts: BTreeMap<NodeId, (u64, Verdict)>,
-    /// For each host whose loss has been accepted, the version of the last such order and its time by the
-    /// wall clock. A later order replaces it even with an earlier time, since a clock may have been mended.
+    /// The hosts whose loss has ever been accepted. Only builds of format 1 read the numbers.
     loss_dates: BTreeMap<NodeId, (u64, u64)>,
 }
 
@@ -41,6 +37,9 @@ impl Decisions {
     /// Records the verdict on `host` that follows the one with this version.
     pub fn decide_after(&mut self, version: u64, host: NodeId, verdict: Verdict) {
         self.hosts.insert(host, (version.saturating_add(1), verdict));
+        if verdict == Verdict::Lost {
+            self.loss_dates.entry(host).or_default();
+        }
     }
 
     pub fn version(&self, host: NodeId) -> u64 {
@@ -51,24 +50,9 @@ impl Decisions {
         self.hosts.iter().map(|(&host, &(version, _))| (host, version))
     }
 
-    pub fn date_loss(&mut self, host: NodeId, unix_s: u64) {
-        self.loss_dates.insert(host, (self.version(host), unix_s));
-    }
-
     /// Whether that host's loss has been accepted, even if that has been withdrawn.
     pub fn has_ever_lost(&self, host: NodeId) -> bool {
         self.loss_dates.contains_key(&host)
-    }
-
-    /// The accepted losses that stand.
-    pub fn losses(&self) -> Losses {
-        let standing = self.loss_dates.iter().filter(|it| self.verdict(*it.0) == Verdict::Lost);
-        standing.map(|(&host, &(_, unix_s))| (host, unix_s)).collect()
-    }
-
-    /// When the last of them was accepted. It dates the eras that follow.
-    pub fn last_loss_unix_s(&self) -> u64 {
-        self.losses().into_values().max().unwrap_or(0)
     }
 
     /// Withdraws an accepted loss when the host is heard again. The host may save turns again, so
@@ -106,17 +90,6 @@ mod tests {
     use super::*;
 
     const HOST: NodeId = NodeId(3);
-
-    #[test]
-    fn a_loss_that_was_overridden_with_no_date_does_not_count() {
-        let (mut decisions, mut unaware) = (Decisions::default(), Decisions::default());
-        decisions.decide(HOST, Verdict::Lost);
-        decisions.date_loss(HOST, 100);
-        assert_eq!(decisions.losses(), [(HOST, 100)].into());
-        unaware.decide_after(1, HOST, Verdict::InService);
-        decisions.merge(unaware);
-        assert_eq!(decisions.losses(), Losses::new());
-    }
 
     #[test]
     fn an_old_copy_does_not_bring_back_a_loss_that_was_withdrawn() {

@@ -133,6 +133,13 @@ impl Formats {
         }
     }
 
+    /// Whether no node that this host has heard would keep the cell below `format` without the host `gone`.
+    pub fn may_reach(&self, format: Format, cell: &Cell, gone: NodeId) -> bool {
+        let mut heard = awaited(cell).filter(|&it| it != gone).flat_map(|it| self.peers.get(&it));
+        self.in_use >= format
+            || self.support().speaks >= format && heard.all(|(support, _)| support.speaks >= format)
+    }
+
     /// The formats that all hosts support. The result is `None` if a host is silent, since it may
     /// come back as an older build. It is also `None` if this host knows too few others to make a
     /// cell.

@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 /// A start that cannot prove this begins a new incarnation. Later incarnations compare as greater,
 /// and a host that knows of one ignores the earlier ones, so an incarnation is a fencing token.
 /// The default comes before every real one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Hash, Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize,
+)]
 pub struct Incarnation {
     number: u64,
     /// Two copies of a disk choose the same number, and this tells them apart.

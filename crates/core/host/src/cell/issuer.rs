@@ -63,6 +63,7 @@ impl Cell {
     pub fn may_have_lost(&self, group: GroupId) -> bool {
         (self.stands_by(group) || self.register.untraced.may_include(group))
             && !self.tombstones.contains(group)
+            && !self.is_sealed(group)
     }
 }
 

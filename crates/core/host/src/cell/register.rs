@@ -11,9 +11,10 @@ use crate::cell::decisions::Decisions;
 use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::cell::untraced::Untraced;
 use crate::raft::members::Members;
+use ironfield_protocol::format::Since;
 use ironfield_protocol::{FoundingId, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// One host's copy of its cell's register.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub struct Register {
     pub decisions: Decisions,
     pub untraced: Untraced,
     pub ages: Ages,
+    /// The groups that never close another turn. None ever leaves this set.
+    #[serde(default, with = "Since::<2>")]
+    pub sealed: BTreeSet<GroupId>,
 }
 
 /// The group that holds the cell's idempotency keys.
@@ -74,6 +78,7 @@ impl Register {
         self.decisions.merge(other.decisions);
         self.untraced.merge(other.untraced);
         self.ages.merge(&other.ages);
+        self.sealed.extend(other.sealed);
     }
 
     /// Whether the two differ in more than their ages, which change all the time.
@@ -87,9 +92,10 @@ impl Register {
             decisions,
             untraced,
             ages: _,
+            sealed,
         } = self;
-        (founding, key_group, incarnations)
-            != (&other.founding, &other.key_group, &other.incarnations)
+        (founding, key_group, incarnations, sealed)
+            != (&other.founding, &other.key_group, &other.incarnations, &other.sealed)
             || (first_heard, admissions, decisions, untraced)
                 != (&other.first_heard, &other.admissions, &other.decisions, &other.untraced)
     }

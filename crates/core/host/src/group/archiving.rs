@@ -61,24 +61,15 @@ fn cut(status: &mut MatchStatus, cut_off: CutOff) {
 }
 
 impl Context {
-    /// Begins to archive a match, which [`Done::Archived`](crate::Done::Archived) answers. One that is not
-    /// over is stored as cut off by `cut_off`.
+    /// Begins to archive a match, which [`Done::Archived`](crate::Done::Archived) answers.
     ///
     /// Returns false if it cannot begin yet: too many jobs for the archive are unfinished, or some of the
     /// match's turns are missing and nobody has accepted that.
-    pub fn archive(
-        &mut self,
-        hosted: &Hosted,
-        replicas: &[NodeId],
-        cut_off: Option<CutOff>,
-    ) -> bool {
+    pub fn archive(&mut self, hosted: &Hosted, replicas: &[NodeId]) -> bool {
         let may_begin = self.segments.loss(hosted.id) != Some(Loss::Unresolved)
             && self.pending.begin_archiving(hosted.id);
         if may_begin {
-            let mut status = hosted.status(replicas, self);
-            if let Some(cut_off) = cut_off.filter(|_| !hosted.is_over()) {
-                cut(&mut status, cut_off);
-            }
+            let status = hosted.status(replicas, self);
             self.out.job(Job::Archive(hosted.recording(status)));
         }
         may_begin

@@ -38,7 +38,7 @@ pub enum Command<'a> {
     Release(MatchId),
     /// Releases a match that was archived in a history which this log has lost.
     FoundInArchive(MatchId),
-    /// Says that the archive has none of the matches that were live when this era began.
+    /// Only builds of format 1 log this, after a loss. It marks later ids as a hold does.
     BeginEra(u64),
     Claim {
         key: Digest,
@@ -49,7 +49,7 @@ pub enum Command<'a> {
     /// entry.
     Compact {
         elapsed_s: u32,
-        /// The leader's wall clock. It dates the checkpoint, and changes nothing in the state.
+        /// The leader's wall clock, which only builds of format 1 read.
         unix_s: u64,
     },
     /// Changes nothing. Once it is committed, the leader knows that it still led when it proposed

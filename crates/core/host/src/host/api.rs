@@ -25,7 +25,13 @@ impl Host {
             | Call::Inspect(room)
             | Call::End(room)
             | Call::Officiate(room, _)
-            | Call::Recording(room) => return self.call_group(room.group(), id, call),
+            | Call::Recording(room) => match cx.cell.is_sealed(room.group()) {
+                true => Err(match (self.refuse_for_sealed(room.group(), Some(room)), call) {
+                    (Refusal::NoSuchMatch, Call::Preload { .. }) => Refusal::LoadingInterrupted,
+                    (refusal, _) => refusal,
+                }),
+                false => return self.call_group(room.group(), id, call),
+            },
             Call::List { after, search, phase, limit } => {
                 Ok(Reply::Matches(self.list(after, &search, phase, limit)))
             }
@@ -63,7 +69,7 @@ impl Host {
         if let Some(mut leading) = self.replicas.leading(group, cx) {
             return leading.on_call(id, call);
         }
-        if self.replicas.get(group).is_some_and(|replica| replica.is_blocked()) {
+        if self.replicas.get(group).is_some_and(|replica| replica.has_stopped(group, cx)) {
             return cx.out.reply(id, Err(Refusal::LogLost(group)));
         }
         let hint = cx.cell.last_leader(group);
@@ -112,7 +118,12 @@ impl Host {
         };
         Listing {
             matches: ids.into_iter().take(limit.min(LIST_MAX)).filter_map(status).collect(),
-            groups: self.replicas.iter().map(|(id, _)| id).collect(),
+            groups: self
+                .replicas
+                .iter()
+                .filter(|it| it.1.sealed().is_none())
+                .map(|it| it.0)
+                .collect(),
             groups_led: self.replicas.led().map(|(id, _)| id).collect(),
         }
     }

@@ -1,6 +1,7 @@
 //! Handling the connections and messages of edges.
 
-use crate::feeds::Origin;
+use crate::feeds::{Feed, Origin};
+use crate::group::ended_feeds;
 use crate::group::relays::RelayRequest;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
@@ -26,7 +27,7 @@ impl Host {
         }
         let origin = if foreign { Origin::Foreign(edge) } else { Origin::Node(node) };
         self.cx.feeds.add_edge(edge, origin);
-        for (group, term) in self.replicas.led() {
+        for (group, term) in self.replicas.served() {
             self.cx.out.edge(edge, &ToEdge::Leads { group, term });
         }
     }
@@ -73,6 +74,9 @@ impl Host {
             Ok(ToHost::Open { feed, match_id: room, from, urgency })
                 if cx.feeds.find(edge, feed).is_none() && cx.feeds.is_open(edge) =>
             {
+                if cx.cell.is_sealed(room.group()) {
+                    return self.open_sealed_feed(Feed { edge, id: feed }, room, from);
+                }
                 let hint = cx.cell.last_leader(room.group()).filter(|&leader| leader != cx.me());
                 let is_disbanded = cx.cell.tombstones().contains(room.group());
                 let why = if is_disbanded {
@@ -105,6 +109,8 @@ impl Host {
             Ok(ToHost::CheckGroup { group }) => {
                 if cx.cell.tombstones().contains(group) {
                     cx.out.edge(edge, &ToEdge::Disbanded { group });
+                } else if cx.cell.is_sealed(group) {
+                    self.on_sealed_group_sought(edge, group);
                 }
             }
             Ok(ToHost::Relay { feed, match_id: room, from, hold }) => {
@@ -131,6 +137,14 @@ impl Host {
         }
         if let Some(mut leading) = self.replicas.leading(group, &mut self.cx) {
             leading.on_feed(edge, feed, slot, message);
+        } else if let Some(sealed) = self.replicas.get(group).and_then(Replica::sealed) {
+            ended_feeds::on_feed(
+                Feed { edge, id: feed },
+                slot,
+                message,
+                &sealed.state,
+                &mut self.cx,
+            );
         }
     }
 }

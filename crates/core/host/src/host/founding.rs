@@ -56,7 +56,8 @@ impl Host {
         let is_founder = founders.home() == Some(cx.me());
         let has_held_it = self.replicas.get(id).is_some()
             || cx.wal.notes.tombstone(id).is_some()
-            || cx.cell.tombstones().contains(id);
+            || cx.cell.tombstones().contains(id)
+            || cx.cell.is_sealed(id);
         if has_held_it || invitation.incarnation != cx.wal.notes.incarnation() {
             cov_mark::hit!(stale_invitation_refused);
         } else if let Some(mut group) = Group::found(id, founders, cx) {

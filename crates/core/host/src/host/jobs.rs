@@ -1,14 +1,11 @@
 //! Handling the results of the jobs that ran on other threads.
 
-use crate::context::Context;
-use crate::group::Group;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Done};
 use crate::leader::pages::block_read;
 use crate::pending::Purpose;
-use crate::raft::position::era;
 use ironfield_core_room::{CheckedSnapshot, Sequencer};
 use ironfield_protocol::{MatchId, Time};
 
@@ -44,14 +41,18 @@ impl Host {
                 cx.pending.finish_archiving(room);
                 if let Some(mut leading) = self.replicas.leading(room.group(), cx).filter(|_| ok) {
                     leading.on_archived(room);
+                } else if ok && let Some(Replica::Sealed(sealed)) = self.replicas.wake(room.group())
+                {
+                    sealed.on_archived(room, cx);
                 }
             }
             Done::ArchiveAnswered { room, term, answer } => {
                 cx.pending.finish_archiving(room);
                 if let Some(Replica::Active(group)) = self.replicas.wake(room.group())
                     && group.consensus.term() == term
+                    && let Some(mut leading) = group.leading(cx)
                 {
-                    group.on_archive_answer(room, answer, cx);
+                    leading.on_archive_answer(room, answer);
                 }
             }
         }
@@ -69,7 +70,7 @@ impl Host {
             self.cx.segments.require(id.group, &[id.number], &holders);
         } else if let Some(group) = self.replicas.get(id.group).and_then(Replica::active)
             && group.compaction.has_written_all()
-            && (group.state.is_done_with(id.number) || is_of_an_abandoned_era(id, group, &self.cx))
+            && group.state.is_done_with(id.number)
         {
             self.cx.segments.delete(id.group, &mut self.cx.out, |number| number == id.number);
         }
@@ -84,8 +85,8 @@ impl Host {
         match (purpose, blocks) {
             (Purpose::Page { room, number }, blocks) => {
                 let block = blocks.ok().and_then(|mut read| read.pop());
-                let group = self.replicas.get(room.group()).and_then(Replica::active);
-                let history = group.and_then(|it| Some(&it.state.find(room).ok()?.1.history));
+                let state = self.replicas.get(room.group()).and_then(Replica::state);
+                let history = state.and_then(|it| Some(&it.find(room).ok()?.1.history));
                 block_read(room, number, block, history, &mut self.cx);
             }
             (Purpose::Probe { room, number }, Ok(_)) => {
@@ -131,14 +132,4 @@ impl Host {
             leading.tell_sequencer(room, tell);
         }
     }
-}
-
-/// Whether the segment is of a later era than the group's, and no log of that era is left. Such a log
-/// would have no leader, or one that this host has heard of.
-fn is_of_an_abandoned_era(id: SegmentId, group: &Group, cx: &Context) -> bool {
-    let own = era(group.consensus.term());
-    era(id.number.term) > own
-        && group.consensus.leader().is_some()
-        && era(cx.cell.last_term(id.group)) <= own
-        && cx.cell.has_led_replicas_everywhere(cx.now)
 }

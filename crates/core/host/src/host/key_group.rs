@@ -27,7 +27,8 @@ impl Host {
     /// the caller is told so now, instead of after a timeout.
     pub(super) fn key_group_for_calls(&self) -> Result<GroupId, Refusal> {
         let cell = &self.cx.cell;
-        let id = cell.register.key_group_id().ok_or(Refusal::Unavailable)?;
+        let id = cell.register.key_group_id().filter(|&id| !cell.is_sealed(id));
+        let id = id.ok_or(Refusal::Unavailable)?;
         if let Some(group) = self.replicas.get(id).and_then(Replica::active) {
             let members = &group.consensus.members;
             let refusing = members.voters.iter().filter(|&&host| cell.refuses_writes(host));
@@ -73,10 +74,19 @@ impl Host {
         self.cx.cell.hosts().filter(|(_, peer)| peer.status.may_lack_groups).count() >= 2
     }
 
+    /// Whether replacing the key group takes an `init`. To seal it was an operator's word already.
+    fn is_worth_waiting_for(&self) -> bool {
+        self.may_have_been_erased() && !self.is_key_group_sealed()
+    }
+
+    fn is_key_group_sealed(&self) -> bool {
+        self.cx.cell.register.key_group_id().is_some_and(|id| self.cx.cell.is_sealed(id))
+    }
+
     /// Whether the cell has no key group, and cannot found one without a missing host or an `init`.
     pub(super) fn awaits_init(&self) -> bool {
         match self.is_unanimous(self.cx.cell.hosts_not_lost()) {
-            true => self.may_have_been_erased(),
+            true => self.is_worth_waiting_for(),
             false => self.cx.cell.register.key_group.is_none() && self.founding_vote().is_some(),
         }
     }
@@ -84,12 +94,14 @@ impl Host {
     /// Has the lowest host found a key group once all have voted for that.
     pub(super) fn found_key_group_if_unanimous(&mut self) {
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        if !self.is_unanimous(cell.hosts_not_lost()) || self.may_have_been_erased() {
+        if !self.is_unanimous(cell.hosts_not_lost()) || self.is_worth_waiting_for() {
             self.founding.unanimous_since = None;
             return;
         }
         let since = *self.founding.unanimous_since.get_or_insert(now);
-        let is_due = cell.register.founding.is_none() || now - since >= KEY_GROUP_LOST_AFTER;
+        let is_due = cell.register.founding.is_none()
+            || self.is_key_group_sealed()
+            || now - since >= KEY_GROUP_LOST_AFTER;
         if is_due && cell.hosts_not_lost().next() == Some(cell.me) {
             self.propose_key_group();
         }

@@ -5,8 +5,7 @@
 
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
-use crate::raft::lineage::Lineage;
-use crate::raft::position::{Position, era};
+use crate::raft::position::Position;
 use crate::recovery::Recovery;
 use crate::recovery::answer::Tombstone;
 use crate::wire::GroupMessage;
@@ -34,33 +33,17 @@ impl Host {
             && !group.consensus.members.contains(host)
         {
             let at = group.applied();
-            let lineage = group.consensus.log().lineage_up_to(at.index);
+            let lineage = group.consensus.log().checkpoint.lineage.clone();
             self.cx.out.group(host, id, GroupMessage::NotAMember { at, lineage });
         }
     }
 
-    /// Drops this host's replica, unless it was invited after `at`, or has entries of a later era than
-    /// the sender's. A rival of the sender's log is dropped only once a survey has allowed that.
-    pub(super) fn on_dismissed(
-        &mut self,
-        from: NodeId,
-        id: GroupId,
-        at: Position,
-        theirs: &Lineage,
-    ) {
+    /// Drops this host's replica, unless it was invited after `at`.
+    pub(super) fn on_dismissed(&mut self, id: GroupId, at: Position) {
         let Some(replica) = self.replicas.get(id) else { return };
-        let (me, unix_s) = (self.cx.me(), self.cx.unix_s);
-        if replica.log().is_some_and(|log| log.lineage().is_rival_of(theirs, me, unix_s))
-            && !matches!(replica, Replica::Recovering(recovery) if recovery.has_given_way())
-        {
-            if replica.active().is_some() {
-                self.catch_up_with_era(id, from);
-            }
-            return;
-        }
         let is_out_by_its_log = replica.log().map(|log| {
             let invitation = log.possible_members().invitations.remove(&self.cx.me());
-            invitation.is_none_or(|it| it.number < at) && era(log.last().term) <= era(at.term)
+            invitation.is_none_or(|it| it.number < at)
         });
         // The part of a log that is lost may have held a later invitation.
         let is_out_by_its_damage = replica.damage().map(|damage| damage.extent.last <= at);

@@ -5,9 +5,9 @@
 
 use crate::api::call::{Call, CallId, Refusal, Reply};
 use crate::cell::decisions::Verdict;
-use crate::host::replicas::Replica;
+use crate::host::sealing::unfinished_upgrade;
 use crate::host::state::Host;
-use crate::raft::position::era;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId};
 
 impl Host {
@@ -45,6 +45,9 @@ impl Host {
         if verdict == Verdict::Lost && (!cell.is_silent(now, host) || cell.is_deaf(now, host)) {
             return Err(Refusal::Invalid(format!("host {host} is not lost: it is running")));
         }
+        if verdict == Verdict::Lost && !self.cx.formats.may_reach(Format(2), cell, host) {
+            return Err(unfinished_upgrade());
+        }
         let decisions = &mut cell.register.decisions;
         let (known, standing) = (decisions.version(host), decisions.verdict(host));
         let version = as_of.unwrap_or(known);
@@ -66,7 +69,6 @@ impl Host {
         }
         decisions.decide_after(version, host, verdict);
         if verdict == Verdict::Lost {
-            decisions.date_loss(host, self.cx.unix_s);
             // Should the host come back, it then counts only once every voter has heard it, and so
             // has withdrawn the loss.
             let has_run = cell.register.incarnations.has(host);
@@ -83,12 +85,10 @@ impl Host {
             None if self.cx.cell.may_have_lost(group) => {
                 return self.give_up_if_unheld(group, call);
             }
-            Some(Replica::Recovering(recovery)) if recovery.repair().is_blocked() => {
-                if as_of.is_some_and(|term| era(term) < era(recovery.term())) {
-                    Err(Refusal::NoEffect(format!("group {group} has gone on since")))
-                } else {
-                    recovery.accept_damage(&mut self.cx);
-                    Ok(Reply::Done)
+            Some(replica) if replica.has_stopped(group, &self.cx) => {
+                match self.seal(group, as_of) {
+                    Ok(()) => return self.answer_when_saved(call),
+                    Err(refusal) => Err(refusal),
                 }
             }
             _ if self.cx.segments.accept_loss(group) => {
@@ -96,6 +96,9 @@ impl Host {
                     Some(mut leading) => return leading.on_call(call, Call::AcceptDamage(group)),
                     None => Ok(Reply::Done),
                 }
+            }
+            _ if self.cx.cell.is_sealed(group) => {
+                Err(Refusal::NoEffect(format!("group {group} is already sealed")))
             }
             _ => {
                 Err(Refusal::NoEffect(format!("group {group} is not known to have lost anything")))

@@ -5,25 +5,25 @@ use crate::cell::register::Register;
 use crate::group::command::Command;
 use crate::group::state::State;
 use crate::host::replicas::Replica;
-use crate::host::state::{Host, RoomCounts};
+use crate::host::state::{Host, LoggedMatches};
 use crate::raft::log::{Body, Log};
 use crate::recovery::Recovery;
 use crate::wire;
-use ironfield_protocol::{GroupId, NodeId};
+use ironfield_protocol::{GroupId, MatchId, NodeId};
 use std::collections::BTreeSet;
 
-impl RoomCounts {
-    fn of(&mut self, group: GroupId, log: &Log) -> u32 {
+impl LoggedMatches {
+    fn of(&mut self, group: GroupId, log: &Log) -> &BTreeSet<MatchId> {
         if self.0.get(&group).is_none_or(|&(at, _)| at != log.last()) {
-            self.0.insert(group, (log.last(), count_rooms(log)));
+            self.0.insert(group, (log.last(), matches_in(log)));
         }
-        self.0[&group].1
+        &self.0[&group].1
     }
 }
 
-fn count_rooms(log: &Log) -> u32 {
+fn matches_in(log: &Log) -> BTreeSet<MatchId> {
     if log.checkpoint.key_group {
-        return 0;
+        return BTreeSet::new();
     }
     let state: State = wire::decode(&log.checkpoint.state).unwrap_or_default();
     let mut rooms: BTreeSet<_> = state.rooms().map(|(_, hosted)| hosted.id).collect();
@@ -35,7 +35,7 @@ fn count_rooms(log: &Log) -> u32 {
             _ => continue,
         };
     }
-    rooms.len() as u32
+    rooms
 }
 
 impl Host {
@@ -58,20 +58,31 @@ impl Host {
     }
 
     pub(super) fn overview(&mut self) -> Overview {
-        let (cx, replicas, counts) = (&self.cx, &self.replicas, &mut self.room_counts);
+        let (cx, replicas, counts) = (&self.cx, &self.replicas, &mut self.logged_matches);
         counts.0.retain(|&id, _| matches!(replicas.get(id), Some(Replica::Recovering(_))));
-        let view = |(id, replica): (GroupId, &Replica)| match replica {
-            Replica::Active(group) => {
-                let (mut view, log) = (group.view(cx), group.consensus.log());
-                // Until it hears from a leader, a replica may not know that a `Create` is committed.
-                if view.rooms == 0 && group.applied() < log.last() {
-                    view.rooms = count_rooms(log);
+        let view = |(id, replica): (GroupId, &Replica)| {
+            let mut view = match replica {
+                Replica::Active(group) => {
+                    let (mut view, log) = (group.view(cx), group.consensus.log());
+                    // Until it hears from a leader, a replica may not know that a `Create` is committed.
+                    if view.rooms == 0 && group.applied() < log.last() {
+                        view.rooms = matches_in(log).len() as u32;
+                    }
+                    view
                 }
-                view
+                Replica::Recovering(recovery) => recovering_view(id, recovery, counts),
+                Replica::Sealed(_) => return None,
+            };
+            view.log_lost = replica.has_stopped(id, cx);
+            if let Some(log) = replica.log().filter(|_| view.log_lost) {
+                view.stopped_matches.extend(counts.of(id, log));
             }
-            Replica::Recovering(recovery) => recovering_view(id, recovery, counts),
+            Some(view)
         };
-        let mut groups: Vec<_> = replicas.iter().map(view).collect();
+        let mut groups: Vec<_> = replicas.iter().filter_map(view).collect();
+        let unarchived =
+            |(_, replica): (_, &Replica)| Some(Vec::from_iter(replica.sealed()?.unarchived()));
+        let sealed_matches = replicas.iter().filter_map(unarchived).flatten().collect();
         let cx = &self.cx;
         groups.sort_unstable_by_key(|group| group.id);
         let caught_up = groups.iter().all(|group| group.role != Role::Recovering);
@@ -87,6 +98,7 @@ impl Host {
             hosts: cx.cell.views(cx.now),
             versions: cx.cell.register.decisions.versions().collect(),
             groups,
+            sealed_matches,
             segments_missing,
             untraced: cx.cell.register.untraced.version(),
             awaited_witnesses: cx.cell.awaited_witnesses(cx.me()),
@@ -95,7 +107,7 @@ impl Host {
     }
 }
 
-fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut RoomCounts) -> GroupView {
+fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut LoggedMatches) -> GroupView {
     let members = recovery.log().map(Log::possible_members).unwrap_or_default();
     GroupView {
         id,
@@ -104,11 +116,12 @@ fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut RoomCounts) ->
         term: recovery.term(),
         replicas: members.all().collect(),
         learners: members.learners,
-        rooms: recovery.log().map_or(0, |log| counts.of(id, log)),
+        rooms: recovery.log().map_or(0, |log| counts.of(id, log).len() as u32),
         commits: false,
         recent_elections: 0,
-        log_lost: recovery.repair().is_blocked(),
-        rival: recovery.repair().rival(),
+        log_lost: false,
+        stopped_matches: Vec::new(),
+        rival: None,
         waits_for_archive: false,
         turns_lost: Vec::new(),
         waiting_for: recovery.waiting_for().iter().copied().collect(),

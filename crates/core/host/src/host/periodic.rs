@@ -54,12 +54,12 @@ impl Host {
         self.found_key_group_if_unanimous();
         if now >= self.periodic.next_tidy {
             self.periodic.next_tidy = now + TIDY_EVERY;
-            let leads = PeerMessage::Leads(self.replicas.led().collect());
-            self.cx.cell.broadcast(&mut self.cx.out, &leads);
+            let (cell, served) = (&mut self.cx.cell, Vec::from_iter(self.replicas.served()));
+            served.iter().for_each(|&(group, term)| cell.note_leader(now, group, term, cell.me));
+            cell.broadcast(&mut self.cx.out, &PeerMessage::Leads(served));
             self.cx.cell.note_unheld_groups();
             self.abandon_failed_foundings();
             self.broadcast_register();
-            self.recover_stranded_replicas();
             self.share_tombstones();
             self.tidy_disk();
         }
@@ -92,7 +92,10 @@ impl Host {
         let (mut load, mut turns_per_s, mut groups_leaderless, mut uploading) = (0, 0, 0, 0u32);
         for (_, replica) in self.replicas.iter() {
             let Replica::Active(group) = replica else {
-                stats.groups_recovering += 1;
+                match replica.sealed() {
+                    Some(sealed) => stats.rooms_unarchived += sealed.unarchived().count() as u64,
+                    None => stats.groups_recovering += 1,
+                }
                 continue;
             };
             let (consensus, rooms) = (&group.consensus, group.state.len() as u64);
@@ -154,6 +157,7 @@ impl Host {
             Replica::Recovering(recovery) => recovery
                 .log()
                 .map_or(0, |log| log.possible_members().voters.iter().filter(is_gone).count()),
+            Replica::Sealed(_) => 0,
         };
         self.replicas.iter().map(in_group).max().unwrap_or(0) as u32
     }

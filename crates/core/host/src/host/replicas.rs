@@ -2,6 +2,8 @@
 
 use crate::context::Context;
 use crate::group::Group;
+use crate::group::sealed::{self, Sealed};
+use crate::group::state::State;
 use crate::leader::state::{Leader, Leading};
 use crate::raft::log::Log;
 use crate::recovery::damage::{Damage, Extent};
@@ -13,11 +15,12 @@ use std::time::Duration;
 
 const RECOVERY_EVERY: Duration = Duration::from_millis(50);
 
-/// This host's copy of one group. A replica that is recovering has no Raft node, so it cannot vote,
+/// This host's copy of one group. Only an active replica has a Raft node, so no other can vote,
 /// acknowledge or lead.
 pub enum Replica {
     Recovering(Box<Recovery>),
     Active(Box<Group>),
+    Sealed(Box<Sealed>),
 }
 
 struct Scheduled {
@@ -35,6 +38,8 @@ pub struct Replicas {
     pub woken: BTreeSet<GroupId>,
     /// The replicas that have applied their `Disband`, and are to be dropped.
     pub disbanded: Vec<GroupId>,
+    /// The sealed replicas that have done their work, and are to be dropped.
+    pub finished: Vec<GroupId>,
     /// The replicas in recovery, some of which may be waiting their turn to copy a log.
     recovering: BTreeSet<GroupId>,
 }
@@ -44,6 +49,16 @@ impl Replica {
         match self {
             Replica::Recovering(recovery) => recovery.log(),
             Replica::Active(group) => Some(group.consensus.log()),
+            Replica::Sealed(sealed) => Some(&sealed.log),
+        }
+    }
+
+    /// What it has applied, unless it is recovering.
+    pub fn state(&self) -> Option<&State> {
+        match self {
+            Replica::Recovering(_) => None,
+            Replica::Active(group) => Some(&group.state),
+            Replica::Sealed(sealed) => Some(&sealed.state),
         }
     }
 
@@ -51,7 +66,7 @@ impl Replica {
     pub fn damage(&self) -> Option<&Damage> {
         match self {
             Replica::Recovering(recovery) => recovery.repair().damage(),
-            Replica::Active(_) => None,
+            _ => None,
         }
     }
 
@@ -62,16 +77,30 @@ impl Replica {
         logged.max(running).max(self.damage().map_or(0, |damage| damage.extent.term))
     }
 
-    /// Whether it waits for a part of the log that is on no disk.
-    pub fn is_blocked(&self) -> bool {
-        matches!(self, Replica::Recovering(recovery) if recovery.repair().is_blocked())
+    /// Whether its group stands still until a disk returns or an operator seals it: a part of the log may be
+    /// on no disk, or most voters are lost. A replica that has been left behind may only think so.
+    pub fn has_stopped(&self, id: GroupId, cx: &Context) -> bool {
+        let has_lost_most = |log: &Log| {
+            let voters = [log.possible_members().voters, log.committed_voters()];
+            voters.iter().any(|voters| cx.cell.has_lost_most_of(voters))
+        };
+        let is_stuck = match self {
+            Replica::Recovering(recovery) => recovery.repair().is_blocked(),
+            Replica::Active(group) => {
+                cx.cell.register.decisions.is_any_host_lost()
+                    && has_lost_most(group.consensus.log())
+            }
+            Replica::Sealed(_) => false,
+        };
+        is_stuck && cx.cell.announcement(cx.now, id).is_none()
     }
 
     pub fn active(&self) -> Option<&Group> {
-        match self {
-            Replica::Recovering(_) => None,
-            Replica::Active(group) => Some(group),
-        }
+        if let Replica::Active(group) = self { Some(group) } else { None }
+    }
+
+    pub fn sealed(&self) -> Option<&Sealed> {
+        if let Replica::Sealed(sealed) = self { Some(sealed) } else { None }
     }
 }
 
@@ -94,6 +123,9 @@ impl Replicas {
 
     /// Takes the replica out of its group, if it is active, and has it begin a new survey.
     pub fn recover_again(&mut self, id: GroupId, cx: &mut Context) {
+        if cx.cell.is_sealed(id) {
+            return;
+        }
         let Some(mut replica) = self.remove(id) else { return };
         if let Replica::Active(group) = &mut replica {
             group.resign(cx);
@@ -106,7 +138,7 @@ impl Replicas {
     /// Like `recover_again`, for a replica whose log may have come further than its disk shows.
     pub fn recover_in_doubt(&mut self, id: GroupId, cx: &mut Context) {
         self.recover_again(id, cx);
-        let Some(replica) = self.get(id) else { return };
+        let Some(replica @ Replica::Recovering(_)) = self.get(id) else { return };
         let log = replica.log().cloned();
         let whole = log.as_ref().map(|log| Damage { extent: Extent::of(log), ..Damage::default() });
         let Some(mut damage) = replica.damage().cloned().or(whole) else { return };
@@ -132,7 +164,7 @@ impl Replicas {
     pub fn leading<'a>(&'a mut self, id: GroupId, cx: &'a mut Context) -> Option<Leading<'a>> {
         match &mut self.all.get_mut(&id)?.replica {
             Replica::Active(group) => group.leading(cx),
-            Replica::Recovering(_) => None,
+            _ => None,
         }
     }
 
@@ -148,13 +180,19 @@ impl Replicas {
     pub fn leaders(&mut self) -> impl Iterator<Item = &mut Leader> {
         self.all.values_mut().filter_map(|scheduled| match &mut scheduled.replica {
             Replica::Active(group) => group.leader_mut(),
-            Replica::Recovering(_) => None,
+            _ => None,
         })
     }
 
     /// The groups led from here, with their terms.
     pub fn led(&self) -> impl Iterator<Item = (GroupId, u64)> {
         self.active().filter_map(|group| Some((group.consensus.group, group.leader()?.term)))
+    }
+
+    /// The groups that edges can read here, with their terms. A sealed one has its rank.
+    pub fn served(&self) -> impl Iterator<Item = (GroupId, u64)> {
+        let sealed = self.iter().filter_map(|(id, replica)| Some((id, replica.sealed()?.rank())));
+        self.led().chain(sealed)
     }
 
     /// Visits and wakes every active replica.
@@ -195,6 +233,11 @@ impl Replicas {
                 group.tick(cx);
                 self.disbanded.extend(group.state.is_disbanded().then_some(id));
                 group.deadline(cx)
+            }
+            Replica::Sealed(sealed) => {
+                sealed.tick(cx);
+                self.finished.extend(sealed.is_done(cx).then_some(id));
+                cx.now + sealed::REVIEW_EVERY
             }
             Replica::Recovering(recovery) => match recovery.tick(cx) {
                 Progress::Waiting => cx.now + RECOVERY_EVERY,

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::host::replicas::Replicas;
 use crate::ids::BatchNumber;
 use crate::raft::position::Position;
-use ironfield_protocol::{GroupId, NodeId, Time};
+use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// One host: all its replicas, and what it knows about its cell.
@@ -19,8 +19,10 @@ pub struct Host {
     pub(super) founding: Founding,
     /// The digest of the tombstones when they were last compared with those of the other hosts.
     pub(super) tombstones_last_shared: u64,
+    /// How many sealed groups the register named when this host last looked.
+    pub(super) seals_seen: usize,
     pub(super) periodic: PeriodicTasks,
-    pub(super) room_counts: RoomCounts,
+    pub(super) logged_matches: LoggedMatches,
     pub(super) unsaved_orders: Vec<UnsavedOrder>,
     pub(super) lookups: Lookups,
     pub(super) last_tick: Time,
@@ -57,10 +59,10 @@ pub struct PeriodicTasks {
     pub(super) next_orphan_sweep: Time,
 }
 
-/// A cache of the number of rooms in each recovering replica. Such a replica has applied nothing,
-/// so its rooms are counted from its log, and counted again only when the log's end changes.
+/// A cache of the matches in each recovering replica. Such a replica has applied nothing, so they are
+/// read from its log, and read again only when the log's end changes.
 #[derive(Default)]
-pub struct RoomCounts(pub(super) BTreeMap<GroupId, (Position, u32)>);
+pub struct LoggedMatches(pub(super) BTreeMap<GroupId, (Position, BTreeSet<MatchId>)>);
 
 /// An operator's order, which is answered once it is on disk.
 pub struct UnsavedOrder {

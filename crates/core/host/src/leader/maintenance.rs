@@ -2,7 +2,6 @@
 //! and disbanding an empty group.
 
 use crate::api::call::Health;
-use crate::cell::decisions::Losses;
 use crate::cell::placement;
 use crate::group::command::{Command, Slot};
 use crate::group::state::Hosted;
@@ -59,27 +58,6 @@ impl Leading<'_> {
         }
         if let Some(change) = self.next_change() {
             self.consensus.propose_change(change);
-        }
-    }
-
-    /// Logs the accepted losses, which may have begun no era. The lost hosts may have gone on after an order
-    /// of their own, and this entry shows which hosts the turns that follow it were saved without.
-    pub(super) fn log_accepted_losses(&mut self) {
-        let (losses, unix_s) = (self.cx.cell.register.decisions.losses(), self.cx.unix_s);
-        let is_new = |(host, lost_at)| self.leader.losses_logged.get(host) != Some(lost_at);
-        if losses.iter().any(is_new) && self.consensus.propose_losses(&losses, unix_s) {
-            (self.leader.losses_logged, self.leader.time_logged) = (losses, Some(unix_s));
-        }
-    }
-
-    /// Logs the time before the first turn of each second, if the group has ever followed an order. Should it
-    /// meet a side with a later order, that shows whether it has played since.
-    pub(super) fn log_time(&mut self) {
-        let unix_s = self.cx.unix_s;
-        if self.leader.time_logged.is_some_and(|logged| logged != unix_s)
-            && self.consensus.propose_losses(&Losses::new(), unix_s)
-        {
-            self.leader.time_logged = Some(unix_s);
         }
     }
 
@@ -177,7 +155,7 @@ impl Leading<'_> {
             }
             Retirement::Ended { at, try_archive_at }
                 if now >= try_archive_at
-                    && self.cx.archive(hosted, &self.consensus.members.voters, None) =>
+                    && self.cx.archive(hosted, &self.consensus.members.voters) =>
             {
                 Retirement::Ended { at, try_archive_at: now + ARCHIVE_RETRY_AFTER }
             }

@@ -1,7 +1,6 @@
 //! What a leader holds for the length of its term. The other files of `leader` act on it.
 
 use crate::cell::Cell;
-use crate::cell::decisions::Losses;
 use crate::context::Context;
 use crate::group::command::Slot;
 use crate::group::state::State;
@@ -43,10 +42,6 @@ pub struct Leader {
     pub(super) handover: Option<Handover>,
     /// A counter that numbers the feeds and attachments of this term.
     pub(super) serial: u64,
-    /// The accepted losses that this leader has last logged.
-    pub(super) losses_logged: Losses,
-    /// The time that it has last logged, by the wall clock. It is `None` until the group has followed an order.
-    pub(super) time_logged: Option<u64>,
     /// The number of rooms that have not ended, as of the last review.
     pub(super) live_rooms: usize,
     pub(super) turns_per_s: u32,

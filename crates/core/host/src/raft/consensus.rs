@@ -6,7 +6,6 @@
 
 mod pacing;
 
-use crate::cell::decisions::Losses;
 use crate::context::Context;
 use crate::group::command::Command;
 use crate::ids::BatchNumber;
@@ -15,7 +14,7 @@ use crate::raft::catch_up::LIVE_WINDOW;
 use crate::raft::election::ElectionTimer;
 use crate::raft::log::{Body, Entry, HardState, Log};
 use crate::raft::members::{Change, Members};
-use crate::raft::position::{NUMBER_MAX, Position, era};
+use crate::raft::position::{NUMBER_MAX, Position};
 use crate::schedule::pace::Arrivals;
 use crate::wire::{GroupMessage, Kind, RaftMessage};
 use ironfield_protocol::format::Format;
@@ -271,11 +270,6 @@ impl Consensus {
         if message.term == 0 || message.term.max(message.at.index) > NUMBER_MAX || from == cx.me() {
             return false;
         }
-        // A host that was taken for lost must not learn this era's term, and be elected in it by
-        // another such host.
-        if era(message.term) < era(self.term()) && !self.members.contains(from) {
-            return false;
-        }
         match message.kind {
             Kind::Append => {
                 let next = message.at.index + 1..;
@@ -459,12 +453,6 @@ impl Consensus {
         self.node.propose(Vec::new(), cx.formats.in_use.tagged(command)).ok()?;
         self.last_sent = cx.now;
         Some(self.node.raft.raft_log.last_index())
-    }
-
-    /// Appends the accepted losses that stand at this time. Returns whether it could.
-    pub fn propose_losses(&mut self, losses: &Losses, unix_s: u64) -> bool {
-        self.can_propose()
-            && self.node.propose(Format::FIRST.tagged(&(losses, unix_s)), Vec::new()).is_ok()
     }
 
     pub fn can_propose(&self) -> bool {

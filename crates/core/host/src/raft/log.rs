@@ -1,8 +1,7 @@
 //! One replica's copy of its group's log, in memory: a checkpoint, and the entries after it.
 
-use crate::cell::decisions::Losses;
 use crate::ids::SegmentNumber;
-use crate::raft::lineage::Lineage;
+use crate::raft::lineage::{Lineage, Losses};
 use crate::raft::members::{Change, Members};
 use crate::raft::position::{NUMBER_MAX, Position};
 use bytes::Bytes;
@@ -36,8 +35,7 @@ pub enum Body {
     /// its term.
     Command(Bytes),
     Members(Change),
-    /// The accepted losses that stood, as far as the leader knew, and the time by its wall clock. An entry
-    /// that only gives the time has none.
+    /// Only builds of format 1 log this. It changes nothing.
     LossAccepted((Losses, u64)),
 }
 
@@ -163,26 +161,6 @@ impl Log {
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.at.index <= index) {
             self.base = entry.at;
         }
-    }
-
-    pub fn lineage(&self) -> Lineage {
-        self.lineage_up_to(self.last().index)
-    }
-
-    pub fn lineage_up_to(&self, index: u64) -> Lineage {
-        let mut lineage = self.checkpoint.lineage.clone();
-        for entry in self.after(self.checkpoint.at.index).take_while(|it| it.at.index <= index) {
-            let is_committed = entry.at.index <= self.hard_state.commit;
-            lineage.extend(entry.at, is_committed);
-            if let Body::LossAccepted((losses, unix_s)) = &entry.body {
-                // The turns that follow may have been committed and sent, though this disk does not know.
-                lineage.note_leader(*unix_s);
-                if is_committed {
-                    lineage.note_order(losses);
-                }
-            }
-        }
-        lineage
     }
 
     /// Every host that may be a member. Additions count as soon as they are in the log, and

@@ -26,14 +26,20 @@ pub struct Answer {
     pub owned_up: Incarnation,
     /// If the host is in doubt, its incarnations that began after its disk forgot.
     pub sound_since: Vec<Incarnation>,
-    /// If the host began the group's era, the incarnations that had answered it. An operator has
-    /// accepted the loss of whatever their disks had forgotten by then.
+    /// Only builds of format 1 fill this in.
     pub forgiven: Incarnations,
     #[serde(default, with = "Since::<2>")]
     pub caveats: Caveats,
 }
 
 impl Answer {
+    /// Whether this is the answer of a `host` that has yet to rejoin, by the group's `caveats`.
+    pub fn is_refused(&self, host: NodeId, caveats: &Caveats) -> bool {
+        self.caveats.passed_over_in(host) < caveats.passed_over_in(host)
+            && self.has_remains()
+            && !self.holding.as_ref().is_some_and(|held| held.is_active)
+    }
+
     /// Whether the host has anything of the group's log, if only a note of how far it had come.
     pub fn has_remains(&self) -> bool {
         self.holding.is_some() || self.damage.is_some_and(|extent| extent != Extent::UNKNOWN)

@@ -3,7 +3,7 @@
 //! Like the rest of the survey this reads no state of the host, and the model checker runs it.
 
 use crate::cell::incarnation::Incarnation;
-use crate::raft::position::{Position, era};
+use crate::raft::position::Position;
 use crate::recovery::answer::Answer;
 use crate::recovery::damage::Extent;
 use crate::recovery::survey::{BestLog, Survey};
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub const COPIES_TO_COMMIT: usize = 2;
 
 impl Survey {
-    /// Whether the group must stand still, unless a better log is found or an operator accepts the loss.
+    /// Whether the group must stand still, unless a better log is found or an operator seals it.
     pub fn may_lack_a_committed_entry(&self) -> bool {
         let best = self.best();
         if best.is_some_and(|best| self.is_vouched_for(best)) {
@@ -31,73 +31,32 @@ impl Survey {
             || copies.len() == 1 && damaged.values().any(|only| is_last_copy_short(only, last))
     }
 
-    /// Whether the best log would replace one that may have followed a later order, and no operator has
-    /// accepted that.
-    pub fn has_a_rival_log(&self, now_unix_s: u64) -> bool {
-        let Some(best) = self.best() else { return false };
-        // A majority of its voters has been in its era. So if most are in a lower one now, that came later.
-        let has_left = |&&host: &&NodeId| {
-            self.may_have_left_the_era(host, best) && !self.is_forgiven(host, best)
-        };
-        best.members.voters.iter().filter(has_left).count() >= best.members.majority()
-            || self.holdings().any(|(host, _)| self.is_rival(host, best, now_unix_s))
-    }
-
-    /// The hosts that may be playing, and know of no other log: those with a rival of the best one, and its
-    /// members if this host's is such a rival.
-    pub fn hosts_to_stop(&self, now_unix_s: u64) -> Vec<NodeId> {
-        let Some(best) = self.best() else { return Vec::new() };
-        let is_rival = |host: &NodeId| self.is_rival(*host, best, now_unix_s);
-        let rivals = self.holdings().map(|(host, _)| host).filter(is_rival);
-        let members = best.members.all().filter(|_| is_rival(&self.me));
-        rivals.chain(members).filter(|&host| host != self.me).collect()
-    }
-
-    fn is_rival(&self, host: NodeId, best: BestLog, now_unix_s: u64) -> bool {
-        let held = self.answers.get(&host).and_then(|answer| answer.holding.as_ref());
-        held.is_some_and(|held| held.lineage.is_rival_of(best.lineage, host, now_unix_s))
-            && !self.is_forgiven(host, best)
-    }
-
-    /// Whether an operator has let the best log's side go on, after that incarnation of `host` had answered it.
-    fn is_forgiven(&self, host: NodeId, best: BestLog) -> bool {
-        let incarnation = self.answers[&host].incarnation;
-        let mut on_its_side = self.answers.values().filter(|answer| {
-            answer.holding.as_ref().is_some_and(|held| era(held.term) >= era(best.last.term))
-        });
-        on_its_side.any(|answer| answer.forgiven.of(host) == incarnation)
-    }
-
-    /// The extents of the replicas whose disks have lost something that still matters.
+    /// The extents of the replicas whose disks have lost something that still matters. A voter that has not
+    /// answered is among them, since it may have come any distance.
     pub fn damaged(&self) -> BTreeMap<NodeId, Extent> {
-        let present_era = era(self.log_term());
         let damage = |(&host, answer): (&NodeId, &Answer)| {
             // A host's doubt ends, but a group that was out of sight until then may still count on it.
             let is_forgotten = answer.holding.is_none()
                 && self
                     .invited(host)
                     .is_some_and(|it| it < answer.owned_up.max(answer.past.horizon()));
-            let has_left = self.best().is_some_and(|best| self.may_have_left_the_era(host, best));
-            let mut extent =
-                answer.damage.or((is_forgotten || has_left).then_some(Extent::UNKNOWN))?;
-            extent.open_ended |= has_left;
+            let mut extent = answer.damage.or(is_forgotten.then_some(Extent::UNKNOWN))?;
             extent.open_ended &= !self.is_past_its_doubt(host, answer);
-            // What is known to be lost from before an accepted loss no longer counts. But a disk
-            // that cannot tell how far it had come may have been in any era.
-            if era(extent.term) < present_era || extent.last == Position::default() {
+            if extent.last == Position::default() {
                 extent = extent.open_ended.then_some(Extent::UNKNOWN)?;
             }
             Some((host, extent))
         };
-        self.answers.iter().filter_map(damage).collect()
+        let voters = self.best().into_iter().flat_map(|best| &best.members.voters);
+        let unheard = voters.filter(|voter| !self.answers.contains_key(voter));
+        let unheard = unheard.map(|&voter| (voter, Extent::UNKNOWN));
+        self.answers.iter().filter_map(damage).chain(unheard).collect()
     }
 
-    /// Whether all that this host's disk has forgotten is from before its replica was invited, or
-    /// before an operator accepted the loss.
+    /// Whether all that this host's disk has forgotten is from before its replica was invited.
     fn is_past_its_doubt(&self, host: NodeId, answer: &Answer) -> bool {
-        let forgiven = self.answers.values().map(|other| other.forgiven.of(host));
-        let mut fresh_starts = forgiven.chain(self.invited(host));
-        fresh_starts.any(|it| it == answer.incarnation || answer.sound_since.contains(&it))
+        self.invited(host)
+            .is_some_and(|it| it == answer.incarnation || answer.sound_since.contains(&it))
     }
 
     /// The incarnation of that host which the best log has invited.
@@ -158,13 +117,10 @@ fn is_last_copy_short(only: &Extent, intact_to: Position) -> bool {
 mod tests {
     use super::*;
     use crate::raft::consensus::rig::{at, members};
-    use crate::raft::lineage::Lineage;
     use crate::raft::members::Members;
-    use std::sync::LazyLock;
 
     fn best(members: &Members) -> BestLog<'_> {
-        static LINEAGE: LazyLock<Lineage> = LazyLock::new(Lineage::default);
-        BestLog { holder: NodeId(3), last: at(2, 10), members, lineage: &LINEAGE }
+        BestLog { holder: NodeId(3), last: at(2, 10), members }
     }
 
     fn reached(last: Position, commit: u64) -> Extent {

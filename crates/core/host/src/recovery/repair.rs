@@ -5,7 +5,7 @@
 //! [`Extent`] that the log really had. If no intact log reaches that far, the recovering replica
 //! gathers what every disk has left and assembles the longest log that it can. What is still
 //! missing then is given up only if it cannot have been committed. Otherwise the group waits, for a
-//! host that has the piece or for an operator to accept the loss.
+//! host that has the piece or for an operator to seal it.
 
 use crate::context::Context;
 use crate::raft::log::Log;
@@ -37,8 +37,6 @@ pub struct Findings<'a> {
 pub enum Verdict {
     /// The best intact log has every entry that may have been committed.
     Proceed,
-    /// The best log may lack committed entries, and an operator accepted that at this time.
-    ProceedAfterLoss(u64),
     Wait,
     /// The pieces make a better log than any disk had. It may have other members, who must be
     /// asked.
@@ -102,10 +100,6 @@ pub struct Repair {
     arrived: BTreeMap<NodeId, Remains>,
     timeout: Duration,
     blocked: bool,
-    /// While it is blocked by a rival log, the holder of the best one.
-    rival: Option<NodeId>,
-    /// When an operator accepted the loss, by the wall clock.
-    loss_accepted: Option<u64>,
 }
 
 impl Repair {
@@ -117,18 +111,9 @@ impl Repair {
         self.damage.as_ref()
     }
 
-    /// Whether the last search found that something which may have been committed is on no disk, or only
-    /// in a rival of the best log.
+    /// Whether the last search found that something which may have been committed is on no disk.
     pub fn is_blocked(&self) -> bool {
         self.blocked
-    }
-
-    pub fn rival(&self) -> Option<NodeId> {
-        self.rival
-    }
-
-    pub fn accept_loss(&mut self, unix_s: u64) {
-        self.loss_accepted = Some(unix_s);
     }
 
     pub fn forget_answers(&mut self) {
@@ -142,23 +127,6 @@ impl Repair {
     /// Decides whether the best intact log is good enough, gathering pieces from the peers first if
     /// it may not be.
     pub fn judge(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
-        self.rival = None;
-        if !findings.survey.has_a_rival_log(cx.unix_s) {
-            return self.judge_damage(findings, cx);
-        }
-        let Some(ordered_at) = self.loss_accepted else {
-            cov_mark::hit!(orders_could_not_be_ranked);
-            (self.blocked, self.rival) = (true, findings.survey.best().map(|best| best.holder));
-            tracing::error!(group = %findings.group, best = ?self.rival, "two sets of hosts have each gone on after a loss, and no order shows which is to give way");
-            return Verdict::AskAgain { at: cx.now + SEARCH_EVERY };
-        };
-        match self.judge_damage(findings, cx) {
-            Verdict::Proceed => Verdict::ProceedAfterLoss(ordered_at),
-            other => other,
-        }
-    }
-
-    fn judge_damage(&mut self, findings: &Findings, cx: &mut Context) -> Verdict {
         let survey = findings.survey;
         if survey.best().is_some_and(|best| survey.is_vouched_for(best)) {
             self.blocked = false;
@@ -180,11 +148,6 @@ impl Repair {
         self.blocked = survey.may_lack_a_committed_entry();
         if !self.blocked {
             Verdict::Proceed
-        } else if let Some(ordered_at) = self.loss_accepted {
-            cov_mark::hit!(loss_of_log_accepted);
-            tracing::warn!(group = %findings.group, ?best, "going on without the lost part of the log");
-            self.blocked = false;
-            Verdict::ProceedAfterLoss(ordered_at)
         } else {
             cov_mark::hit!(log_lost_on_every_disk);
             tracing::error!(group = %findings.group, ?best, ?damaged, "part of the log is on no disk; the group's matches stand still");
@@ -218,7 +181,9 @@ impl Repair {
             return Some(Verdict::AskAgain { at: cx.now });
         }
         let mut collection = Collection::default();
-        collection.take(findings.own.cloned(), self.damage.clone());
+        if findings.survey.answers[&cx.me()].has_remains() {
+            collection.take(findings.own.cloned(), self.damage.clone());
+        }
         for remains in std::mem::take(&mut self.arrived).into_values() {
             collection.take(remains.intact.and_then(Log::from_image), remains.damage);
         }

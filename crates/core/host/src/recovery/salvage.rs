@@ -6,6 +6,7 @@
 
 use crate::context::Context;
 use crate::group::command::Command;
+use crate::group::replay::replay;
 use crate::group::state::{Compacted, Outcome, read_checkpoint};
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::raft::log::{Body, Checkpoint, Log};
@@ -44,8 +45,8 @@ pub fn write_segments(
             && !cx.segments.has(SegmentId { group, number })
     });
     let Some((&last, end)) = wanted.last_key_value() else { return Vec::new() };
-    let made = replay(group, own, (last, end.index), cx).unwrap_or_default();
-    let write = |Compacted { number, blocks, .. }| {
+    let made = segments_of(group, own, (last, end.index), cx).unwrap_or_default();
+    let write = |Compacted { number, blocks }| {
         cov_mark::hit!(segment_made_from_a_replaced_log);
         let id = SegmentId { group, number };
         cx.segments.write(id, blocks, &mut cx.out);
@@ -55,25 +56,17 @@ pub fn write_segments(
 }
 
 /// The segments that the log makes, up to that of this number, which ends with the entry at this index.
-fn replay(
+fn segments_of(
     group: GroupId,
     log: &Log,
     (number, end): (SegmentNumber, u64),
     cx: &Context,
 ) -> Option<Vec<Compacted>> {
-    let mut state = read_checkpoint(group, &log.checkpoint, cx.formats.newest).ok()?;
-    let mut outcomes = Vec::new();
-    for entry in log.after(log.checkpoint.at.index).take_while(|entry| entry.at.index <= end) {
-        if let Body::Command(command) = &entry.body
-            && !command.is_empty()
-        {
-            let (format, command) = cx.formats.newest.read_tagged(command).ok()?;
-            state.enter_term(entry.at.term);
-            outcomes.push(format.scope(|| state.apply(command, |_, _| {})).ok()?);
-        }
-    }
+    let (mut state, mut segments) = replay(group, log, end, cx.formats.newest).ok()?;
     state.enter_term(number.term);
-    outcomes.push(state.apply(Command::Compact { elapsed_s: 0, unix_s: 0 }, |_, _| {}).ok()?);
-    let segment = |outcome| if let Outcome::Compacted(it) = outcome { Some(it) } else { None };
-    Some(outcomes.into_iter().filter_map(segment).collect())
+    let last = state.apply(Command::Compact { elapsed_s: 0, unix_s: 0 }, |_, _| {}).ok()?;
+    if let Outcome::Compacted(segment) = last {
+        segments.push(segment);
+    }
+    Some(segments)
 }

@@ -3,11 +3,11 @@
 //! This is the whole of the argument for P19 (stale nodes wait). It reads no clock and no state of
 //! the host, so the model checker runs this very code.
 
-use crate::raft::lineage::Lineage;
 use crate::raft::members::Members;
-use crate::raft::position::{NUMBER_MAX, Position, era};
+use crate::raft::position::{NUMBER_MAX, Position};
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::caveats::Caveats;
+use crate::recovery::damage::Extent;
 use ironfield_protocol::NodeId;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +24,6 @@ pub struct BestLog<'a> {
     pub holder: NodeId,
     pub last: Position,
     pub members: &'a Members,
-    pub lineage: &'a Lineage,
 }
 
 /// What is known of why a host has not answered.
@@ -54,7 +53,7 @@ impl Survey {
             (held.last, Reverse(members), host == self.me)
         };
         let (holder, held) = self.holdings().max_by_key(rank)?;
-        Some(BestLog { holder, last: held.last, members: &held.members, lineage: &held.lineage })
+        Some(BestLog { holder, last: held.last, members: &held.members })
     }
 
     /// The hosts that must answer before this replica may go on, given the hosts of the `cell`.
@@ -62,7 +61,7 @@ impl Survey {
         let Some(best) = self.best() else { return cell.map(|(host, _)| host).collect() };
         // A learner is not needed. If it is promoted, that entry brings it the leader's register.
         let members = best.members.electable();
-        let mut needed: BTreeSet<_> = if self.is_vouched_for(best) {
+        if self.is_vouched_for(best) {
             // A replica that may have forgotten a promise asks everyone who may be relying on it.
             // They all save its new incarnation, which shuts the old one out.
             let may_have_forgotten =
@@ -83,9 +82,7 @@ impl Survey {
         } else {
             // Something is missing, and any host may have it.
             members.chain(cell.map(|(host, _)| host)).collect()
-        };
-        needed.extend(self.other_members().into_iter().flat_map(|members| &members.voters));
-        needed
+        }
     }
 
     /// Whether a majority of the best log's voters are current. Whatever has been committed is on
@@ -117,15 +114,14 @@ impl Survey {
             invitation.incarnation == answer.incarnation && invitation.number > spent
         });
         let has_taken_part = answer.holding.as_ref().is_some_and(|held| held.has_taken_part);
-        is_invited || has_taken_part && !self.may_have_left_the_era(host, best)
+        is_invited || has_taken_part
     }
 
     /// The latest entry that a tombstone shows to be committed. A log that ends before it is from
-    /// before the group moved on. An accepted loss voids the tombstones of earlier eras.
+    /// before the group moved on.
     pub fn known_commit(&self) -> Position {
         let tombstones = self.answers.values().filter_map(|answer| answer.tombstone);
-        let valid = tombstones.filter(|tombstone| era(tombstone.at.term) >= era(self.log_term()));
-        valid.map(|tombstone| tombstone.at).max().unwrap_or_default()
+        tombstones.map(|tombstone| tombstone.at).max().unwrap_or_default()
     }
 
     /// All that the answers say of earlier recoveries.
@@ -138,18 +134,30 @@ impl Survey {
     /// The caveats of a replica that goes on from this complete survey.
     ///
     /// If no majority vouches for the best log, every disk may be a backup, so the group must hold. The
-    /// term is a new one, which deposes a leader that has been running all along.
+    /// term is a new one, which deposes a leader that has been running all along. A voter that has not
+    /// answered is lost, and its loss is final in this group from now on.
     pub fn caveats_after(&self) -> Caveats {
         let mut caveats = self.caveats();
-        if self.best().is_some_and(|best| !self.is_vouched_for(best)) {
-            caveats.hold_from = caveats.hold_from.max(self.highest_term()) + 1;
+        if let Some(best) = self.best().filter(|&best| !self.is_vouched_for(best)) {
+            let term = caveats.hold_from.max(self.highest_term()) + 1;
+            let lost = best.members.electable().filter(|host| !self.answers.contains_key(host));
+            caveats.merge(&Caveats {
+                hold_from: term,
+                passed_over: lost.map(|it| (it, term)).collect(),
+            });
         }
         caveats
     }
 
-    /// The highest term of any intact log.
-    pub fn log_term(&self) -> u64 {
-        self.holdings().map(|(_, held)| held.term).max().unwrap_or(0)
+    /// Takes each host that the group has gone on without for one whose disk was wiped, until it has copied
+    /// the group's log. Its own may be of another history, if one of the others was a backup.
+    pub fn set_aside_refused_logs(&mut self) {
+        let caveats = self.caveats();
+        for (&host, answer) in &mut self.answers {
+            if answer.is_refused(host, &caveats) {
+                (answer.holding, answer.damage) = (None, Some(Extent::UNKNOWN));
+            }
+        }
     }
 
     /// The highest term in which this replica may have voted.

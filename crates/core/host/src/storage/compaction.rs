@@ -71,7 +71,7 @@ impl Compaction {
     pub fn begin(
         &mut self,
         at: Position,
-        Compacted { number, blocks, unix_s }: Compacted,
+        Compacted { number, blocks }: Compacted,
         consensus: &Consensus,
         state: &State,
         format: Format,
@@ -83,7 +83,7 @@ impl Compaction {
         let checkpoint = Checkpoint {
             at,
             members: consensus.members.clone(),
-            lineage: log.lineage_up_to(at.index).checkpointed(unix_s),
+            lineage: log.checkpoint.lineage.clone(),
             key_group: log.checkpoint.key_group,
             segments: state.segments().into_iter().map(|number| (number, end(number))).collect(),
             state: format.tagged(state).into(),
@@ -193,7 +193,7 @@ mod tests {
             let blocks = vec![Block { room: MatchId([1; 16]), first: 0, count: 0, turns, reports }];
             compaction.begin(
                 at(2, index),
-                Compacted { number: id(count).number, blocks, unix_s: 0 },
+                Compacted { number: id(count).number, blocks },
                 &rig.consensus,
                 state,
                 Format::FIRST,

@@ -158,6 +158,11 @@ fn two_lost_hosts_of_three_return_on_the_word_of_the_third() {
             cell.run_ms(1000);
             cell.call(NodeId(1), Call::GiveUp { host, given_up: false }).unwrap();
             cell.run_ms(5000);
+            for view in cell.overview(host).groups.into_iter().filter(|view| view.log_lost) {
+                assert!(is_wiped);
+                cell.call(host, Call::AcceptDamage(view.id)).unwrap();
+                cell.run_ms(5000);
+            }
             assert!(create(&mut cell, host.0).is_some());
         }
     }

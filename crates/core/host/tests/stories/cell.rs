@@ -98,6 +98,8 @@ pub struct Cell {
     pub repairs_fail: bool,
     pub archive_is_down: bool,
     pub archived: BTreeSet<MatchId>,
+    /// The turns of each prefix that was archived, in order. Those of the watched match are checked.
+    pub prefixes: Vec<(MatchId, u32)>,
     /// Changes the settings of every host that starts from now on.
     pub configure: Option<fn(&mut Config)>,
     /// Each turn that reached the edge, and when it first did.
@@ -591,6 +593,31 @@ impl Cell {
             Job::DeleteSegment(id) => return drop(segments.remove(&id)),
             Job::Archive(recording) => {
                 let (room, ok) = (recording.status.id, !self.archive_is_down);
+                let Recording { status, segments: numbers, tail } = *recording;
+                if let Some(cut_off) = status.cut_off.filter(|_| ok) {
+                    let mut turns = Vec::new();
+                    for number in numbers.into_iter().filter(|_| !status.turns_lost) {
+                        let id = SegmentId { group: room.group(), number };
+                        let Some(blocks) = segments.get(&id) else {
+                            self.give(host, Input::SegmentDamaged(id));
+                            return self
+                                .give(host, Input::Done(Done::Archived { room, ok: false }));
+                        };
+                        turns.extend(
+                            blocks.iter().filter(|it| it.room == room).flat_map(|it| &it.turns),
+                        );
+                    }
+                    turns.extend(tail);
+                    let kept =
+                        Vec::from_iter(frame::each(&turns).flatten().take(cut_off.turns as usize));
+                    if self.watched == Some(room) && !status.turns_lost {
+                        assert_eq!(kept.len(), cut_off.turns as usize);
+                        let agrees =
+                            kept.iter().zip(&self.turns).all(|(kept, seen)| *kept == seen.1);
+                        assert!(agrees, "a prefix differs from the turns that were delivered");
+                    }
+                    self.prefixes.push((room, cut_off.turns));
+                }
                 self.archived.extend(ok.then_some(room));
                 Done::Archived { room, ok }
             }

@@ -1,12 +1,11 @@
 //! Every host stops, and comes back without some of its log.
 
 use crate::cell::{Cell, Disk};
-use ironfield_core_host::inspect::TERMS_PER_ERA;
-use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId, SegmentNumber};
+use crate::sealing::seal;
+use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::client::Action;
-use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
-use ironfield_protocol::{MatchId, NodeId, Seat, Time};
-use std::collections::BTreeMap;
+use ironfield_protocol::upstream::{FeedId, ToHost};
+use ironfield_protocol::{MatchId, NodeId, Seat};
 
 /// A match that has just been compacted and has then had a second's more turns, with its hosts
 /// stopped.
@@ -73,25 +72,21 @@ fn a_turn_that_is_on_no_disk_stops_the_match_until_a_disk_that_has_it_returns() 
 }
 
 #[test]
-fn an_accepted_loss_lets_the_group_go_on_in_a_new_era_and_is_accepted_only_once() {
-    cov_mark::check!(loss_of_log_accepted);
+fn a_turn_that_is_on_no_disk_cuts_its_match_off_before_it_once_that_is_accepted() {
     let (mut cell, id, hosts) = stopped_match();
-    let accept = Call::AcceptDamage(id.group());
+    let lost = cell.turns.len() as u32 - 6;
     hosts.into_iter().for_each(|host| lose(&mut cell, host, 5));
     start_all(&mut cell, hosts, 1000);
-    cell.stop_watching();
-    // One host is enough: the others learn from its term that their damage no longer counts.
-    assert_eq!(cell.call(hosts[1], accept.clone()), Ok(Reply::Done));
-    cell.run_ms(7000);
-    assert!(hosts.iter().any(|&host| cell.call(host, Call::Inspect(id)).is_ok()));
+    assert!((lost - 1..=lost).contains(&seal(&mut cell, &hosts[1..2], id)));
     for host in hosts {
         assert_eq!(cell.stats(host).groups_recovering, 0);
-        assert!(matches!(cell.call(host, accept.clone()), Err(Refusal::NoEffect(_))));
+        let again = cell.call(host, Call::AcceptDamage(id.group()));
+        assert!(matches!(again, Err(Refusal::NoEffect(_))));
     }
 }
 
 #[test]
-fn two_hosts_that_lost_their_whole_logs_do_not_follow_a_lagging_third_in_any_era() {
+fn two_hosts_that_lost_their_whole_logs_do_not_follow_a_lagging_third() {
     for has_had_a_loss in [false, true] {
         let mut cell = Cell::new(3);
         let (id, hosts @ [a, b, c]) = cell.play();
@@ -110,13 +105,9 @@ fn two_hosts_that_lost_their_whole_logs_do_not_follow_a_lagging_third_in_any_era
             cell.disks.insert(host, Disk { has_gap: true, ..Disk::default() });
         }
         cell.cut_off.clear();
-        cell.stop_watching();
         start_all(&mut cell, hosts, 5000);
         assert_eq!(cell.call(c, Call::Inspect(id)), Err(Refusal::LogLost(id.group())));
-
-        assert_eq!(cell.call(c, Call::AcceptDamage(id.group())), Ok(Reply::Done));
-        cell.run_ms(7000);
-        assert!(hosts.iter().any(|&host| cell.call(host, Call::Inspect(id)).is_ok()));
+        seal(&mut cell, &[c], id);
     }
 }
 
@@ -189,28 +180,6 @@ fn reports_that_are_on_no_disk_cost_neither_the_replay_nor_the_flags_of_other_tu
     assert!(!status.turns_lost);
 }
 
-/// No log names the file, but until every host has shown that, one may come back that does.
-#[test]
-fn a_damaged_segment_of_an_abandoned_era_is_deleted() {
-    let mut cell = Cell::new(3);
-    let (id, [_, b, c]) = cell.play();
-    let number = SegmentNumber { term: TERMS_PER_ERA, count: 0 };
-    let segment = SegmentId { group: id.group(), number };
-    cell.disks.get_mut(&b).unwrap().segments.insert(segment, Vec::new());
-    cell.start(b);
-    cell.run_ms(1000);
-    let is_kept = |cell: &mut Cell| {
-        cell.run_ms(5000);
-        cell.give(b, Input::SegmentDamaged(segment));
-        cell.run_ms(100);
-        cell.disks[&b].segments.contains_key(&segment)
-    };
-    cell.stop(c);
-    assert!(is_kept(&mut cell), "host {c} may have a log of that era");
-    cell.start(c);
-    assert!(!is_kept(&mut cell), "the file stays");
-}
-
 /// Host 2 founds a group that nobody else hears of, and damage then takes the founding and an unknown
 /// amount more. Hosts 1 to `hosts` run afterwards.
 fn assert_a_lost_founding_is_given_up(hosts: u32) {
@@ -253,59 +222,4 @@ fn a_founding_that_only_a_damaged_disk_had_is_given_up() {
 #[should_panic(expected = "an empty group needed an order")]
 fn a_founding_that_only_a_damaged_disk_had_is_given_up_beside_a_new_host() {
     assert_a_lost_founding_is_given_up(4);
-}
-
-/// The hosts go on from the same old disks again and again, each time with another input, and their
-/// clocks always date the order alike. Only chance keeps those eras apart.
-#[test]
-#[should_panic(expected = "two replicas keep different turns")]
-fn a_disk_from_an_era_that_every_host_forgot_does_not_pass_for_one_of_the_present_era() {
-    let (mut cell, id, hosts @ [a, b, _]) = stopped_match();
-    hosts.into_iter().for_each(|host| lose(&mut cell, host, 5));
-    cell.stop_watching();
-    let kept = cell.turns.len() - 6;
-    let (old_disks, mut forgotten) = (cell.disks.clone(), BTreeMap::new());
-    let returning = (0..=u8::MAX).find_map(|attempt| {
-        cell.disks = old_disks.clone();
-        start_all(&mut cell, hosts, 1000);
-        cell.unix_s = 1_800_000_000 - (cell.now - Time::ZERO).as_secs();
-        assert_eq!(cell.call(b, Call::AcceptDamage(id.group())), Ok(Reply::Done));
-        while cell.raft_leaders(id).is_empty() {
-            cell.run_ms(10);
-        }
-        cell.run_ms(200);
-        cell.turns.truncate(kept);
-        let (leader, from) = (cell.raft_leaders(id)[0], Some(kept as u32));
-        let (feed, seat, generation) = (FeedId(1000), Seat(0), Default::default());
-        let action = Action::Input { seq: 1, payload: &[attempt] };
-        let open = ToHost::Open { feed, match_id: id, from, urgency: Urgency::Player };
-        cell.tell(leader, &open);
-        cell.tell(
-            leader,
-            &ToHost::Attach {
-                feed,
-                seat,
-                conn: 0,
-                epoch: None,
-                generation,
-                next_turn: None,
-                login: None,
-            },
-        );
-        cell.run_ms(200);
-        cell.tell(leader, &ToHost::Act { feed, seat, action });
-        cell.run_ms(7000);
-        cell.tell(leader, &ToHost::Close { feed });
-        let view = cell.overview(leader).groups.into_iter().find(|it| it.id == id.group());
-        forgotten.insert(view.unwrap().term / TERMS_PER_ERA, cell.disks[&a].clone())
-    });
-    let Some(returning) = returning else { return };
-    cell.disks.insert(a, returning);
-    cell.start(a);
-    cell.run_ms(15_000);
-    let stays_out = cell.stats(a).groups_recovering > 0;
-    for (id, blocks) in &cell.disks[&a].segments {
-        let agree = cell.disks[&b].segments.get(id).is_none_or(|theirs| theirs == blocks);
-        assert!(agree || stays_out, "two replicas keep different turns");
-    }
 }

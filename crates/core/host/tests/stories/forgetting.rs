@@ -2,6 +2,7 @@
 //! ends any of these stories.
 
 use crate::cell::{Cell, Disk};
+use crate::sealing::seal;
 use ironfield_core_host::{Call, Refusal, Reply, Role};
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, NodeId};
 
@@ -37,7 +38,7 @@ fn is_led(cell: &mut Cell, hosts: &[NodeId], id: MatchId) -> bool {
     hosts.iter().any(|&host| cell.call(host, Call::Inspect(id)).is_ok())
 }
 
-/// The group must stand still through a power cut, and go on once one host is given the order.
+/// The group must stand still through a power cut, and be sealed once one host is given the command.
 fn assert_waits_for_the_order(cell: &mut Cell, hosts: &[NodeId], id: MatchId) {
     for _before_and_after_a_power_cut in 0..2 {
         cell.run_ms(8000);
@@ -45,11 +46,8 @@ fn assert_waits_for_the_order(cell: &mut Cell, hosts: &[NodeId], id: MatchId) {
         hosts.iter().for_each(|&host| cell.start(host));
     }
     cell.run_ms(3000);
-    cell.stop_watching();
-    let order = Call::AcceptDamage(id.group());
-    assert!(hosts.iter().rev().any(|&host| cell.call(host, order.clone()).is_ok()));
-    cell.run_ms(8000);
-    assert!(is_led(cell, hosts, id) && !is_stopped(cell, hosts, id));
+    seal(cell, hosts, id);
+    assert!(!is_stopped(cell, hosts, id));
 }
 
 /// Two hosts are backed up. The third hears them for `heard_ms` more, and is then left behind.
@@ -302,23 +300,24 @@ fn backups_from_before_the_cell_grew_wait_for_the_hosts_that_joined_it() {
 fn a_late_copy_of_the_order_does_not_accept_a_second_loss() {
     let mut cell = Cell::new(3);
     let (id, hosts @ [a, b, _], _) = leave_the_third_behind(&mut cell, 0);
+    let own = [a, b].map(|host| cell.disks[&host].clone());
     let wipe_two = |cell: &mut Cell| {
         [a, b].into_iter().for_each(|host| come_back(cell, host, Wiped, &Disk::default()));
         cell.run_ms(5000);
     };
     wipe_two(&mut cell);
-    cell.stop_watching();
     let view = cell.overview(a).groups.into_iter().find(|view| view.id == id.group()).unwrap();
     let order = Call::AsOf(view.term, Box::new(Call::AcceptDamage(id.group())));
-    cell.call(a, order.clone()).unwrap();
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &own[at]));
     cell.run_ms(8000);
+    assert!(is_led(&mut cell, &hosts, id));
     wipe_two(&mut cell);
     assert!(matches!(cell.call(a, order), Err(Refusal::NoEffect(_))));
     assert!(is_stopped(&mut cell, &hosts, id));
 }
 
 #[test]
-fn a_group_goes_on_from_a_learners_log_if_the_loss_of_all_its_voters_logs_is_accepted() {
+fn a_match_is_cut_off_at_a_learners_log_if_the_loss_of_all_its_voters_logs_is_accepted() {
     let mut cell = Cell::new(4);
     let (id, voters) = cell.play();
     let hosts = [1, 2, 3, 4].map(NodeId);

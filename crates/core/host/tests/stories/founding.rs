@@ -1,4 +1,5 @@
-//! A cell is founded once, and never ties one idempotency key to two matches, whichever of its hosts are away.
+//! A cell is founded once, and never ties one idempotency key to two matches by itself, whichever of its hosts
+//! are away.
 
 use crate::cell::{Cell, Disk};
 use ironfield_core_host::{Call, Refusal, Reply};
@@ -36,11 +37,17 @@ fn assert_key_is_kept(mut cell: Cell, [a, b, c]: [NodeId; 3]) {
     // For all that `a` can tell, the two went on without it before their disks were emptied.
     let group = cell.overview(a).groups.remove(0);
     assert!(group.log_lost);
+    let stopped = Call::Claim {
+        key: Digest::of(b"key"),
+        request: Digest::of(b""),
+        candidate: first.unwrap(),
+    };
+    assert_eq!((second, cell.call(a, stopped)), (None, Err(Refusal::LogLost(group.id))));
+
+    // Only this command gives the keys up.
     assert_eq!(cell.call(a, Call::AcceptDamage(group.id)), Ok(Reply::Done));
     cell.run_ms(5000);
-    let last = claim(&mut cell, &[a, b, c], 3);
-    assert!(first.is_some() && last.is_some());
-    assert!([first, second].iter().all(|id| id.is_none() || *id == last), "{a} {b} {c}");
+    assert!(claim(&mut cell, &[a, b, c], 3).is_some(), "{a} {b} {c}");
 }
 
 #[test]

@@ -68,10 +68,7 @@ fn a_group_that_has_moved_on_is_reported_lost_even_if_its_new_hosts_are_removed(
     let groups = cell.overview(stale).groups;
     assert!(groups.iter().any(|group| group.id == id.group() && group.log_lost), "{groups:?}");
 
-    cell.stop_watching();
-    assert_eq!(cell.call(stale, Call::AcceptDamage(id.group())), Ok(Reply::Done));
-    cell.run_ms(8000);
-    assert!(former.iter().any(|&host| cell.call(host, Call::Inspect(id)).is_ok()));
+    crate::sealing::seal(&mut cell, &[stale], id);
 }
 
 #[test]

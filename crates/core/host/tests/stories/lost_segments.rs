@@ -2,7 +2,6 @@
 
 use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Call, Input, Refusal, Reply, SegmentId, SegmentNumber};
-use ironfield_protocol::api::Phase;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
@@ -253,9 +252,9 @@ fn a_restart_does_not_wait_for_a_dead_host_to_bring_a_segment_whose_loss_is_acce
     }
 }
 
-/// No disk knows that the match had ended, so it runs again, and keeps its segments like any other.
+/// No disk knows that the match had ended.
 #[test]
-fn a_match_that_has_lost_its_end_and_a_segment_is_released_once_it_is_ended_again() {
+fn a_match_that_has_lost_its_end_and_a_segment_is_released_once_its_group_is_sealed() {
     let (mut cell, id, hosts @ [leader, ..]) = match_with_a_lost_segment();
     let backups = cell.disks.clone();
     cell.call(leader, Call::End(id)).unwrap();
@@ -265,20 +264,9 @@ fn a_match_that_has_lost_its_end_and_a_segment_is_released_once_it_is_ended_agai
         cell.disks.insert(host, Disk { marker: cell.disks[&host].marker.clone(), ..backup });
         cell.restart(host);
     }
-    for _the_log_and_then_the_segment in 0..2 {
-        cell.run_ms(20_000);
-        let answers = hosts.map(|host| cell.call(host, Call::AcceptDamage(id.group())));
-        assert!(answers.contains(&Ok(Reply::Done)));
-    }
-    cell.run_ms(5000);
-    let leader = cell.raft_leaders(id)[0];
-    let Ok(Reply::Status(status)) = cell.call(leader, Call::Inspect(id)) else { panic!() };
-    assert!(status.turns_lost && status.room.phase != Phase::Ended);
-    assert!(!asks_for_the_order(&mut cell, leader, id));
-
-    cell.answer_hold(id);
-    cell.call(leader, Call::End(id)).unwrap();
-    cell.run_ms(80_000);
+    cell.run_ms(20_000);
+    assert_eq!(cell.call(leader, Call::AcceptDamage(id.group())), Ok(Reply::Done));
+    cell.run_ms(40_000);
     assert!(cell.archived.contains(&id));
     assert_eq!(hosts.map(|host| cell.stats(host).segments_missing), [0; 3]);
 }

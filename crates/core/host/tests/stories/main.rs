@@ -23,9 +23,8 @@ mod placement;
 mod reach;
 mod rejoining;
 mod relays;
-mod returning;
 mod revival;
-mod rivals;
+mod sealing;
 mod slow_apply;
 mod slow_copies;
 mod unanimity;
@@ -191,29 +190,6 @@ fn a_nearly_full_disk_still_has_its_log_trimmed() {
     // The match writes ten batches a second, and the log is trimmed up to the idle key group's
     // checkpoint, which is renewed every six seconds.
     assert!(cell.disks[&follower].batches.len() < 150, "{}", cell.disks[&follower].batches.len());
-}
-
-#[test]
-fn a_host_that_returns_after_its_loss_was_accepted_keeps_none_of_the_lost_turns() {
-    let mut cell = Cell::new(3);
-    let (_, [a, b, c]) = cell.play();
-    cell.cut_off.insert(c);
-    let survive = cell.turns.len();
-    cell.run_ms(10_000);
-    cell.stop(a);
-    cell.disks.insert(b, Disk::default());
-    cell.start(b);
-    cell.cut_off.clear();
-    cell.turns.truncate(survive);
-    cell.run_ms(1000);
-    cell.call(b, Call::AcceptLoss(a)).unwrap();
-    cell.run_ms(15_000);
-
-    cell.start(a);
-    cell.call(b, Call::GiveUp { host: a, given_up: false }).unwrap();
-    cell.run_ms(15_000);
-    assert_eq!(cell.stats(a).rooms_led, 1);
-    assert!(cell.disks[&a].segments == cell.disks[&c].segments);
 }
 
 #[test]

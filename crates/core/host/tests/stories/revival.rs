@@ -2,7 +2,6 @@
 
 use crate::cell::{Cell, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::api::Phase;
 use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
 fn create(id: MatchId) -> Call {
@@ -18,60 +17,6 @@ fn allocate(cell: &mut Cell) -> MatchId {
 fn answers(cell: &mut Cell, hosts: [NodeId; 2], call: Call) -> Vec<Result<Reply, Refusal>> {
     let answers = hosts.map(|host| cell.call(host, call.clone())).into_iter();
     answers.filter(|answer| !matches!(answer, Err(Refusal::NotLeader { .. }))).collect()
-}
-
-#[test]
-fn an_accepted_loss_revives_no_archived_match_by_an_old_log_a_new_leader_or_a_late_create() {
-    cov_mark::check!(archived_match_was_not_revived);
-    let mut cell = Cell::new(4);
-    let (archived, [a, b, laggard]) = cell.play();
-    let spare = (1..=4).map(NodeId).find(|host| ![a, b, laggard].contains(host)).unwrap();
-    let [live, forgotten, never_made] = [(); 3].map(|()| allocate(&mut cell));
-    cell.call(a, create(live)).unwrap();
-    cell.run_ms(500);
-    let recent_turn = cell.turns.len() - 2;
-    cell.cut_off.insert(laggard);
-    cell.call(a, create(forgotten)).unwrap();
-    [archived, forgotten].into_iter().for_each(|id| drop(cell.call(a, Call::End(id)).unwrap()));
-    cell.run_ms(2000);
-    assert_eq!(cell.archived, [archived, forgotten].into());
-
-    let (left, turns) = ([laggard, spare], cell.turns.len());
-    [a, b].into_iter().for_each(|host| cell.stop(host));
-    cell.cut_off.clear();
-    cell.archive_is_down = true;
-    cell.run_ms(2000);
-    [a, b].into_iter().for_each(|host| drop(cell.call(laggard, Call::AcceptLoss(host)).unwrap()));
-    for _before_and_after_a_restart in 0..2 {
-        cell.run_ms(8000);
-        let mut views = left.into_iter().flat_map(|host| cell.overview(host).groups);
-        assert!(views.any(|view| view.id == live.group() && view.waits_for_archive));
-        assert_eq!(answers(&mut cell, left, Call::Inspect(archived)), []);
-        for host in left {
-            for view in cell.overview(host).groups {
-                let era = view.term / ironfield_core_host::inspect::TERMS_PER_ERA;
-                cell.ask_for_relay_in_era(host, archived, recent_turn, era);
-            }
-        }
-        cell.run_ms(10);
-        left.into_iter().for_each(|host| cell.start(host));
-    }
-
-    cell.archive_is_down = false;
-    cell.run_ms(8000);
-    assert_eq!(answers(&mut cell, left, Call::Inspect(archived)), [Err(Refusal::Archived)]);
-    let [Ok(Reply::Status(status))] = &answers(&mut cell, left, Call::Inspect(live))[..] else {
-        panic!("the match that was not archived is gone");
-    };
-    assert_eq!(status.room.phase, Phase::Playing);
-    assert_eq!((cell.turns.len(), cell.relayed.len()), (turns, 0));
-
-    for id in [forgotten, never_made] {
-        assert_eq!(answers(&mut cell, left, create(id)), [Err(Refusal::Unavailable)]);
-    }
-    cell.run_ms(100);
-    assert_eq!(answers(&mut cell, left, create(forgotten)), [Err(Refusal::Archived)]);
-    assert!(matches!(answers(&mut cell, left, create(never_made))[..], [Ok(_)]));
 }
 
 /// A key ages only while the key group runs, so it can outlast the record of its released match.

@@ -2,6 +2,8 @@
 //! groups that cannot go on after such a loss.
 
 use super::Evidence;
+use ironfield_protocol::MatchId;
+use ironfield_protocol::api::GroupStatus;
 use std::collections::BTreeSet;
 
 /// A sentence names at most this many matches.
@@ -9,27 +11,29 @@ const NAMED_MAX: usize = 5;
 
 pub fn nothing_is_lost(evidence: &Evidence) -> Vec<String> {
     let mut problems = BTreeSet::new();
+    for GroupStatus { id: group, stopped, .. } in evidence.groups() {
+        problems.extend(stopped.map(|matches| format!("Group {group} stands still: a part of its log may be damaged or gone on every disk that saved it. Bring back a disk that has it, or run `ironfield admin accept-damage {group}`, which cuts off its matches: {}.", counted(&matches))));
+    }
     for view in evidence.cores().flat_map(|(_, core)| &core.groups) {
         let group = view.id;
-        let advice = format!(
-            "Bring back a disk that has it, or run `ironfield admin accept-damage {group}`."
-        );
-        if view.rival.is_some() {
-            let views = evidence.cores().flat_map(|(_, core)| &core.groups);
-            let kept = views.filter(|it| it.id == group).filter_map(|it| it.rival).min();
-            problems.extend(kept.map(|kept| format!("Group {group} stands still: two sets of hosts have each gone on without the other, and no order shows which is to give way. To keep the turns of the set with host {kept}, run `ironfield admin accept-damage {group}`. To keep the others, start each host of that set with an empty disk.")));
-        } else if view.log_lost {
-            problems.insert(format!("Group {group} stands still: part of its log may be damaged or gone on every disk that saved it. {advice}"));
-        }
         if view.waits_for_archive {
-            problems.insert(format!("Group {group} has gone on after a loss, and stands still until the archive can be read, since that may have some of its matches. Mend the archive, or start the hosts that are down or accept their loss."));
+            problems.insert(format!("Group {group} is held, and stands still until the archive can be read, since that may have some of its matches. Mend the archive, or start the hosts that are down or accept their loss."));
         }
         if !view.turns_lost.is_empty() {
-            let named: Vec<_> =
-                view.turns_lost.iter().take(NAMED_MAX).map(ToString::to_string).collect();
-            let (count, named) = (view.turns_lost.len(), named.join(", "));
-            problems.insert(format!("Matches that cannot be archived, since no running host can read a segment with their turns: {count} ({named}). {advice}"));
+            problems.insert(format!("Matches that cannot be archived, since no running host can read a segment with their turns: {}. Bring back a disk that has it, or run `ironfield admin accept-damage {group}`.", counted(&view.turns_lost)));
         }
     }
+    for (host, core) in evidence.cores().filter(|(_, core)| !core.sealed_matches.is_empty()) {
+        problems.insert(format!("Matches of sealed groups that host {host} has yet to archive: {}. If this lasts, mend the archive, or start the hosts that are down or accept their loss.", counted(&core.sealed_matches)));
+    }
     problems.into_iter().collect()
+}
+
+/// How many matches these are, with the first few.
+fn counted(matches: &[MatchId]) -> String {
+    let named = Vec::from_iter(matches.iter().take(NAMED_MAX).map(ToString::to_string));
+    match matches.len() {
+        0 => "0".into(),
+        count => format!("{count} ({})", named.join(", ")),
+    }
 }

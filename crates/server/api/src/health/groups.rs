@@ -3,7 +3,7 @@
 use super::Evidence;
 use ironfield_core_host::{GroupView, RECENT_ELECTIONS, Role};
 use ironfield_protocol::api::GroupStatus;
-use ironfield_protocol::{GroupId, NodeId};
+use ironfield_protocol::{GroupId, MatchId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// With this many current voters, a majority of them is left when one is taken away.
@@ -56,6 +56,14 @@ impl<'a> Group<'a> {
         voters >= CURRENT_VOTERS_MIN && newest.replicas.iter().all(|&host| self.is_current(host))
     }
 
+    /// The matches that any replica knows, if the group has stopped.
+    fn stopped_matches(&self) -> Option<Vec<MatchId>> {
+        let views = self.views.values();
+        let matches = BTreeSet::from_iter(views.clone().flat_map(|view| &view.stopped_matches));
+        let has_stopped = views.clone().any(|view| view.log_lost) && self.leader().is_none();
+        has_stopped.then(|| matches.into_iter().copied().collect())
+    }
+
     fn status(&self) -> GroupStatus {
         let ((_, newest), leader) = (self.newest(), self.leader());
         let recovering = self.views.values().filter(|view| view.role == Role::Recovering);
@@ -73,6 +81,7 @@ impl<'a> Group<'a> {
             stalled: !newest.commits,
             behind: newest.replicas.iter().copied().filter(|&id| !self.is_current(id)).collect(),
             waiting_for: waiting_for.into_iter().collect(),
+            stopped: self.stopped_matches(),
         }
     }
 }

@@ -38,6 +38,7 @@ fn sound_cell() -> Evidence {
             commits: leads,
             recent_elections: 0,
             log_lost: false,
+            stopped_matches: Vec::new(),
             rival: None,
             waits_for_archive: false,
             turns_lost: Vec::new(),
@@ -50,6 +51,7 @@ fn sound_cell() -> Evidence {
             unix_s: Some(0),
             status: NodeStatus { info, state: NodeState::Ready, ..NodeStatus::default() },
             core: Some(Overview {
+                sealed_matches: Vec::new(),
                 key_generation: 1,
                 ready: true,
                 awaits_init: false,

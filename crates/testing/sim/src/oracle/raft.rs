@@ -11,9 +11,7 @@
 
 use super::{Verdict, require};
 use crate::machine::node;
-use ironfield_core_host::inspect::{
-    ActiveReplica, Entry, Kind, Log, Position, RaftMessage, TERMS_PER_ERA,
-};
+use ironfield_core_host::inspect::{ActiveReplica, Entry, Kind, Log, Position, RaftMessage};
 use ironfield_protocol::{GroupId, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,8 +46,8 @@ struct Era {
 pub struct Checked(BTreeMap<GroupId, u64>);
 
 impl Raft {
-    fn era(&mut self, group: GroupId, term: u64) -> &mut Era {
-        self.eras.entry((group, term / TERMS_PER_ERA)).or_default()
+    fn era(&mut self, group: GroupId, _term: u64) -> &mut Era {
+        self.eras.entry((group, 0)).or_default()
     }
 
     pub fn on_sent(

@@ -1,16 +1,14 @@
 //! Late and stray messages, which must neither take a replica from host 1 nor give it one.
 
-use crate::Member;
 use crate::cell::register::Register;
-use crate::group::Group;
 use crate::group::state::Compacted;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
-use crate::interface::{Config, Input};
+use crate::interface::Config;
 use crate::raft::consensus::rig::{GROUP, at, log};
 use crate::raft::log::Log;
 use crate::raft::members::Members;
-use crate::raft::position::{Position, TERMS_PER_ERA};
+use crate::raft::position::Position;
 use crate::recovery::Recovery;
 use crate::recovery::damage::{Damage, Extent};
 use crate::storage::restored::Restored;
@@ -42,7 +40,7 @@ fn is_dropped(log: Log, damage: Option<Damage>, dismissed_at: Position) -> bool 
     let mut host = blank_host();
     let recovery = Recovery::new(GROUP, Some(log), damage, &mut host.cx);
     host.replicas.insert(GROUP, Replica::Recovering(recovery));
-    host.on_dismissed(NodeId(2), GROUP, dismissed_at, &Default::default());
+    host.on_dismissed(GROUP, dismissed_at);
     host.replicas.get(GROUP).is_none()
 }
 
@@ -71,7 +69,7 @@ fn a_damaged_segment_is_not_deleted_while_a_compaction_is_writing() {
     host.replicas.each_active(|group| {
         group.state.enter_term(1);
         let (consensus, state) = (&group.consensus, &group.state);
-        let compacted = Compacted { number: id.number, blocks: Vec::new(), unix_s: 0 };
+        let compacted = Compacted { number: id.number, blocks: Vec::new() };
         group.compaction.begin(Position::FOUNDING, compacted, consensus, state, format, cx);
     });
     host.cx.segments.on_stored(id);
@@ -80,35 +78,10 @@ fn a_damaged_segment_is_not_deleted_while_a_compaction_is_writing() {
 }
 
 #[test]
-fn a_dismissal_counts_only_if_it_is_later_than_the_invitation_and_of_no_earlier_era() {
+fn a_dismissal_counts_only_if_it_is_later_than_the_invitation() {
     let in_term = |term| log(Position::FOUNDING, &[term]);
     assert!(is_dropped(in_term(2), None, at(2, 5)));
     assert!(!is_dropped(in_term(2), None, Position::FOUNDING));
-    assert!(!is_dropped(in_term(TERMS_PER_ERA), None, at(2, 5)));
-}
-
-/// A learner takes such a term when it recovers after a loss, and can never bring the group to it.
-#[test]
-fn a_later_eras_term_does_not_outweigh_a_dismissal_without_an_entry_of_that_era() {
-    let mut log = log(Position::FOUNDING, &[2]);
-    log.hard_state.term = TERMS_PER_ERA;
-    assert!(is_dropped(log, None, at(2, 5)));
-}
-
-/// No member of the other side may ever send it anything else.
-#[test]
-fn a_running_rival_that_is_dismissed_begins_a_survey() {
-    let mut host = blank_host();
-    host.on_register(of_cell(1));
-    let member = |id| Member { id: NodeId(id), machine: id.to_string(), zone: String::new() };
-    host.handle(Time::ZERO, Input::Roster([1, 2, 3].map(member).into()));
-    host.cx.cell.on_status(Time::ZERO, NodeId(2), Default::default());
-    let [mut own, theirs] = [1, 2].map(|era| log(Position::FOUNDING, &[era * TERMS_PER_ERA]));
-    own.hard_state.commit = own.last().index;
-    let group = Group::resume(GROUP, own, &mut host.cx).unwrap();
-    host.replicas.insert(GROUP, Replica::Active(Box::new(group)));
-    hear(&mut host, GroupMessage::NotAMember { at: theirs.last(), lineage: theirs.lineage() });
-    assert!(matches!(host.replicas.get(GROUP), Some(Replica::Recovering(_))));
 }
 
 #[test]
@@ -155,19 +128,4 @@ fn nothing_is_taken_from_a_superseded_senders_register_of_another_cell() {
         &host.format().tagged(&(sender, PeerMessage::Register(Box::new(foreign)))),
     );
     assert_eq!(host.cx.cell.register, own);
-}
-
-/// That era may lack entries which this replica has committed, and only a survey can tell a rival.
-#[test]
-fn a_replica_that_is_awaited_for_a_segment_copies_no_log_of_a_later_era_without_a_survey() {
-    for checkpoint in [at(TERMS_PER_ERA + 1, 5), at(2, 5)] {
-        let mut host = blank_host();
-        host.on_register(of_cell(1));
-        assert!(joins(&mut host));
-        let image = Box::new(log(checkpoint, &[TERMS_PER_ERA + 1]).image());
-        hear(&mut host, GroupMessage::Committed(checkpoint));
-        hear(&mut host, GroupMessage::LogCopy { nonce: 0, image });
-        let replica = host.replicas.get(GROUP).unwrap();
-        assert_eq!(replica.log().unwrap().last(), Position::FOUNDING, "at {checkpoint:?}");
-    }
 }

@@ -1,5 +1,4 @@
 use super::*;
-use crate::raft::position::{era, new_era};
 use ironfield_protocol::NodeId;
 use raft::Storage;
 
@@ -112,17 +111,5 @@ fn a_removal_counts_only_once_it_is_committed_and_an_addition_at_once() {
         let mut log = log(5, 5);
         assert!(log.append(HardState { commit, ..log.hard_state }, entries.to_vec()));
         assert_eq!(log.possible_members().all().map(|id| id.0).collect::<Vec<_>>(), members);
-    }
-}
-
-#[test]
-fn each_era_is_later_than_the_last() {
-    for ordered_at in [0, 1_800_000_000, u64::MAX] {
-        let mut term = 1;
-        for _ in 0..1000 {
-            let next = new_era(term, ordered_at, 0);
-            assert!(era(next) > era(term) && next < NUMBER_MAX);
-            term = next;
-        }
     }
 }

@@ -4,8 +4,9 @@ use super::{Absence, Survey};
 use crate::cell::incarnation::Incarnation;
 use crate::raft::consensus::rig::at;
 use crate::raft::members::{Change, Members};
-use crate::raft::position::{Position, TERMS_PER_ERA};
+use crate::raft::position::Position;
 use crate::recovery::answer::{Answer, Holding, Tombstone};
+use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::Extent;
 use ironfield_protocol::NodeId;
 
@@ -124,15 +125,11 @@ fn after_a_power_cut_a_host_that_is_well_is_waited_for_and_a_lost_one_is_not() {
 }
 
 #[test]
-fn a_tombstone_beyond_the_best_log_outweighs_any_majority_of_its_era() {
+fn a_tombstone_beyond_the_best_log_outweighs_any_majority() {
     let replaced = || buried(at(2, 11), wiped());
     assert_eq!(needed([current(), current(), replaced()]), EVERY_HOST);
     assert_eq!(needed([rebooted(), rebooted(), rebooted(), replaced()]), EVERY_HOST);
     assert_eq!(needed([current(), current(), buried(at(2, 10), wiped())]), NOBODY);
-
-    let mut after_a_loss = current();
-    after_a_loss.holding.as_mut().unwrap().term = TERMS_PER_ERA;
-    assert_eq!(needed([current(), after_a_loss, replaced()]), NOBODY);
 }
 
 #[test]
@@ -143,19 +140,30 @@ fn the_terms_of_dropped_and_damaged_replicas_count_too() {
     assert_eq!(survey([wiped(), Answer { damage, ..wiped() }]).highest_term(), 7);
 }
 
-/// Host 2 has forgotten the era in which it committed entries with host 1, and host 3 lags in that era.
 #[test]
-fn a_replica_in_an_era_that_the_best_log_bypassed_does_not_vouch_for_it() {
-    let (lower, higher) = (TERMS_PER_ERA, 2 * TERMS_PER_ERA);
-    let (mut left, mut lagging) = (current(), current());
-    left.holding.as_mut().unwrap().term = lower;
-    let held = lagging.holding.as_mut().unwrap();
-    (held.term, held.last) = (higher, at(higher, 11));
-    held.lineage.extend(held.last, true);
-    let short = Extent { term: higher, last: at(higher, 12), commit: 12, open_ended: false };
-    for damage in [Some(short), Some(Extent::UNKNOWN)] {
-        let beside = |other| survey([Answer { damage, ..wiped() }, other, lagging.clone()]);
-        assert!(beside(left.clone()).may_lack_a_committed_entry());
-        assert!(!beside(current()).may_lack_a_committed_entry(), "it has yet to follow");
+fn a_lost_voter_is_in_doubt_like_a_wiped_one() {
+    let in_doubt = || Answer { damage: Some(Extent::UNKNOWN), ..wiped() };
+    assert!(!survey([rebooted(), current()]).may_lack_a_committed_entry());
+    assert!(survey([in_doubt(), current()]).may_lack_a_committed_entry());
+    assert!(survey([rebooted()]).may_lack_a_committed_entry());
+}
+
+#[test]
+fn a_loss_becomes_final_only_in_a_survey_that_no_majority_vouches_for() {
+    assert_eq!(survey([current(), current()]).caveats_after(), Caveats::default());
+    let caveats = survey([rebooted(), current()]).caveats_after();
+    assert_eq!(caveats, Caveats { hold_from: 3, passed_over: [(NodeId(3), 3)].into() });
+}
+
+#[test]
+fn the_log_of_a_host_that_was_passed_over_counts_only_once_it_has_rejoined() {
+    let caveats = survey([rebooted(), current()]).caveats_after();
+    for (own, holder) in [(Caveats::default(), 1), (caveats.clone(), 3)] {
+        let mut returned = Answer { caveats: own, ..rebooted() };
+        returned.holding.as_mut().unwrap().last = at(9, 20);
+        let mut survey =
+            survey([Answer { caveats: caveats.clone(), ..current() }, current(), returned]);
+        survey.set_aside_refused_logs();
+        assert_eq!(survey.best().unwrap().holder, NodeId(holder));
     }
 }

@@ -1,0 +1,47 @@
+//! Which groups have stopped or are sealed, and where the replicas of a sealed one are.
+//!
+//! Such a replica announces itself as a leader does, with a [`rank`] for a term. So hosts and edges
+//! turn to the one that knows most.
+
+use crate::cell::Cell;
+use crate::raft::members::REPLICAS;
+use crate::raft::position::NUMBER_MAX;
+use ironfield_protocol::{GroupId, NodeId, Time};
+use std::time::Duration;
+
+/// A leader or a sealed replica announces itself every second, so one that runs is heard within this time.
+pub const ANNOUNCED_WITHIN: Duration = Duration::from_secs(2);
+
+/// The rank of a sealed replica that has applied this many entries. It is above every term.
+pub fn rank(applied: u64) -> u64 {
+    NUMBER_MAX + 1 + applied
+}
+
+impl Cell {
+    pub fn is_sealed(&self, group: GroupId) -> bool {
+        self.register.sealed.contains(&group)
+    }
+
+    /// Whether the voters that are not lost are too few ever to elect a leader.
+    pub fn has_lost_most_of(&self, voters: &[NodeId]) -> bool {
+        voters.iter().filter(|&&voter| !self.is_lost(voter)).count() <= voters.len() / 2
+    }
+
+    /// Whether every host that is not lost has been heard for this long.
+    pub fn has_heard_all_for(&self, now: Time, time: Duration) -> bool {
+        let is_heard =
+            |host| !self.is_silent(now, host) && now - self.hosts[&host].last_silent >= time;
+        self.hosts.len() >= REPLICAS && self.hosts_not_lost().all(is_heard)
+    }
+
+    /// The term or the rank that was last announced for this group, and by whom, if that was just now.
+    pub fn announcement(&self, now: Time, group: GroupId) -> Option<(u64, NodeId)> {
+        let &(term, host, at) = self.leaders.get(&group)?;
+        (now - at < ANNOUNCED_WITHIN).then_some((term, host))
+    }
+
+    /// The running host whose replica of this sealed group knows most.
+    pub fn sealed_replica(&self, now: Time, group: GroupId) -> Option<NodeId> {
+        self.announcement(now, group).filter(|it| it.0 > rank(0)).map(|(_, host)| host)
+    }
+}

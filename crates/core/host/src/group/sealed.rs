@@ -1,0 +1,114 @@
+//! A replica of a sealed group, which may have lost a saved turn and so never closes another.
+//!
+//! It has left Raft, and applies only what it knows to be committed: the rest of its log may be a deposed
+//! leader's. That makes each of its matches a prefix of what the players have, whichever replica this is
+//! and whenever it turns up. It archives them, tells their clients, and is then dropped.
+
+use crate::api::call::Refusal;
+use crate::cell::seals::{self, ANNOUNCED_WITHIN};
+use crate::context::Context;
+use crate::group::replay::replay;
+use crate::group::state::{Compacted, State};
+use crate::ids::SegmentId;
+use crate::raft::log::Log;
+use ironfield_protocol::format::Unreadable;
+use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub const REVIEW_EVERY: Duration = Duration::from_millis(200);
+const ARCHIVE_RETRY_AFTER: Duration = Duration::from_secs(3);
+
+/// A replica stays for this many times `linger`, since players may return long after the seal.
+const LINGERS: u32 = 60;
+
+pub struct Sealed {
+    id: GroupId,
+    pub log: Log,
+    pub state: State,
+    began: Time,
+    /// The matches that this replica has yet to archive, each with the time of its next try.
+    unarchived: BTreeMap<MatchId, Time>,
+}
+
+impl Sealed {
+    pub fn new(id: GroupId, log: Log, cx: &mut Context) -> Result<Sealed, Unreadable> {
+        let (mut state, made) = replay(id, &log, log.hard_state.commit, cx.formats.newest)?;
+        state.seal();
+        // Another replica may lack these, and have no entries to make them from.
+        for Compacted { number, blocks } in made {
+            let segment = SegmentId { group: id, number };
+            if !blocks.is_empty() && !cx.segments.has(segment) {
+                cx.segments.write(segment, blocks, &mut cx.out);
+            }
+        }
+        let numbers = Vec::from_iter(log.checkpoint.segments.keys().copied());
+        cx.segments.set_given_up(id, &state.segments_given_up);
+        cx.segments.require(id, &numbers, &Vec::from_iter(log.possible_members().all()));
+        // The commit index may be newer than the disk's.
+        cx.wal.base(cx.now, id, &log);
+        let matches = state.rooms().map(|(_, hosted)| hosted).filter(|hosted| !hosted.loading);
+        let unarchived = matches.map(|hosted| (hosted.id, cx.now + REVIEW_EVERY)).collect();
+        Ok(Sealed { id, log, state, began: cx.now, unarchived })
+    }
+
+    /// What it announces in place of a leader's term.
+    pub fn rank(&self) -> u64 {
+        seals::rank(self.log.hard_state.commit)
+    }
+
+    pub fn unarchived(&self) -> impl Iterator<Item = MatchId> {
+        self.unarchived.keys().copied()
+    }
+
+    pub fn on_archived(&mut self, room: MatchId, cx: &mut Context) {
+        cx.stats.matches_archived += u64::from(self.unarchived.remove(&room).is_some());
+    }
+
+    /// Another host that has lately announced a replica which knows more.
+    fn outranked_by(&self, cx: &Context) -> Option<NodeId> {
+        cx.cell.sealed_replica(cx.now, self.id).filter(|&host| host != cx.me())
+    }
+
+    /// The answer to a call about this match, unless no replica that runs has it.
+    pub fn refusal(&self, room: MatchId, cx: &Context) -> Option<Refusal> {
+        match (self.outranked_by(cx), self.state.find(room)) {
+            (Some(host), _) => Some(Refusal::NotLeader { hint: Some(host) }),
+            _ if self.unarchived.contains_key(&room) => Some(Refusal::Unavailable),
+            (_, Ok((_, hosted))) if !hosted.loading => Some(Refusal::Archived),
+            (_, Err(Refusal::Archived)) => Some(Refusal::Archived),
+            _ => (cx.now - self.began < ANNOUNCED_WITHIN).then_some(Refusal::Unavailable),
+        }
+    }
+
+    /// Archives the matches that are due.
+    pub fn tick(&mut self, cx: &mut Context) {
+        // The longest prefix goes first, so that the feed seldom tells of a match twice.
+        if self.outranked_by(cx).is_some() && cx.now - self.began < ANNOUNCED_WITHIN {
+            return;
+        }
+        let is_awaited = |it: SegmentId| it.group == self.id && !cx.segments.is_gone(it, &cx.cell);
+        if !cx.segments.lost().any(is_awaited) {
+            cx.segments.accept_loss(self.id);
+        }
+        let now = cx.now;
+        for (&room, due) in self.unarchived.iter_mut().filter(|(_, due)| now >= **due) {
+            let Ok((_, hosted)) = self.state.find(room) else { continue };
+            let doubtful = cx.segments.take_unprobed(room, &hosted.history);
+            cx.pending.probe(room, &doubtful, &mut cx.out);
+            if cx.archive(hosted, &self.log.checkpoint.members.voters) {
+                *due = cx.now + ARCHIVE_RETRY_AFTER;
+            }
+        }
+    }
+
+    /// Whether the replica can be dropped.
+    pub fn is_done(&self, cx: &Context) -> bool {
+        let has_lingered = cx.now - self.began >= cx.config.linger.saturating_mul(LINGERS);
+        // A lost segment would keep `health` from passing, and no client could get past it.
+        let must_make_way =
+            cx.is_leaving() || cx.out_of_room || !cx.segments.given_up(self.id).is_empty();
+        self.unarchived.is_empty()
+            && (self.state.rooms().next().is_none() || has_lingered || must_make_way)
+    }
+}

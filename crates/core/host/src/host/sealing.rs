@@ -1,0 +1,123 @@
+//! Sealing groups: the operator's command, and what each host does once its register says so.
+
+use crate::api::call::Refusal;
+use crate::cell::seals::{ANNOUNCED_WITHIN, rank};
+use crate::feeds::Feed;
+use crate::group::ended_feeds;
+use crate::group::sealed::Sealed;
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
+use crate::ids::EdgeId;
+use crate::wire::PeerMessage;
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
+use ironfield_protocol::{GroupId, MatchId, TurnNumber};
+
+impl Host {
+    /// Seals a group whose replica here has stopped, unless it has had a leader since the term `as_of`.
+    pub(super) fn seal(&mut self, id: GroupId, as_of: Option<u64>) -> Result<(), Refusal> {
+        let term = match self.replicas.get(id) {
+            Some(Replica::Recovering(recovery)) => recovery.term(),
+            other => other.map_or(0, Replica::term),
+        };
+        if as_of.is_some_and(|as_of| as_of < term) {
+            return Err(Refusal::NoEffect(format!("group {id} has gone on since")));
+        }
+        if Needs::<2>::met_by(self.format()).is_none() {
+            return Err(unfinished_upgrade());
+        }
+        cov_mark::hit!(group_sealed);
+        self.cx.cell.register.sealed.insert(id);
+        Ok(())
+    }
+
+    /// Takes this host's replicas of sealed groups out of Raft, and drops those that have done their work.
+    pub(super) fn tend_sealed_groups(&mut self) {
+        if self.seals_seen != self.cx.cell.register.sealed.len() {
+            self.seals_seen = self.cx.cell.register.sealed.len();
+            self.cx.cell.register.sealed.clone().into_iter().for_each(|id| self.leave_raft(id));
+        }
+        for id in std::mem::take(&mut self.replicas.finished) {
+            cov_mark::hit!(sealed_replica_dropped);
+            let cx = &mut self.cx;
+            let feeds = cx.feeds.rooms.extract_if(|_, &mut (group, _)| group == id);
+            for (Feed { edge, id: feed }, _) in feeds {
+                let why = FeedCloseReason::NotLeader { hint: None };
+                cx.out.edge(edge, &ToEdge::Closed { feed, why });
+            }
+            self.drop_replica(id);
+        }
+    }
+
+    fn leave_raft(&mut self, id: GroupId) {
+        let cx = &mut self.cx;
+        if cx.cell.last_term(id) < rank(0) {
+            // This gives the replicas time to announce themselves, before the group counts as gone.
+            cx.cell.note_leader(cx.now, id, rank(0), cx.me());
+        }
+        let log = match self.replicas.wake(id) {
+            None | Some(Replica::Sealed(_)) => return,
+            Some(replica) => {
+                if let Replica::Active(group) = replica {
+                    group.resign(cx);
+                }
+                replica.log().cloned()
+            }
+        };
+        tracing::warn!(group = %id, "the group is sealed, so its live matches are cut off");
+        let Some(log) = log else { return self.drop_replica(id) };
+        cx.transfers.release(id);
+        match Sealed::new(id, log, cx) {
+            Ok(sealed) => {
+                let (group, term) = (id, sealed.rank());
+                self.replicas.insert(id, Replica::Sealed(Box::new(sealed)));
+                cx.cell.note_leader(cx.now, id, term, cx.me());
+                cx.cell.broadcast(&mut cx.out, &PeerMessage::Leads(vec![(id, term)]));
+                cx.feeds.edges().for_each(|edge| cx.out.edge(edge, &ToEdge::Leads { group, term }));
+            }
+            Err(unreadable) => cx.out.halt(unreadable),
+        }
+    }
+
+    /// The answer to a call about a match of a sealed group. Only the archive speaks for it, once it has it.
+    pub(super) fn refuse_for_sealed(&self, id: GroupId, room: Option<MatchId>) -> Refusal {
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        let is_sought = cell.last_term(id) < rank(0) || cell.announcement(now, id).is_some();
+        let known = match self.replicas.get(id).and_then(Replica::sealed).zip(room) {
+            Some((sealed, room)) => sealed.refusal(room, &self.cx),
+            None => is_sought.then(|| Refusal::NotLeader { hint: cell.sealed_replica(now, id) }),
+        };
+        // A silent host may have a replica that knows the match.
+        let has_heard_all = cell.has_heard_all_for(now, ANNOUNCED_WITHIN);
+        known.unwrap_or(if has_heard_all { Refusal::NoSuchMatch } else { Refusal::LogLost(id) })
+    }
+
+    /// Answers an edge that has found no leader for a sealed group.
+    pub(super) fn on_sealed_group_sought(&mut self, edge: EdgeId, group: GroupId) {
+        match self.replicas.get(group).and_then(Replica::sealed) {
+            Some(sealed) => self.cx.out.edge(edge, &ToEdge::Leads { group, term: sealed.rank() }),
+            None if self.refuse_for_sealed(group, None) == Refusal::NoSuchMatch => {
+                self.cx.out.edge(edge, &ToEdge::Disbanded { group });
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn open_sealed_feed(&mut self, feed: Feed, room: MatchId, from: Option<TurnNumber>) {
+        let refusal = self.refuse_for_sealed(room.group(), Some(room));
+        let state = self.replicas.get(room.group()).and_then(Replica::sealed).map(|it| &it.state);
+        let why = match (state.filter(|state| state.find(room).is_ok()), refusal) {
+            (Some(state), _) => return ended_feeds::open(feed, room, from, state, &mut self.cx),
+            (_, Refusal::NoSuchMatch | Refusal::Archived) => FeedCloseReason::NoSuchMatch,
+            _ => FeedCloseReason::NotLeader { hint: None },
+        };
+        self.cx.out.edge(feed.edge, &ToEdge::Closed { feed: feed.id, why });
+    }
+}
+
+/// Builds of format 1 know no seal, and would go on after a loss.
+pub(super) fn unfinished_upgrade() -> Refusal {
+    Refusal::Invalid(
+        "the cell still uses format 1; upgrade its other nodes, and accept the loss of any host that is gone".into(),
+    )
+}

@@ -1,0 +1,387 @@
+//! Groups that may have lost a saved turn, and hosts that return after their loss was accepted. The cell
+//! compares every turn and every archived prefix with the first copy, so a fork ends any of these stories.
+
+use crate::cell::{Cell, DISBAND_AFTER_MS, Disk, create_call};
+use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::format::Format;
+use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::{Digest, MatchId, MatchSpec, NodeId, Seat};
+
+/// Has one of `hosts` seal the match's group, and returns how many of its turns are kept.
+pub fn seal(cell: &mut Cell, hosts: &[NodeId], id: MatchId) -> u32 {
+    let command = Call::AcceptDamage(id.group());
+    assert!(hosts.iter().rev().any(|&host| cell.call(host, command.clone()) == Ok(Reply::Done)));
+    cell.run_ms(8000);
+    assert_eq!(cell.raft_leaders(id), []);
+    kept(cell, id).expect("the match was not cut off")
+}
+
+/// The longest prefix of the match that the archive has.
+fn kept(cell: &Cell, id: MatchId) -> Option<u32> {
+    cell.prefixes.iter().filter(|it| it.0 == id).map(|it| it.1).max()
+}
+
+fn accept_losses(cell: &mut Cell, at: NodeId, lost: &[NodeId]) {
+    cell.run_ms(1000);
+    lost.iter().for_each(|&host| drop(cell.call(at, Call::AcceptLoss(host)).unwrap()));
+    cell.run_ms(3000);
+}
+
+fn add_host(cell: &mut Cell, host: NodeId) {
+    cell.disks.insert(host, Disk::default());
+    cell.start(host);
+}
+
+fn assert_turns_flow(cell: &mut Cell) {
+    let before = cell.turns.len();
+    cell.run_ms(5000);
+    assert!(cell.turns.len() > before + 10);
+}
+
+fn is_stopped(cell: &mut Cell, host: NodeId, id: MatchId) -> bool {
+    cell.overview(host).groups.iter().any(|view| view.id == id.group() && view.log_lost)
+}
+
+/// Makes the leader's next turn one that no other history has.
+fn act(cell: &mut Cell, leader: NodeId, payload: &[u8]) {
+    let (feed, seat, generation) = (cell.feed(), Seat(0), Default::default());
+    let next_turn = Some(cell.turns.len() as u32);
+    cell.tell(
+        leader,
+        &ToHost::Attach {
+            feed,
+            seat,
+            conn: 0,
+            epoch: None,
+            generation,
+            next_turn,
+            login: Default::default(),
+        },
+    );
+    cell.tell(leader, &ToHost::Act { feed, seat, action: Action::Input { seq: 1, payload } });
+}
+
+/// The third host falls behind, and the other two are then accepted as lost.
+fn lose_two(cell: &mut Cell) -> (MatchId, [NodeId; 3], u32) {
+    let (id, hosts @ [a, b, c]) = cell.play();
+    cell.run_ms(10_000);
+    cell.cut_off.insert(c);
+    let shared = cell.turns.len() as u32;
+    cell.run_ms(3000);
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.cut_off.clear();
+    accept_losses(cell, c, &[a, b]);
+    (id, hosts, shared)
+}
+
+#[test]
+fn accepting_the_loss_of_two_hosts_neither_seals_their_group_nor_lets_it_go_on() {
+    let mut cell = Cell::new(5);
+    let (id, [a, b, c], _) = lose_two(&mut cell);
+    let before = cell.turns.len();
+    for _before_and_after_a_reboot in 0..2 {
+        cell.run_ms(10_000);
+        assert_eq!(cell.call(c, Call::Inspect(id)), Err(Refusal::LogLost(id.group())));
+        let views = cell.overview(c).groups;
+        assert!(views.iter().any(|view| view.stopped_matches == [id]));
+        cell.start(c);
+    }
+    assert_eq!((cell.turns.len(), kept(&cell, id)), (before, None));
+
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    assert_turns_flow(&mut cell);
+}
+
+#[test]
+fn a_sealed_match_is_archived_and_its_clients_are_told() {
+    cov_mark::check!(group_sealed);
+    let mut cell = Cell::new(4);
+    let (id, [_, _, c], shared) = lose_two(&mut cell);
+    let kept = seal(&mut cell, &[c], id);
+    assert!((shared - 1..=shared).contains(&kept));
+    assert_eq!((cell.cut_offs.last(), cell.prefixes.len()), (Some(&kept), 1));
+    assert_eq!(cell.call(c, Call::Inspect(id)), Err(Refusal::Archived));
+    assert_eq!(cell.call(c, create_call(id, MatchSpec::default())), Err(Refusal::Archived));
+    assert!(cell.overview(c).groups.iter().all(|view| view.id != id.group()));
+}
+
+#[test]
+fn a_deposed_leaders_unsaved_turns_are_not_kept() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.cut_off.insert(a);
+    let shared = cell.turns.len() as u32;
+    act(&mut cell, a, b"never saved");
+    assert_turns_flow(&mut cell);
+    [b, c].into_iter().for_each(|host| cell.stop(host));
+    cell.cut_off.clear();
+    cell.start(a);
+    accept_losses(&mut cell, a, &[b, c]);
+    assert!(seal(&mut cell, &[a], id) <= shared);
+}
+
+#[test]
+fn a_majority_that_returns_after_the_seal_adds_to_the_prefix_and_closes_no_turn() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, b, c], _) = lose_two(&mut cell);
+    let (short, delivered) = (seal(&mut cell, &[c], id), cell.turns.len());
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(10_000);
+    assert!(short < delivered as u32 - 20 && kept(&cell, id) >= Some(delivered as u32 - 1));
+    hosts.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(10_000);
+    assert_eq!((cell.turns.len(), cell.raft_leaders(id)), (delivered, vec![]));
+}
+
+/// The two run all along, and go on playing until they hear of the seal.
+#[test]
+fn a_group_that_is_sealed_while_it_plays_elsewhere_keeps_every_turn() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.cut_off.insert(c);
+    accept_losses(&mut cell, c, &[a, b]);
+    cell.stop_watching();
+    cell.call(c, Call::AcceptDamage(id.group())).unwrap();
+    cell.run_ms(3000);
+    let short = kept(&cell, id).unwrap();
+    cell.watch(id, a);
+    assert_turns_flow(&mut cell);
+    cell.cut_off.clear();
+    cell.run_ms(10_000);
+    assert!(kept(&cell, id) == Some(cell.turns.len() as u32) && kept(&cell, id) > Some(short));
+    assert_eq!(cell.raft_leaders(id), []);
+}
+
+/// Whatever their clocks say, neither side has a majority of the voters, so neither goes on.
+#[test]
+fn two_sides_that_each_take_the_other_for_lost_make_no_second_history() {
+    for clock_moves_by in [-86_400, -3, 0, 86_400] {
+        let mut cell = Cell::new(3);
+        cell.unix_s = 1_800_000_000;
+        let (id, [a, b, c]) = cell.play();
+        cell.stop(c);
+        accept_losses(&mut cell, a, &[c]);
+        cell.start(b);
+        assert_turns_flow(&mut cell);
+
+        [a, b].into_iter().for_each(|host| cell.stop(host));
+        cell.unix_s = cell.unix_s.strict_add_signed(clock_moves_by);
+        let delivered = cell.turns.len();
+        add_host(&mut cell, NodeId(4));
+        cell.start(c);
+        accept_losses(&mut cell, c, &[a, b]);
+        assert!(is_stopped(&mut cell, c, id));
+        seal(&mut cell, &[c], id);
+        [a, b].into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(10_000);
+        assert_eq!(cell.turns.len(), delivered);
+        assert!(kept(&cell, id) >= Some(delivered as u32 - 1));
+    }
+}
+
+/// Every disk that saw the seal is restored, so the group is sealed twice.
+#[test]
+fn a_disk_from_a_seal_that_every_other_host_forgot_changes_no_turn() {
+    let mut cell = Cell::new(3);
+    let (id, hosts @ [a, ..]) = cell.play();
+    hosts.into_iter().for_each(|host| crate::damage::lose(&mut cell, host, 3));
+    let (old, delivered) = (cell.disks.clone(), cell.turns.len());
+    let mut first = None;
+    for _ in 0..2 {
+        cell.disks = old.clone();
+        hosts.into_iter().for_each(|host| cell.start(host));
+        cell.run_ms(3000);
+        seal(&mut cell, &hosts, id);
+        first.get_or_insert(cell.disks[&a].clone());
+    }
+    cell.disks.insert(a, first.unwrap());
+    cell.start(a);
+    cell.run_ms(15_000);
+    assert_eq!((cell.turns.len(), cell.raft_leaders(id)), (delivered, vec![]));
+}
+
+#[test]
+fn a_match_that_had_ended_keeps_its_result_and_an_unknown_one_waits_for_every_host() {
+    let mut cell = Cell::new(4);
+    let (id, hosts @ [a, b, c]) = cell.play();
+    let outsider = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+    let Ok(Reply::Id(unknown)) = cell.call(a, Call::Allocate) else { panic!("no id") };
+    cell.archive_is_down = true;
+    cell.call(a, Call::End(id)).unwrap();
+    cell.run_ms(1000);
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    accept_losses(&mut cell, c, &[a, b]);
+    cell.call(c, Call::AcceptDamage(id.group())).unwrap();
+    cell.run_ms(10_000);
+    assert_eq!(cell.overview(c).sealed_matches, [id]);
+    assert_eq!(cell.call(c, Call::Inspect(id)), Err(Refusal::Unavailable));
+    assert_eq!(cell.call(c, Call::Inspect(unknown)), Err(Refusal::NoSuchMatch));
+
+    cell.stop(c);
+    cell.run_ms(10_000);
+    assert_eq!(cell.call(outsider, Call::Inspect(id)), Err(Refusal::LogLost(id.group())));
+    cell.archive_is_down = false;
+    cell.start(c);
+    cell.run_ms(5000);
+    assert_eq!((cell.archived.contains(&id), kept(&cell, id)), (true, None));
+    assert_eq!(cell.call(outsider, Call::Inspect(id)), Err(Refusal::NotLeader { hint: Some(c) }));
+}
+
+#[test]
+fn a_sealed_replica_is_dropped_in_the_end_and_its_group_never_comes_back() {
+    cov_mark::check!(sealed_replica_dropped);
+    let mut cell = Cell::configured(3, |config| config.linger = crate::ms(1000));
+    let (id, hosts @ [a, b, c], _) = lose_two(&mut cell);
+    let backups = cell.disks.clone();
+    seal(&mut cell, &[c], id);
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(DISBAND_AFTER_MS);
+    for host in hosts {
+        assert!(cell.disks[&host].segments.is_empty() && cell.overview(host).ready);
+        assert_eq!(cell.call(host, Call::Inspect(id)), Err(Refusal::NoSuchMatch));
+    }
+    for host in [a, b] {
+        cell.disks.insert(host, backups[&host].clone());
+        cell.start(host);
+    }
+    cell.run_ms(10_000);
+    assert_eq!(cell.raft_leaders(id), []);
+}
+
+#[test]
+fn a_sealed_replica_fetches_a_segment_from_another_and_gives_up_only_one_that_is_on_no_disk() {
+    for is_on_no_disk in [false, true] {
+        let mut cell = Cell::new(3);
+        let (id, [a, b, c]) = cell.play();
+        cell.run_ms(10_000);
+        cell.stop(b);
+        cell.run_ms(1000);
+        [a, c].into_iter().for_each(|host| cell.stop(host));
+        for host in [c].into_iter().chain(is_on_no_disk.then_some(b)) {
+            cell.disks.get_mut(&host).unwrap().segments.pop_first();
+        }
+        cell.disks.insert(a, Disk::default());
+        cell.disks.get_mut(&b).unwrap().batches.clear();
+        [a, b, c].into_iter().for_each(|host| cell.restart(host));
+        cell.run_ms(5000);
+        cell.call(c, Call::AcceptDamage(id.group())).unwrap();
+        cell.run_ms(20_000);
+        assert!(kept(&cell, id).is_some() && cell.overview(c).sealed_matches.is_empty());
+        assert_eq!(cell.stats(c).segments_missing, 0);
+        assert_eq!(cell.disks[&c].segments.is_empty(), is_on_no_disk);
+    }
+}
+
+#[test]
+fn a_sealed_key_group_is_replaced_and_the_cell_takes_matches_again() {
+    let mut cell = Cell::new(3);
+    let (_, [a, b, c]) = cell.play();
+    cell.stop_watching();
+    [a, b].into_iter().for_each(|host| add_host(&mut cell, host));
+    cell.run_ms(5000);
+    for view in cell.overview(c).groups {
+        cell.call(a, Call::AcceptDamage(view.id)).unwrap();
+    }
+    cell.run_ms(10_000);
+    assert!([a, b, c].into_iter().all(|host| cell.overview(host).ready));
+    let (candidate, _) = cell.play();
+    let claim = Call::Claim { key: Digest::of(b"key"), request: Digest::of(b""), candidate };
+    assert_eq!(cell.call(NodeId(1), claim), Ok(Reply::Id(candidate)));
+}
+
+#[test]
+fn a_replica_that_was_left_behind_cannot_seal_a_group_that_plays() {
+    let mut cell = Cell::new(6);
+    let (id, [a, b, c]) = cell.play();
+    cell.loses_notices = true;
+    cell.cut_off.insert(c);
+    for host in [a, b] {
+        cell.run_ms(40_000);
+        cell.stop(host);
+    }
+    cell.run_ms(40_000);
+    cell.cut_off.clear();
+    accept_losses(&mut cell, c, &[a, b]);
+    assert!(cell.call(c, Call::AcceptDamage(id.group())).is_err());
+    assert_turns_flow(&mut cell);
+}
+
+/// One host is dead, and the operator names the other by mistake while that reboots.
+#[test]
+fn a_loss_that_no_group_has_acted_on_costs_nothing() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.stop(c);
+    assert_turns_flow(&mut cell);
+    cell.stop(b);
+    accept_losses(&mut cell, a, &[b]);
+    cell.start(b);
+    accept_losses(&mut cell, a, &[c]);
+    assert_turns_flow(&mut cell);
+    assert_eq!(kept(&cell, id), None);
+}
+
+#[test]
+fn a_wiped_disk_beside_a_lost_host_stops_their_group() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.cut_off.insert(c);
+    cell.run_ms(3000);
+    cell.stop(a);
+    add_host(&mut cell, b);
+    cell.cut_off.clear();
+    accept_losses(&mut cell, b, &[a]);
+    cell.run_ms(5000);
+    assert!(is_stopped(&mut cell, b, id) && cell.raft_leaders(id).is_empty());
+    cell.start(a);
+    cell.run_ms(5000);
+    assert_turns_flow(&mut cell);
+}
+
+/// Two hosts play on without the first. One of them is then lost, and the other comes back on a backup.
+/// The players are ahead, so the match is cut off, and the group goes on with another.
+#[test]
+fn a_lost_hosts_log_replaces_nothing_that_its_group_has_saved_without_it() {
+    cov_mark::check!(recovered_without_a_host);
+    let mut cell = Cell::new(3);
+    let (first, [a, b, c]) = cell.play();
+    let backup = cell.disks[&b].clone();
+    cell.stop(a);
+    for _each_takes_a_term in 0..5 {
+        [b, c].into_iter().for_each(|host| cell.restart(host));
+        cell.run_ms(2000);
+    }
+    cell.stop(c);
+    cell.disks.insert(b, backup);
+    [a, b].into_iter().for_each(|host| cell.start(host));
+    accept_losses(&mut cell, a, &[c]);
+    cell.run_ms(3000);
+    assert!(kept(&cell, first).is_some());
+
+    cell.turns.clear();
+    let (second, _) = cell.play();
+    assert_eq!(second.group(), first.group());
+    cell.start(c);
+    assert_turns_flow(&mut cell);
+    [a, b, c].into_iter().for_each(|host| cell.start(host));
+    assert_turns_flow(&mut cell);
+    cell.stop(a);
+    assert_turns_flow(&mut cell);
+}
+
+#[test]
+fn no_loss_is_accepted_while_a_build_of_format_1_could_act_on_it() {
+    let mut cell = Cell::configured(3, |config| config.format_max = Format::FIRST);
+    let (_, [a, b, c]) = cell.play();
+    cell.configure = None;
+    cell.restart(a);
+    cell.stop(c);
+    cell.run_ms(1000);
+    assert!(matches!(cell.call(a, Call::AcceptLoss(c)), Err(Refusal::Invalid(_))));
+
+    // The dead host keeps the cell in format 1 until its loss is accepted.
+    cell.start(b);
+    accept_losses(&mut cell, a, &[c]);
+    assert_turns_flow(&mut cell);
+}
