@@ -2,15 +2,16 @@
 //!
 //! A client learns addresses only from its pass and from `Move`. If the other nodes of its pass are
 //! replaced during a match, a crash of this edge would leave it nowhere to go. So when a third of the
-//! other edges have gone for good, every client is asked to move. That costs it no turn. The edge cannot
-//! tell which clients need it, because it does not know what their passes list.
+//! other edges that offer some transport have gone for good, or to another address, every client is asked to
+//! move. That costs it no turn. The edge cannot tell which clients need it, because it does not know what their
+//! passes list.
 
 use crate::conn::Cursor;
 use crate::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::ServerMessage;
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// An edge has gone for good once it is removed, or has not served for this long. Clients are not
@@ -18,6 +19,7 @@ use std::time::Duration;
 const GONE_AFTER: Duration = Duration::from_secs(60);
 
 /// Clients are told only once this many other edges serve, so that one is left whichever node fails.
+/// An edge that is back at another address is reason enough by itself.
 const SERVING_MIN: usize = 2;
 
 /// How many clients are asked to move in each sweep, which makes 200 a second.
@@ -40,8 +42,10 @@ pub struct Alternatives {
     pub members: Vec<OtherEdge>,
     /// When each other edge last served, unless it has gone.
     served_at: BTreeMap<NodeId, Time>,
-    /// The edges that have gone since clients were last told.
-    gone: BTreeSet<NodeId>,
+    /// Where each other edge last served, or else where it was first listed.
+    addresses: BTreeMap<NodeId, EdgeAddress>,
+    /// The addresses that have gone out of use since clients were last told.
+    gone: BTreeMap<NodeId, EdgeAddress>,
     /// The other edges that serve. The list is rotated for each client, which spreads them.
     serving: Vec<OtherEdge>,
     /// The clients that have yet to be told, each with the serial number of its claim.
@@ -52,7 +56,28 @@ impl Alternatives {
     /// The other edges that do not serve, or have lately been removed.
     pub fn down(&self) -> impl Iterator<Item = NodeId> {
         let idle = self.members.iter().filter(|edge| !edge.is_serving);
-        idle.map(|edge| edge.address.node).chain(self.gone.iter().copied())
+        let removed = self.gone.keys().copied().filter(|&node| !self.serves(node));
+        idle.map(|edge| edge.address.node).chain(removed)
+    }
+
+    fn serves(&self, node: NodeId) -> bool {
+        self.serving.iter().any(|edge| edge.address.node == node)
+    }
+
+    /// Whether the clients of some transport may know too few addresses that still work.
+    fn are_clients_out_of_date(&self) -> bool {
+        let has_moved = self.gone.keys().any(|&node| self.serves(node));
+        let is_depleted = |offers: fn(&EdgeAddress) -> bool| {
+            let serving = self.serving.iter().filter(|edge| offers(&edge.address)).count();
+            let gone = self.gone.values().filter(|address| offers(address)).count();
+            serving >= if has_moved { 1 } else { SERVING_MIN }
+                && gone >= (serving.min(LISTED_MAX) / 3).max(1)
+        };
+        is_depleted(|_| true)
+            || is_depleted(|it| it.tcp.is_some())
+            || is_depleted(|it| it.tls.is_some())
+            || is_depleted(|it| it.websocket.is_some())
+            || is_depleted(|it| it.udp.is_some())
     }
 }
 
@@ -62,16 +87,24 @@ impl Edge {
         let it = &mut self.alternatives;
         let is_member = |node| edges.iter().any(|edge| edge.address.node == node);
         let has_gone = |&node: &NodeId, at: &mut Time| !is_member(node) || now - *at >= GONE_AFTER;
-        it.gone.extend(it.served_at.extract_if(.., has_gone).map(|(node, _)| node));
+        for (node, _) in it.served_at.extract_if(.., has_gone) {
+            it.gone.entry(node).or_insert_with(|| it.addresses[&node].clone());
+        }
+        it.addresses.retain(|&node, _| is_member(node));
+        for OtherEdge { address, is_serving, .. } in &edges {
+            let known = it.addresses.entry(address.node).or_insert_with(|| address.clone());
+            if *is_serving {
+                it.served_at.insert(address.node, now);
+                let former = std::mem::replace(known, address.clone());
+                if it.gone.entry(address.node).or_insert(former) == address {
+                    it.gone.remove(&address.node);
+                }
+            }
+        }
         it.members.clone_from(&edges);
         edges.retain(|edge| edge.is_serving);
-        for edge in &edges {
-            it.served_at.insert(edge.address.node, now);
-            it.gone.remove(&edge.address.node);
-        }
         it.serving = edges;
-        let serving = it.serving.len().min(LISTED_MAX);
-        if serving >= SERVING_MIN && it.gone.len() >= (serving / 3).max(1) {
+        if it.are_clients_out_of_date() {
             it.gone.clear();
             let span = self.conns.span();
             let serial = |id| Some((id, self.conns.client(id)?.claim.serial));

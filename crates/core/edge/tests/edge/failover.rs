@@ -480,6 +480,39 @@ fn clients_are_told_of_new_edges_at_a_measured_pace_once_few_that_they_know_are_
 }
 
 #[test]
+fn clients_are_told_of_an_edge_that_is_back_at_another_address() {
+    // The hosts take no clients, or only those of another transport.
+    for (hosts, was_seen_serving) in [(0, true), (0, false), (12, true)] {
+        let mut rig = Rig::new();
+        let list = |rig: &mut Rig, tcp: &str, is_serving| {
+            let address = |node| EdgeAddress { node: NodeId(node), ..EdgeAddress::default() };
+            let host = |node| OtherEdge {
+                address: EdgeAddress { udp: Some(format!("host-{node}")), ..address(node) },
+                is_serving: true,
+                is_gateway: false,
+            };
+            let address = EdgeAddress { tcp: Some(tcp.into()), ..address(22) };
+            let gateway = OtherEdge { address, is_serving, is_gateway: true };
+            rig.edge.set_other_edges(rig.now, (1..=hosts).map(host).chain([gateway]).collect());
+            rig.play(10);
+        };
+        let client = rig.spectator(Start::Turn(0));
+        let told = |rig: &Rig| {
+            rig.clients[client].pick(|message| match message {
+                ServerMessage::Move { edges } => edges[0].tcp.clone(),
+                _ => None,
+            })
+        };
+        list(&mut rig, "old", was_seen_serving);
+        list(&mut rig, "old", false);
+        list(&mut rig, "new", false);
+        assert!(told(&rig).is_empty(), "it does not serve yet");
+        (0..3).for_each(|_| list(&mut rig, "new", true));
+        assert_eq!(told(&rig), ["new"]);
+    }
+}
+
+#[test]
 fn a_refusal_in_one_outage_does_not_use_up_that_of_the_next() {
     let mut rig = Rig::new();
     rig.wait_ms(200);
