@@ -56,7 +56,7 @@ namespace Ironfield
         {
             public ItemKind Kind;
             public byte Seat;
-            public byte Seats;
+            public SeatSet Seats;
             public uint Number;
             public IntPtr Payload;
             public UIntPtr Length;

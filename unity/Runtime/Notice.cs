@@ -86,8 +86,8 @@ namespace Ironfield
         /// <summary>How many inputs have been queued and have not come back in a turn yet.</summary>
         public readonly uint InputsWaiting;
 
-        /// <summary>The seats that are away or far behind. Bit n stands for seat n.</summary>
-        public readonly byte Lagging;
+        /// <summary>The seats that are away or far behind.</summary>
+        public readonly SeatSet Lagging;
 
         private readonly byte connected;
         private readonly byte over;

@@ -112,8 +112,8 @@ namespace Ironfield
         /// <summary>The seat that it concerns.</summary>
         public byte Seat { get; }
 
-        /// <summary>A set of seats, in which bit n stands for seat n.</summary>
-        public byte Seats { get; }
+        /// <summary>The seats that it concerns.</summary>
+        public SeatSet Seats { get; }
 
         /// <summary>A number whose meaning depends on the kind.</summary>
         public uint Number { get; }

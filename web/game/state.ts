@@ -3,12 +3,15 @@
 
 import { MAP_SIZE, MINES, type Point } from "./map.js";
 import { absorb, MIX_START, scramble, type Mix } from "./mix.js";
-import { JOBS, NO_FOE, type Unit } from "./unit.js";
+import { JOBS, type Unit } from "./unit.js";
 import { LEVEL_MAX, SEATS_MAX, STANDINGS, UNITS_PER_SEAT } from "./world.js";
 import type { Player, World } from "./world.js";
 
 /** Padding is this many bytes of noise, then as many zeros, and so on. */
 const RUN_BYTES = 512;
+
+/** Where the high byte of `foe + 1` is, in the word of a unit's place. */
+const FOE_SHIFT = 26;
 
 export function hashWorld(world: World): bigint {
   const mix: Mix = [...MIX_START];
@@ -58,7 +61,8 @@ function wordsOf({ players, units, ...world }: World): number[] {
   }
   for (const { at, goal, health, job, mine, foe, timer } of units) {
     const task = (JOBS.indexOf(job) << 4) | mine;
-    words.push(pointWord(at), pointWord(goal), health | (task << 8) | (foe << 16) | (timer << 24));
+    words.push(pointWord(at) | (((foe + 1) >> 8) << FOE_SHIFT), pointWord(goal));
+    words.push(health | (task << 8) | ((foe & 0xff) << 16) | (timer << 24));
   }
   return words;
 }
@@ -75,9 +79,11 @@ function readPlayer(next: () => number): Player {
 }
 
 function readUnit(next: () => number, count: number): Unit {
-  const [at, goal, word] = [readPoint(next()), readPoint(next()), next()];
-  const [job, mine, foe] = [JOBS[(word >>> 12) & 0xf], (word >>> 8) & 0xf, (word >>> 16) & 0xff];
-  check(job !== undefined && mine < MINES.length && (foe === NO_FOE || foe < count));
+  const [first, goal, word] = [next(), readPoint(next()), next()];
+  const at = readPoint(first % (1 << FOE_SHIFT));
+  const [job, mine] = [JOBS[(word >>> 12) & 0xf], (word >>> 8) & 0xf];
+  const foe = (((first >>> FOE_SHIFT) << 8) | (((word >>> 16) + 1) & 0xff)) - 1;
+  check(job !== undefined && mine < MINES.length && foe < count);
   return { at, goal, health: word & 0xff, job, mine, foe, timer: word >>> 24 };
 }
 

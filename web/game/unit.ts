@@ -4,7 +4,7 @@ import { formation, MINES, RICH_MINE, type Point } from "./map.js";
 
 export const HEALTH_MAX = 100;
 export const SPEED = 6;
-export const NO_FOE = 255;
+export const NO_FOE = -1;
 const DIG_TURNS = 15;
 
 /** A unit's possible jobs. An entry's index is its number in a saved state. */

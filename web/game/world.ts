@@ -7,7 +7,7 @@ import { absorb, MIX_START, scramble, type Mix } from "./mix.js";
 import { decodeOrder } from "./order.js";
 import { arrive, born, gather, march, NO_FOE, SPEED, type Unit } from "./unit.js";
 
-export const SEATS_MAX = 8;
+export const SEATS_MAX = 250;
 export const UNITS_PER_SEAT = 6;
 export const LEVEL_MAX = 5;
 export const REACH = 40;
@@ -60,7 +60,7 @@ export function step(world: World, turn: Pick<Turn, "items">): void {
     else witness(world, item);
   }
   const count = world.units.length;
-  lookAround(world, ((world.turns % count) * 53) % count);
+  lookAround(world, ((world.turns % count) * (count < 53 ? 53 : 1511)) % count);
   const luck = scramble(world.history[0] ^ world.turns);
   for (let index = 0; index < count; index++) act(world, index, luck);
   world.turns = (world.turns + 1) >>> 0;

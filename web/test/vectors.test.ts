@@ -8,7 +8,7 @@ import { decodeWorld, encodeWorld, hashWorld } from "../game/state.js";
 import { newWorld, step } from "../game/world.js";
 import { FrameSplitter } from "../sdk/src/frames.js";
 import { SERVER_FRAME_MAX } from "../sdk/src/limits.js";
-import { decode, encode, VERSION, type ClientMessage } from "../sdk/src/messages.js";
+import { decode, encode, versionFor, type ClientMessage } from "../sdk/src/messages.js";
 import { claimOf, unpack } from "../sdk/src/packing.js";
 import { Malformed, Reader, Writer } from "../sdk/src/postcard.js";
 import { follows, formatHash, genesis, parseTurn } from "../sdk/src/turn.js";
@@ -16,7 +16,8 @@ import { follows, formatHash, genesis, parseTurn } from "../sdk/src/turn.js";
 const snake = (name: string) => name.replace(/(?<=.)[A-Z]/g, "_$&").toLowerCase();
 const camel = (name: string) => name.replace(/_(.)/g, (_, first) => first.toUpperCase());
 const hash = (hex: string) => BigInt(`0x${hex}`);
-const seats = (bits: number) => [...Array(8).keys()].filter((seat) => bits & (1 << seat));
+const seats = (set: number | number[]) =>
+  Array.isArray(set) ? set : [...Array(8).keys()].filter((seat) => set & (1 << seat));
 const bytes = (value: string | number[]) =>
   typeof value === "string" ? hexToBytes(value) : Uint8Array.from(value);
 
@@ -63,7 +64,7 @@ function each(cases: any[], check: (one: any) => void): void {
 }
 
 test("the version and the varints", () => {
-  assert.equal(vectors.version, VERSION);
+  assert.deepEqual([versionFor("TICKET"), versionFor("2.TICKET")], [vectors.version, 2]);
   each(vectors.varints, ({ hex, value }) => {
     assert.equal(bytesToHex(new Writer().u64(BigInt(value)).finish()), hex);
     assert.equal(new Reader(bytes(hex)).u64(), BigInt(value));
@@ -115,6 +116,15 @@ test("the turns parse, and chain from the seed", () => {
     assert.ok(follows(turn, link) && !follows(turn, link ^ 1n));
     assert.equal(formatHash((link = turn.link)), want.link);
   });
+});
+
+test("the events of a large match parse, in their one encoding", () => {
+  each(vectors.wide_events, (want) => {
+    assert.deepEqual(parseTurn(bytes(want.hex)).items, want.items.map(item));
+  });
+  for (const items of ["02000401", "020201000401", "02010106"]) {
+    assert.throws(() => parseTurn(bytes(`00${items}${"00".repeat(8)}`)), Malformed);
+  }
 });
 
 test("the snapshot unpacks to its digest", () => {

@@ -508,3 +508,25 @@ pub enum ProblemCode {
     /// 503: the node that could answer cannot be reached. It is safe to ask again.
     Unavailable,
 }
+
+/// The most seats in one page of a listing, apart from those of its last match.
+const PAGE_SEATS_MAX: usize = 8000;
+
+impl MatchPage {
+    /// Takes the first of `matches`, up to `limit` or until they have too many seats, and says whether
+    /// that filled a page.
+    pub fn fill(
+        matches: impl IntoIterator<Item = MatchStatus>,
+        limit: usize,
+    ) -> (Vec<MatchStatus>, bool) {
+        let (mut page, mut seats) = (Vec::new(), 0);
+        for status in matches.into_iter().take(limit) {
+            seats += usize::from(status.spec.seats);
+            page.push(status);
+            if page.len() == limit || seats >= PAGE_SEATS_MAX {
+                return (page, true);
+            }
+        }
+        (page, false)
+    }
+}

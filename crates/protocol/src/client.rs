@@ -7,8 +7,18 @@ pub use aside::Aside;
 use crate::{Digest, EdgeAddress, InputSeq, Link, MatchSpec, NodeId, Seat, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 
-/// The version of the client protocol, which a client names in its `Hello`.
+/// The version of the client protocol that a small match needs.
 pub const VERSION: u8 = 1;
+/// The version that a large match needs. It adds only the sets that have a seat above 7.
+pub const VERSION_FOR_LARGE_MATCHES: u8 = 2;
+/// How the tickets of a large match begin.
+pub const LARGE_MATCH_TICKET_PREFIX: &str = "2.";
+
+/// The version that a client names along with this ticket. It is the oldest that will do, so a small
+/// match can be played at an edge of any age.
+pub fn version_for(ticket: &str) -> u8 {
+    if ticket.starts_with(LARGE_MATCH_TICKET_PREFIX) { VERSION_FOR_LARGE_MATCHES } else { VERSION }
+}
 
 /// The turn in a `Loaded` that stands for whichever snapshot the connection will be sent.
 pub const ANY_SNAPSHOT: TurnNumber = TurnNumber::MAX;
@@ -19,7 +29,7 @@ pub enum ClientMessage<'a> {
     /// The first message of a connection, or the one that makes a standby an ordinary connection.
     /// A player's `Hello` displaces any earlier connection of its seat.
     Hello {
-        /// The client's protocol version: [`VERSION`].
+        /// The client's protocol version: [`version_for`] its ticket.
         version: u8,
         /// The ticket from the client's pass.
         ticket: &'a str,
@@ -35,7 +45,7 @@ pub enum ClientMessage<'a> {
     },
     /// The first message of a second, idle connection, which takes no seat. The answer is `Alive`.
     Standby {
-        /// The client's protocol version: [`VERSION`].
+        /// The client's protocol version: [`version_for`] its ticket.
         version: u8,
         /// The ticket from the client's pass.
         ticket: &'a str,
@@ -59,7 +69,7 @@ pub enum ClientMessage<'a> {
     /// Like `Standby`, at the edge to which the client means to move back. An edge that is not
     /// keeping up refuses these, and only these.
     Return {
-        /// The client's protocol version: [`VERSION`].
+        /// The client's protocol version: [`version_for`] its ticket.
         version: u8,
         /// The ticket from the client's pass.
         ticket: &'a str,

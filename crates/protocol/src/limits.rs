@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 /// The fewest seats that a match may have.
-pub const SEATS_MIN: u8 = 2;
-/// The most seats that a match may have. A set of seats is one byte on the wire.
-pub const SEATS_MAX: u8 = 8;
+pub const SEATS_MIN: u8 = 1;
+/// The most seats that a match may have. A seat's number is one byte, and those above are kept for
+/// senders that are not players.
+pub const SEATS_MAX: u8 = 250;
 /// The most seats of a *small* match, in which a set of seats is one byte. Any other match is *large*.
 pub const SMALL_MATCH_SEATS: u8 = 8;
 /// The most turns a second.
@@ -39,8 +40,8 @@ pub const REPORT_DELAY_TURNS_MAX: u32 = 8;
 /// How many of a match's withdrawn snapshots the room and the edge remember.
 pub const WITHDRAWALS_KEPT: usize = 512;
 
-/// The longest encoded turn. It has space for a full window from each of eight seats, and for
-/// events.
+/// The longest encoded turn. It has space for events, and for a full window from each seat of a small
+/// match. The seats of a large one share that space equally.
 pub const TURN_BYTES_MAX: usize = 320 * 1024;
 
 /// The longest piece of a snapshot. It is small, so that an input never waits long behind one.
@@ -64,3 +65,12 @@ pub const SERVER_FRAME_MAX: usize = TURN_BYTES_MAX + 64;
 
 /// The longest frame between an edge and a host.
 pub const UPSTREAM_FRAME_MAX: usize = 1024 * 1024;
+
+/// How many packets a second each player of a match is taken to need. A turn holds an input from
+/// every seat, so a match's bytes grow with the square of its seats.
+#[cfg(feature = "internal")]
+pub fn packets_per_s(seats: u8, turn_hz: u8) -> u32 {
+    /// How many inputs fill a datagram, if each takes 24 bytes with its header.
+    const INPUTS_PER_PACKET: u32 = 47;
+    u32::from(turn_hz) * u32::from(seats).div_ceil(INPUTS_PER_PACKET)
+}

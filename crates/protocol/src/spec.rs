@@ -4,6 +4,10 @@ use crate::limits::{SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, SMALL_MATCH_SEATS, TU
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
+/// The default rate of each seat's inputs, and the most that the default rates of a match add up to.
+const SEAT_BYTES_PER_S: u32 = 16 << 10;
+const MATCH_BYTES_PER_S: u32 = 512 << 10;
+
 /// A match's settings, fixed when it is created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -42,7 +46,7 @@ pub struct MatchSpec {
 impl Default for MatchSpec {
     fn default() -> MatchSpec {
         MatchSpec {
-            seats: SEATS_MIN,
+            seats: 2,
             turn_hz: 10,
             seed: 0,
             setup: String::new(),
@@ -50,7 +54,7 @@ impl Default for MatchSpec {
             hash_every_turns: 10,
             snapshot_every_turns: 600,
             snapshot_bytes_max: 16 << 20,
-            seat_bytes_per_s: 16 << 10,
+            seat_bytes_per_s: SEAT_BYTES_PER_S,
             start_timeout_s: 60,
             drop_after_s: 30,
             abandon_after_s: 120,
@@ -70,6 +74,13 @@ pub struct SpecError {
 }
 
 impl MatchSpec {
+    /// The default settings of a match with this many seats. Every client is sent every input, so
+    /// above 32 seats each has a lower `seat_bytes_per_s`.
+    pub fn with_seats(seats: u8) -> MatchSpec {
+        let seat_bytes_per_s = SEAT_BYTES_PER_S.min(MATCH_BYTES_PER_S / u32::from(seats.max(1)));
+        MatchSpec { seats, seat_bytes_per_s, ..MatchSpec::default() }
+    }
+
     /// The time between turns. It is rounded up, so that a match never runs fast.
     pub fn period(&self) -> Duration {
         Duration::from_nanos(1_000_000_000u64.div_ceil(self.turn_hz.max(1).into()))
@@ -78,6 +89,12 @@ impl MatchSpec {
     /// Whether the match has more than [`SMALL_MATCH_SEATS`] seats.
     pub fn is_large(&self) -> bool {
         self.seats > SMALL_MATCH_SEATS
+    }
+
+    /// The oldest format that can hold the match. The first has only matches of two to eight seats.
+    #[cfg(feature = "internal")]
+    pub fn oldest_format(&self) -> crate::format::Format {
+        crate::format::Format(if self.seats == 1 || self.is_large() { 2 } else { 1 })
     }
 
     /// The seats by which servers size what grows with them. Every small match counts as a full one.

@@ -40,8 +40,12 @@ export function sentence(text: string): string {
   return text.charAt(0).toUpperCase() + text.slice(1).replaceAll("_", " ");
 }
 
+/** The most seats that are named one by one, where a match may have hundreds. */
+export const SEATS_LISTED = 12;
+
 export function seatList(seats: number[]): string {
-  return `${seats.length === 1 ? "seat" : "seats"} ${seats.join(", ")}`;
+  const more = seats.length > SEATS_LISTED ? ` and ${seats.length - SEATS_LISTED} more` : "";
+  return `${seats.length === 1 ? "seat" : "seats"} ${seats.slice(0, SEATS_LISTED).join(", ")}${more}`;
 }
 
 export function hostList(hosts: number[]): string {

@@ -77,8 +77,8 @@ export interface SeatStatus {
 
 export interface Divergence {
   turn: number;
-  /** A set of seats, in which bit `n` stands for seat `n`. */
-  minority: number;
+  /** A number in which bit `n` stands for seat `n`, or a list if some seat is above 7. */
+  minority: number | number[];
   hashes: [seat: number, hash: string][];
 }
 

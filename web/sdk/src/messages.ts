@@ -3,7 +3,10 @@
 import { Reader, Writer } from "./postcard.js";
 import { readSpec, type MatchSpec } from "./spec.js";
 
-export const VERSION = 1;
+/** The version of the protocol to name along with a ticket. Only a match of over eight seats needs 2. */
+export function versionFor(ticket: string): number {
+  return ticket.startsWith("2.") ? 2 : 1;
+}
 
 /**
  * Where a client asks to start: at a given turn, or from the newest snapshot before a given turn.

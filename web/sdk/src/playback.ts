@@ -186,8 +186,10 @@ export class Playback {
     // seat's own report, which came from this game if it played that turn live.
     const reported = votes.find((vote) => vote.seat === seat && turn >= this.goal);
     const own = (restored ?? remembered ?? reported)?.hash;
-    const seats = [...new Set(votes.map((vote) => vote.seat))];
-    const votesOf = (voter: number) => votes.filter((vote) => vote.seat === voter);
+    const bySeat = new Map<number, SeatHash[]>();
+    const votesOf = (voter: number) => bySeat.get(voter) ?? [];
+    for (const vote of votes) bySeat.set(vote.seat, [...votesOf(vote.seat), vote]);
+    const seats = [...bySeat.keys()];
     // A seat that has given two hashes counts once, and backs neither.
     const backers = (hash: bigint) =>
       seats.filter((voter) => votesOf(voter).every((vote) => vote.hash === hash));

@@ -140,8 +140,9 @@ export function adjudicate<World>(
   }
   const ending = turns.find((turn) => hasEvent(turn, "ending"));
   if (ending && decidedAt > ending.number) outcome = null;
-  const seats = [...spoke].sort();
-  const [honest, dishonest] = [seats.filter((it) => !lied.has(it)), [...lied].sort()];
+  const seats = [...spoke].sort((a, b) => a - b);
+  const honest = seats.filter((it) => !lied.has(it));
+  const dishonest = seats.filter((it) => lied.has(it));
   const quit = outcome === null ? quitters(turns, result) : [];
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
     lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],

@@ -6,7 +6,7 @@
 // one is welcomed, so a false alarm costs no turn.
 
 import { Connection, type Dial, type Listener } from "./connection.js";
-import { isTemporary, VERSION } from "./messages.js";
+import { isTemporary, versionFor } from "./messages.js";
 import type { EdgeAddress, CloseReason, ServerMessage, Start } from "./messages.js";
 import { Failure, type Notify } from "./notice.js";
 
@@ -365,7 +365,7 @@ export class Route {
     const turn = start.kind === "snapshot" ? ANY_SNAPSHOT : loaded;
     // After the welcome `loaded` could be too late, since the rest of the match may come with that.
     conn.connection.send(
-      { kind: "hello", version: VERSION, ticket, start },
+      { kind: "hello", version: versionFor(ticket), ticket, start },
       { kind: "want_advice" },
       ...(turn === null ? [] : [{ kind: "loaded", turn } as const]),
       ...(login === null ? [] : [{ kind: "login", firstSeq: login } as const]),

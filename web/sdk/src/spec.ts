@@ -2,7 +2,7 @@ import type { Reader } from "./postcard.js";
 
 /** A match's settings, fixed when it is created. */
 export interface MatchSpec {
-  /** How many players the match has, from 2 to 8. */
+  /** How many players the match has, from 1 to 250. */
   seats: number;
   /** How many turns the room makes each second. */
   turnHz: number;

@@ -8,7 +8,7 @@
 // home. A client that is elsewhere puts its standby there once it can, and then moves back.
 
 import { Connection, type Dial } from "./connection.js";
-import { VERSION, type EdgeAddress, type ServerMessage } from "./messages.js";
+import { versionFor, type EdgeAddress, type ServerMessage } from "./messages.js";
 import { EDGES_MAX, type OpenConnection } from "./route.js";
 
 /**
@@ -155,7 +155,8 @@ export class Standby {
       opened: () => {
         [conn.askedAt, conn.isOpen] = [performance.now(), true];
         const kind = this.isHome(node) ? "return" : "standby";
-        connection.send({ kind, version: VERSION, ticket: this.owner.ticket() });
+        const ticket = this.owner.ticket();
+        connection.send({ kind, version: versionFor(ticket), ticket });
         this.namePrimary(conn);
       },
       heard: () => {},

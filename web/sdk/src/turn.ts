@@ -2,7 +2,7 @@
 // which is a hash of the turn together with the previous turn's link.
 
 import { blake3 } from "@noble/hashes/blake3.js";
-import { Reader, Writer } from "./postcard.js";
+import { Malformed, Reader, Writer } from "./postcard.js";
 import type { MatchSpec } from "./spec.js";
 
 /** A player's command. It is acknowledged only by appearing in a turn. */
@@ -64,11 +64,13 @@ const EVENTS = [
   ...["paused", "resumed", "snapshot_due", "diverged", "ending", "ended"],
 ] as const;
 
+const ITEMS = [readInput, readEvent, readWideEvent];
+
 export function parseTurn(bytes: Uint8Array): Turn {
   const link = new Reader(bytes.subarray(-LINK_BYTES)).hash();
   const from = new Reader(bytes.subarray(0, -LINK_BYTES));
   const turn: Turn = { number: from.u32(), items: [], link, bytes };
-  while (from.remaining > 0) turn.items.push(from.oneOf([readInput, readEvent])(from));
+  while (from.remaining > 0) turn.items.push(from.oneOf(ITEMS)(from));
   return turn;
 }
 
@@ -107,24 +109,34 @@ function readInput(from: Reader): Input {
   return { kind: "input", seat: from.u8(), seq: from.u32(), payload: from.bytes() };
 }
 
-function readEvent(from: Reader): MatchEvent {
+/** Reads an event whose set has a seat above 7. The set's bytes after the first come ahead of it. */
+function readWideEvent(from: Reader): MatchEvent {
+  const higher = from.bytes();
+  let hasSet = false;
+  const event = readEvent(from, () => ((hasSet = true), seatsOf([from.u8(), ...higher])));
+  if (!hasSet || !higher.at(-1) || higher.length > 31)
+    throw new Malformed("a wide event is invalid");
+  return event;
+}
+
+function readEvent(from: Reader, readSeats = () => seatsOf([from.u8()])): MatchEvent {
   const kind = from.oneOf(EVENTS);
   switch (kind) {
     case "started":
-      return { kind, present: readSeats(from) };
+      return { kind, present: readSeats() };
     case "joined":
     case "left":
     case "dropped":
       return { kind, seat: from.u8() };
     case "lagging":
     case "pause_asked":
-      return { kind, seats: readSeats(from) };
+      return { kind, seats: readSeats() };
     case "paused":
     case "resumed":
     case "snapshot_due":
       return { kind };
     case "diverged":
-      return { kind, turn: from.u32(), minority: readSeats(from), hashes: readHashes(from) };
+      return { kind, turn: from.u32(), minority: readSeats(), hashes: readHashes(from) };
     case "ending":
       return { kind, reason: from.oneOf(["requested", "finished", "abandoned"]) };
     case "ended":
@@ -132,9 +144,10 @@ function readEvent(from: Reader): MatchEvent {
   }
 }
 
-function readSeats(from: Reader): number[] {
-  const bits = from.u8();
-  return [0, 1, 2, 3, 4, 5, 6, 7].filter((seat) => bits & (1 << seat));
+/** The seats of a set in which bit `n % 8` of byte `n / 8` stands for seat `n`. */
+function seatsOf(bytes: number[]): number[] {
+  const seats = Array.from({ length: 8 * bytes.length }, (_, seat) => seat);
+  return seats.filter((seat) => bytes[seat >> 3]! & (1 << (seat & 7)));
 }
 
 function readHashes(from: Reader): SeatHash[] {

@@ -20,12 +20,12 @@ use std::time::Duration;
 /// How many recent turns a feed keeps in its ring. That is enough for a player that was briefly
 /// slow, and one that is further behind is served from pages.
 const RING_TURNS: usize = 32;
-const RING_BYTES: usize = 32 * 1024;
+const RING_BYTES_PER_SEAT: usize = 4 * 1024;
 
 /// The limits on the ring of a match with spectators. That ring also covers the spectator delay, so
 /// that each turn is fetched from the host only once.
 const WATCHED_RING_TURNS_MAX: usize = 8192;
-const WATCHED_RING_BYTES: usize = 512 * 1024;
+const WATCHED_RING_BYTES_PER_SEAT: usize = 64 * 1024;
 
 /// How long the ring may stay large after a feed opens. The leader may send a backlog of turns all
 /// at once, and the clients need time to read it.
@@ -304,15 +304,16 @@ impl Feed {
         }
         self.ring.push(turn.bytes());
         self.head = self.head.max(self.ring.next());
+        let seats = self.spec.as_ref().unwrap_or(&MatchSpec::default()).seats_provided_for();
         // While turns are relayed, the ring keeps more of them, because there is no leader to fetch
         // a page from.
         if now - self.state_since < BACKLOG_KEPT_FOR || self.is_relayed(now) {
-            self.ring.trim(WATCHED_RING_TURNS_MAX, WATCHED_RING_BYTES);
+            self.ring.trim(WATCHED_RING_TURNS_MAX, WATCHED_RING_BYTES_PER_SEAT * seats);
         } else if self.views.is_empty() {
-            self.ring.trim(RING_TURNS, RING_BYTES);
+            self.ring.trim(RING_TURNS, RING_BYTES_PER_SEAT * seats);
         } else {
             let turns = RING_TURNS + self.delay() as usize;
-            self.ring.trim(turns.min(WATCHED_RING_TURNS_MAX), WATCHED_RING_BYTES);
+            self.ring.trim(turns.min(WATCHED_RING_TURNS_MAX), WATCHED_RING_BYTES_PER_SEAT * seats);
         }
     }
 

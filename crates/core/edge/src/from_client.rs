@@ -12,6 +12,7 @@ use crate::unsaved::Unsaved;
 use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::client::{
     Action, Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage, Start, VERSION,
+    VERSION_FOR_LARGE_MATCHES, version_for,
 };
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, OUTCOME_BYTES_MAX, SEATS_MAX};
@@ -34,6 +35,9 @@ const FOREIGN_CELLS_MAX: usize = 16;
 /// How many turns before its first client's position a new feed starts. The players of one match
 /// resume from nearly the same turn, so this spares the others the fetch of a page.
 const RESUME_MARGIN_TURNS: u32 = 8;
+
+const TOO_OLD_FOR_MATCH: &str =
+    "this match has more than eight seats, which needs protocol version 2: update the game's SDK";
 
 /// The reason why a client is disconnected, and a line of detail for whoever reads its log.
 pub type Disconnect = (CloseReason, &'static str);
@@ -116,20 +120,31 @@ impl Edge {
             (Ok(ClientMessage::Hello { .. }), ConnState::Admitted(_)) => {
                 Err((CloseReason::Malformed, "a second Hello"))
             }
-            (Ok(ClientMessage::Hello { version: VERSION, ticket, start }), _) => {
+            (
+                Ok(
+                    ClientMessage::Hello { version, ticket, .. }
+                    | ClientMessage::Standby { version, ticket }
+                    | ClientMessage::Return { version, ticket },
+                ),
+                _,
+            ) if !(version_for(ticket)..=VERSION_FOR_LARGE_MATCHES).contains(&version) => {
+                let detail = if version == VERSION { TOO_OLD_FOR_MATCH } else { "" };
+                Err((CloseReason::BadVersion, detail))
+            }
+            (Ok(ClientMessage::Hello { ticket, start, .. }), _) => {
                 self.on_hello(now, id, ticket, start, Greeting::of(rest))
             }
-            (
-                Ok(ClientMessage::Standby { version: VERSION, ticket }),
-                ConnState::Unauthenticated { .. },
-            ) => self.on_standby(now, id, ticket, Intent::Failover),
-            (
-                Ok(ClientMessage::Return { version: VERSION, ticket }),
-                ConnState::Unauthenticated { .. },
-            ) => self.on_standby(now, id, ticket, Intent::Return),
+            (Ok(ClientMessage::Standby { ticket, .. }), ConnState::Unauthenticated { .. }) => {
+                self.on_standby(now, id, ticket, Intent::Failover)
+            }
+            (Ok(ClientMessage::Return { ticket, .. }), ConnState::Unauthenticated { .. }) => {
+                self.on_standby(now, id, ticket, Intent::Return)
+            }
             (_, ConnState::Unauthenticated { .. }) => match body {
                 // In every version of the protocol, `Hello` starts with a zero and the version.
-                [0, version, ..] if *version != VERSION => Err((CloseReason::BadVersion, "")),
+                [0, version, ..] if !(VERSION..=VERSION_FOR_LARGE_MATCHES).contains(version) => {
+                    Err((CloseReason::BadVersion, ""))
+                }
                 _ => Err((
                     CloseReason::Malformed,
                     "the first message must be Hello, Standby or Return",

@@ -2,13 +2,19 @@
 
 use crate::group::command::Slot;
 use crate::ids::EdgeId;
+use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 use ironfield_protocol::upstream::{FeedId, Urgency};
-use ironfield_protocol::{GroupId, MatchId, NodeId, Time, TurnNumber};
+use ironfield_protocol::{GroupId, MatchId, MatchSpec, NodeId, Time, TurnNumber};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
 /// The most feeds that one room may have. Each costs the leader a copy of every turn.
-pub const FEEDS_PER_ROOM_MAX: usize = 256;
+const FEEDS_PER_ROOM_MAX: usize = 256;
+
+/// The most feeds of one room. A large match has more, for each further seat's player and standby.
+pub fn feeds_max(spec: &MatchSpec) -> usize {
+    FEEDS_PER_ROOM_MAX + 2 * usize::from(spec.seats.saturating_sub(SMALL_MATCH_SEATS))
+}
 
 /// The most bytes of old turns that are sent when a feed opens, or in one page.
 pub const PAGE_BYTES: usize = 64 << 10;

@@ -235,8 +235,9 @@ impl Host {
             for (_, hosted) in group.state.rooms().filter(|(_, hosted)| !hosted.is_over()) {
                 let spec = hosted.room.spec();
                 seats += u32::from(spec.seats);
-                seat_turns += u32::from(spec.seats) * u32::from(spec.turn_hz);
-                seat_turns_sent += hosted.room.seats_at_play() as u32 * u32::from(spec.turn_hz);
+                let each = ironfield_protocol::limits::packets_per_s(spec.seats, spec.turn_hz);
+                seat_turns += u32::from(spec.seats) * each;
+                seat_turns_sent += hosted.room.seats_at_play() as u32 * each;
             }
             let (id, rooms) = (group.consensus.group, group.state.len() as u32);
             GroupSize { id, rooms, seats, seat_turns, seat_turns_sent }

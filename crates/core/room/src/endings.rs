@@ -7,6 +7,7 @@
 //! `docs/season.md` prints this table, and a test keeps the two the same.
 
 use ironfield_protocol::SeatSet;
+use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 use ironfield_protocol::turn::EndReason;
 
 /// What the rules know about a match.
@@ -68,7 +69,7 @@ pub struct EndRule {
 }
 
 /// Every way in which a match ends. If several are due, the first gives the reason.
-pub const END_RULES: [EndRule; 10] = [
+pub const END_RULES: [EndRule; 11] = [
     EndRule {
         when: "Your backend ends it",
         wait: EndWait::None,
@@ -125,6 +126,14 @@ pub const END_RULES: [EndRule; 10] = [
         wait: EndWait::LongFinishTimeout,
         reason: EndReason::Finished,
         applies: |it| it.playing.len() == 2 && !(it.with_outcomes & it.playing).is_empty(),
+    },
+    EndRule {
+        when: "It has more than eight seats, and over half of those in play are done",
+        wait: EndWait::LongFinishTimeout,
+        reason: EndReason::Finished,
+        applies: |it| {
+            it.seats > SMALL_MATCH_SEATS && 2 * (it.done & it.playing).len() > it.playing.len()
+        },
     },
     EndRule {
         when: "Every seat that has not left has been away for `abandon_after_s`",

@@ -8,7 +8,7 @@ use ironfield_protocol::{
     Agreement, MatchResult, Outcome, Remarks, Seat, SeatResult, SeatSet, TurnNumber,
 };
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Who played, when, and what each seat said that the outcome was.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,11 +60,12 @@ impl GivenOutcome {
 impl Results {
     /// The seats whose player also holds a lower seat, other than one in `left`.
     pub fn second_seats(&self, left: SeatSet) -> SeatSet {
-        let is_second = |seat: &Seat| {
-            let mut lower = self.players.range(..seat).filter(|(other, _)| !left.contains(**other));
-            lower.any(|(_, player)| *player == self.players[seat])
+        let mut holders = BTreeSet::new();
+        let is_second = |&(&seat, player): &(&Seat, &String)| match left.contains(seat) {
+            true => holders.contains(player),
+            false => !holders.insert(player.clone()),
         };
-        self.players.keys().copied().filter(is_second).collect()
+        self.players.iter().filter(is_second).map(|(&seat, _)| seat).collect()
     }
 }
 

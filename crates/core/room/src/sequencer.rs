@@ -40,8 +40,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use uploads::Uploads;
 
-/// The most flags for withdrawn snapshots in one turn.
-const WITHDRAWAL_FLAGS_PER_TURN_MAX: usize = 8;
+/// A turn holds flags for withdrawn snapshots that show this many seats in all, or else one flag.
+const WITHDRAWAL_FLAG_SEATS_MAX: usize = 64;
 
 /// When to ask a player for the bytes of a snapshot that has won its vote.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -398,7 +398,8 @@ impl Sequencer {
 
     fn flag_withdrawn_snapshots(&mut self) {
         let owed = self.record.state.snapshot_votes.withdrawals.owed_flags();
-        for flag in Vec::from_iter(owed.take(WITHDRAWAL_FLAGS_PER_TURN_MAX)) {
+        let most = (WITHDRAWAL_FLAG_SEATS_MAX / self.spec.seats_provided_for()).max(1);
+        for flag in Vec::from_iter(owed.take(most)) {
             self.record.event(Event::Diverged(flag));
         }
     }

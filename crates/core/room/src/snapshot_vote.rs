@@ -12,6 +12,7 @@
 use crate::vote_hashes::{VoteHashes, count, everyone, holders};
 use crate::withdrawals::{Backing, Standing, Win, Withdrawals};
 use ironfield_protocol::client::SnapshotClaim;
+use ironfield_protocol::format::Since;
 use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -58,6 +59,9 @@ pub(crate) struct SnapshotVote {
     barred: SeatSet,
     /// The seats that were in play at this turn. One that has not spoken yet may still dispute.
     playing: SeatSet,
+    /// Whether the match has only one seat, whose word is then enough.
+    #[serde(default, with = "Since::<2>")]
+    is_solo: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,19 +102,26 @@ impl SnapshotVote {
 
     /// The claim that has the backing to win, if one has.
     fn leading_claim(&self) -> Option<(SnapshotClaim, Backing)> {
-        let backed = |&(claim, seats)| (claim, self.backing(seats));
+        let electorate = self.electorate();
+        let backed = |&(claim, seats)| (claim, self.backing(seats, electorate));
         self.claims.iter().map(backed).find(|(_, backing)| backing.wins())
+    }
+
+    /// The seats that were in play, or have spoken of this turn.
+    fn electorate(&self) -> SeatSet {
+        self.playing | self.hashes.reporters()
     }
 
     /// The backing of the claim that `seats` have made.
     ///
-    /// Every other seat that was in play or has spoken of this turn is against it. An equal hash is no
+    /// The rest of the `electorate` is against it. An equal hash is no
     /// support: it says nothing of the bytes, and it is all that an honest seat sends when its state is
     /// too large.
-    fn backing(&self, seats: SeatSet) -> Backing {
+    fn backing(&self, seats: SeatSet, electorate: SeatSet) -> Backing {
         Backing {
             backers: seats - self.equivocating - self.barred,
-            against: ((self.playing | self.hashes.reporters()) - seats) | self.equivocating,
+            against: (electorate - seats) | self.equivocating,
+            is_solo: self.is_solo,
         }
     }
 
@@ -160,7 +171,10 @@ impl SnapshotVotes {
             (Some((claim, seats)), None) => {
                 vote.stage = Stage::Withdrawn;
                 self.withdrawals.watch(vote.as_win(claim.hash, Standing::UNFLAGGED));
-                self.withdrawals.add(Withdrawal { turn, backers: vote.backing(seats).backers });
+                self.withdrawals.add(Withdrawal {
+                    turn,
+                    backers: vote.backing(seats, vote.electorate()).backers,
+                });
             }
             _ => {}
         }
@@ -192,6 +206,7 @@ impl SnapshotVotes {
             equivocating: SeatSet::EMPTY,
             barred,
             playing,
+            is_solo: spec.seats == 1,
         });
         let mut old =
             self.all.partition_point(|vote| turn.saturating_sub(vote.turn) > young_turns(spec));
@@ -215,7 +230,7 @@ impl SnapshotVotes {
             // A seat that returns and catches up reports old turns without vouching. If it agrees
             // with a winner, that is no reason to make anybody start again.
             if vote.winner().is_none_or(|(claim, _)| claim.hash != hash)
-                || (vote.playing | vote.hashes.reporters()).contains(seat)
+                || vote.electorate().contains(seat)
             {
                 vote.count_hash(seat, hash);
             }

@@ -4,6 +4,7 @@
 //! kept of each old win, which are enough to tell when it has lost its backing, and to flag it then.
 
 use crate::vote_hashes::VoteHashes;
+use ironfield_protocol::format::Since;
 use ironfield_protocol::limits::WITHDRAWALS_KEPT;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::upstream::Withdrawal;
@@ -20,12 +21,14 @@ const OLD_WINS_MAX: usize = WITHDRAWALS_KEPT / 2;
 pub(crate) struct Backing {
     pub backers: SeatSet,
     pub against: SeatSet,
+    #[serde(default, with = "Since::<2>")]
+    pub is_solo: bool,
 }
 
 impl Backing {
-    /// Whether two or more seats back the claim, and fewer are against it.
+    /// Whether two or more seats back the claim, or the only one does, and fewer are against it.
     pub fn wins(self) -> bool {
-        self.backers.len() >= 2 && self.backers.len() > self.against.len()
+        (self.backers.len() >= 2 || self.is_solo) && self.backers.len() > self.against.len()
     }
 }
 

@@ -34,8 +34,8 @@ const MAGIC: &[u8; 8] = b"IFREPLAY";
 /// The version of a file that has no result, and of one that has.
 const VERSION: u8 = 1;
 const VERSION_WITH_RESULT: u8 = 2;
-/// The longest result. Eight seats with the longest ids and outcomes take about 9 KiB.
-const RESULT_BYTES_MAX: u32 = 64 << 10;
+/// The longest result. The most seats, with the longest ids and outcomes, take about 275 KiB.
+const RESULT_BYTES_MAX: u32 = 512 << 10;
 /// The length of the magic, the version and the codec together.
 const PREAMBLE_BYTES: usize = MAGIC.len() + 2;
 const ZSTD_LEVEL: i32 = 3;

@@ -126,14 +126,20 @@ typedef struct IronfieldOptions {
   bool from_seed;
 } IronfieldOptions;
 
+// A set of seats. Ask `ironfield_has_seat` whether it has one.
+typedef struct IronfieldSeats {
+  // Bit `n % 8` of byte `n / 8` stands for seat `n`.
+  uint8_t bytes[32];
+} IronfieldSeats;
+
 // One input or event in a turn. Fields that its kind does not use are 0.
 typedef struct IronfieldItem {
   // What this item is.
   enum IronfieldItemKind kind;
   // The seat that it concerns.
   uint8_t seat;
-  // A set of seats, in which bit n stands for seat n.
-  uint8_t seats;
+  // The seats that it concerns.
+  struct IronfieldSeats seats;
   // A number whose meaning depends on the kind.
   uint32_t number;
   // An input's bytes. The server does not check them, so the game must.
@@ -190,8 +196,8 @@ typedef struct IronfieldStatus {
   uint32_t reconnects;
   // How many inputs have been queued and have not come back in a turn yet.
   uint32_t inputs_waiting;
-  // Bit n is set if seat n is away or far behind.
-  uint8_t lagging;
+  // The seats that are away or far behind.
+  struct IronfieldSeats lagging;
   // Whether the client has a connection to an edge.
   bool connected;
   // Whether the client has ended or failed.
@@ -309,6 +315,9 @@ bool ironfield_has_standby(const struct IronfieldClient *client);
 
 // Returns the client's current state and measurements.
 struct IronfieldStatus ironfield_status(const struct IronfieldClient *client);
+
+// Whether `seat` is one of `seats`.
+bool ironfield_has_seat(const struct IronfieldSeats *seats, uint8_t seat);
 
 #ifdef __cplusplus
 }  // extern "C"

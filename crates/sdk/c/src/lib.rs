@@ -9,9 +9,11 @@
 mod error;
 mod notice;
 mod request;
+mod seats;
 
 pub use notice::{IronfieldNotice, IronfieldNoticeKind, IronfieldSend, IronfieldStatus};
 pub use request::{IronfieldItem, IronfieldItemKind, IronfieldRequest, IronfieldRequestKind};
+pub use seats::{IronfieldSeats, ironfield_has_seat};
 
 use error::{catch_panic, set_error};
 use ironfield_client::protocol::Pass;

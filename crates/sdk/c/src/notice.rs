@@ -111,8 +111,8 @@ pub struct IronfieldStatus {
     pub reconnects: u32,
     /// How many inputs have been queued and have not come back in a turn yet.
     pub inputs_waiting: u32,
-    /// Bit n is set if seat n is away or far behind.
-    pub lagging: u8,
+    /// The seats that are away or far behind.
+    pub lagging: crate::IronfieldSeats,
     /// Whether the client has a connection to an edge.
     pub connected: bool,
     /// Whether the client has ended or failed.
@@ -130,7 +130,7 @@ impl From<&Session> for IronfieldStatus {
             jitter_ms: stats.jitter.as_millis() as u32,
             reconnects: stats.reconnects,
             inputs_waiting: stats.inputs_waiting as u32,
-            lagging: stats.lagging.to_bytes()[0],
+            lagging: stats.lagging.into(),
             connected: session.edge().is_some(),
             over: session.is_over(),
         }

@@ -1,5 +1,6 @@
 //! Requests and turns as flat structs, which every engine's bindings can read.
 
+use crate::IronfieldSeats;
 use ironfield_client::Request;
 use ironfield_client::protocol::turn::{Event, Item};
 use ironfield_client::protocol::{Seat, SeatSet};
@@ -86,8 +87,8 @@ pub struct IronfieldItem {
     pub kind: IronfieldItemKind,
     /// The seat that it concerns.
     pub seat: u8,
-    /// A set of seats, in which bit n stands for seat n.
-    pub seats: u8,
+    /// The seats that it concerns.
+    pub seats: IronfieldSeats,
     /// A number whose meaning depends on the kind.
     pub number: u32,
     /// An input's bytes. The server does not check them, so the game must.
@@ -129,14 +130,13 @@ fn flatten_item(item: Item) -> IronfieldItem {
     let plain = |kind| IronfieldItem {
         kind,
         seat: 0,
-        seats: 0,
+        seats: SeatSet::EMPTY.into(),
         number: 0,
         payload: std::ptr::null(),
         len: 0,
     };
     let of_seat = |kind, seat: Seat| IronfieldItem { seat: seat.0, ..plain(kind) };
-    let of_seats =
-        |kind, seats: SeatSet| IronfieldItem { seats: seats.to_bytes()[0], ..plain(kind) };
+    let of_seats = |kind, seats: SeatSet| IronfieldItem { seats: seats.into(), ..plain(kind) };
     match item {
         Item::Input(input) => IronfieldItem {
             number: input.seq,

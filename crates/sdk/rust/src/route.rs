@@ -9,7 +9,9 @@ use crate::Notice;
 use crate::output::{ConnId, Effect, Output};
 use crate::standby;
 use crate::trace::Trace;
-use ironfield_protocol::client::{ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, Start, VERSION};
+use ironfield_protocol::client::{
+    ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, Start, version_for,
+};
 use ironfield_protocol::{EdgeAddress, InputSeq, NodeId, Time, TurnNumber};
 use std::ops::Range;
 use std::time::Duration;
@@ -617,7 +619,7 @@ impl Route {
         out.send(
             now,
             attempt.id,
-            ClientMessage::Hello { version: VERSION, ticket, start: attempt.start },
+            ClientMessage::Hello { version: version_for(ticket), ticket, start: attempt.start },
         );
         out.send(now, attempt.id, ClientMessage::WantAdvice);
         // After the `Welcome` it could be too late, since the rest of the match may come with that.

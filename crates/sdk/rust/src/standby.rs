@@ -8,7 +8,7 @@
 //! home. A client that is elsewhere puts its standby there once it can, and then moves back.
 
 use crate::output::{ConnId, Effect, Output};
-use ironfield_protocol::client::{ClientMessage, VERSION};
+use ironfield_protocol::client::{ClientMessage, version_for};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::ops::Range;
 use std::time::Duration;
@@ -255,8 +255,8 @@ impl Standby {
         {
             let (node, id) = (edge.address.node, out.dial(edge.address.clone()));
             let first = match self.is_home(node) {
-                true => ClientMessage::Return { version: VERSION, ticket },
-                false => ClientMessage::Standby { version: VERSION, ticket },
+                true => ClientMessage::Return { version: version_for(ticket), ticket },
+                false => ClientMessage::Standby { version: version_for(ticket), ticket },
             };
             out.send_on_standby(id, first);
             self.name_primary(id, out);

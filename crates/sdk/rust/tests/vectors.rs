@@ -215,6 +215,19 @@ fn every_kind_of_item() -> Vec<Vec<Item<'static>>> {
     ]
 }
 
+/// The items that only a large match has, which need version 2.
+fn every_kind_of_wide_event() -> Vec<Vec<Item<'static>>> {
+    let seats = SeatSet::from_iter([1, 8, 249].map(Seat));
+    let hashes = vec![(Seat(0), HASH), (Seat(249), StateHash([0xee; 8]))];
+    let events = [
+        Event::Started { present: SeatSet::all(9) },
+        Event::Lagging { seats },
+        Event::PauseAsked { seats },
+        Event::Diverged(Divergence { turn: 0, minority: seats, hashes }),
+    ];
+    vec![events.map(Item::Event).to_vec()]
+}
+
 fn chain(log: &[Vec<u8>]) -> Value {
     let turns = log.iter().map(|bytes| {
         let turn = Turn::parse(bytes).unwrap();
@@ -287,12 +300,13 @@ fn the_published_vectors_are_what_the_code_does() {
         "optional_server_messages": optional_server_messages(),
         "malformed_server_frames": malformed_server_frames(),
         "chain": chain(&log),
+        "wide_events": chain(&write_log(&spec(), every_kind_of_wide_event()))["turns"],
         "snapshot": {
             "state": hex::encode(STATE),
             "packed": hex::encode(lz4_flex::block::compress(STATE)),
             "digest": Digest::of(STATE),
         },
-        "reference_game": [game(2, 0), game(5, 1777), game(8, 0)],
+        "reference_game": [game(2, 0), game(5, 1777), game(8, 0), game(53, 0)],
     });
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/vectors.json");
     if std::env::var_os("BLESS").is_some() {

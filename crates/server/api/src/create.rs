@@ -169,7 +169,7 @@ fn fingerprint(
     let mut bytes = Vec::new();
     let last_piece = log.as_ref().map(|log| &log.last_piece);
     frame::put_value(&mut bytes, &(&request.spec, seed, &request.label, request.cell, last_piece));
-    frame::put_value(&mut bytes, registration);
+    request.spec.oldest_format().scope(|| frame::put_value(&mut bytes, registration));
     Digest::of(&bytes)
 }
 

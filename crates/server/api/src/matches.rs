@@ -129,8 +129,9 @@ impl Node {
                 page.unreachable.extend(part.unreachable);
                 page.leaderless_groups += part.leaderless_groups;
             }
-            if page.matches.len() >= limit {
-                page.matches.truncate(limit);
+            let is_full;
+            (page.matches, is_full) = MatchPage::fill(page.matches, limit);
+            if is_full {
                 page.next = page.matches.last().map(|status| status.id);
                 break;
             }
@@ -192,7 +193,7 @@ impl Rpc for List {
         // During a handover two hosts may both list a match. The one further along is right.
         page.matches.sort_by_key(|status| (status.id, std::cmp::Reverse(status.room.turns)));
         page.matches.dedup_by_key(|status| status.id);
-        page.matches.truncate(limit);
+        (page.matches, _) = MatchPage::fill(page.matches, limit);
         Ok(page)
     }
 }

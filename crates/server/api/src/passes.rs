@@ -96,7 +96,7 @@ impl Node {
         if request.spectators > 0 {
             let issued = self.audiences.of(id).saturating_add(request.spectators);
             let audience = issued.max(request.audience);
-            passes.extend(self.view_passes(id, request.spectators, audience, lifetime).await?);
+            passes.extend(self.view_passes(&status, request.spectators, audience, lifetime).await?);
             self.audiences.grow(id, request.spectators);
         }
         Ok(Passes { passes })
@@ -111,18 +111,19 @@ impl Node {
         let members = self.members_for_players_of(status).await?;
         let edges = edges(&members, status.leader, EdgeOrder::for_players_of(status.id));
         let pass = |(seat, generation)| {
-            self.pass(status.id, Grant::Seat(seat), generation, lifetime, edges.clone())
+            self.pass(status, Grant::Seat(seat), generation, lifetime, edges.clone())
         };
         Ok(seats.into_iter().map(pass).collect())
     }
 
     async fn view_passes(
         &self,
-        id: MatchId,
+        status: &MatchStatus,
         count: u32,
         audience: u32,
         lifetime: Duration,
     ) -> Result<Vec<Pass>> {
+        let id = status.id;
         let members = self.members(id.cell()).await?;
         let others = cells_to_ask(id, self.membership.view().cells(), &members, audience);
         self.wanted_cells.want(&others).await;
@@ -140,7 +141,7 @@ impl Node {
         };
         let pass = |edges| {
             let grant = Grant::View { serial: fastrand::u64(..) };
-            self.pass(id, grant, PassGeneration::default(), lifetime, edges)
+            self.pass(status, grant, PassGeneration::default(), lifetime, edges)
         };
         let placed = sharing.place(count, admit).await;
         if placed.is_err() {
@@ -152,19 +153,19 @@ impl Node {
 
     fn pass(
         &self,
-        id: MatchId,
+        status: &MatchStatus,
         grant: Grant,
         generation: PassGeneration,
         lifetime: Duration,
         edges: Vec<EdgeAddress>,
     ) -> Pass {
         let expires_unix_s = clock::unix_s() + lifetime.as_secs();
-        let ticket = Ticket { match_id: id, grant, expires_unix_s, generation };
+        let ticket = Ticket { match_id: status.id, grant, expires_unix_s, generation };
         let seat = match grant {
             Grant::Seat(seat) => Some(seat),
             Grant::View { .. } => None,
         };
-        let ticket = self.keys.tickets().sign(&ticket);
-        Pass { match_id: id, seat, ticket, edges }
+        let ticket = self.keys.tickets().sign_for(&ticket, &status.spec);
+        Pass { match_id: status.id, seat, ticket, edges }
     }
 }

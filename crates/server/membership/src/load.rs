@@ -64,7 +64,7 @@ pub struct GroupLoad {
     pub rooms: u32,
     /// The seats of its matches that have not ended, whether or not their players have connected.
     pub seats: u32,
-    /// The turns that all those seats would be sent in a second.
+    /// The turns that all those seats would be sent in a second, each counted once for each packet.
     pub seat_turns: u32,
     /// Those of them that have been sent for long enough to show in the nodes' [`Effort`].
     pub seat_turns_measured: u32,

@@ -14,6 +14,10 @@ use ironfield_protocol::StateHash;
 /// compresses away.
 const RUN_BYTES: usize = 512;
 
+/// A unit's foe has one byte of its own. The high byte of `foe + 1` is here in the word of the unit's
+/// place, and is 0 in a match of up to 42 seats.
+const FOE_SHIFT: u32 = 26;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("these bytes are not a state of the reference game")]
 pub struct BadState;
@@ -62,10 +66,10 @@ impl World {
             put(u32::from_le_bytes([player.standing as u8, player.level, 0, 0]));
         }
         for unit in self.units() {
-            put(point_word(unit.at));
+            put(point_word(unit.at) | u32::from(unit.foe.wrapping_add(1) >> 8) << FOE_SHIFT);
             put(point_word(unit.goal));
             let task = (unit.job as u8) << 4 | unit.mine;
-            put(u32::from_le_bytes([unit.health, task, unit.foe, unit.timer]));
+            put(u32::from_le_bytes([unit.health, task, unit.foe as u8, unit.timer]));
         }
     }
 }
@@ -96,9 +100,10 @@ fn read_player(next: &mut impl FnMut() -> Option<u32>) -> Option<Player> {
 }
 
 fn read_unit(next: &mut impl FnMut() -> Option<u32>, count: usize) -> Option<Unit> {
-    let [at, goal] =
-        [next()?, next()?].map(|word| Point { x: word as i16, y: (word >> 16) as i16 });
+    let (first, point) = (next()?, |word| Point { x: word as i16, y: (word >> 16) as i16 });
+    let [at, goal] = [first % (1 << FOE_SHIFT), next()?].map(point);
     let [health, task, foe, timer] = next()?.to_le_bytes();
+    let foe = u16::from_le_bytes([foe.wrapping_add(1), (first >> FOE_SHIFT) as u8]).wrapping_sub(1);
     let job = *[Job::March, Job::Gather, Job::Carry].get(usize::from(task >> 4))?;
     let mine = task & 0xf;
     let valid = at.is_on_map()

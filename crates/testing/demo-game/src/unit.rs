@@ -4,7 +4,7 @@ use crate::map::{MINES, Point, RICH_MINE};
 
 pub(crate) const HEALTH_MAX: u8 = 100;
 pub(crate) const SPEED: i16 = 6;
-pub(crate) const NO_FOE: u8 = 255;
+pub(crate) const NO_FOE: u16 = u16::MAX;
 const DIG_TURNS: u8 = 15;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -27,8 +27,8 @@ pub struct Unit {
     pub job: Job,
     /// An index into `MINES`.
     pub mine: u8,
-    /// The index of the unit that it is fighting, or `NO_FOE` (255).
-    pub foe: u8,
+    /// The index of the unit that it is fighting, or `NO_FOE`.
+    pub foe: u16,
     /// The turns that it has spent digging or, if it is dead, waiting to respawn.
     pub timer: u8,
 }

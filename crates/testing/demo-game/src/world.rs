@@ -11,7 +11,6 @@ use ironfield_protocol::turn::{Event, Input, Item, Turn};
 use ironfield_protocol::{MatchSpec, Seat};
 
 pub const UNITS_PER_SEAT: usize = 6;
-const SEATS: usize = SEATS_MAX as usize;
 
 const SIGHT: i16 = 140;
 const REACH: i16 = 40;
@@ -48,8 +47,8 @@ pub struct World {
     pub(crate) turns: u32,
     /// A hash of every input and every change of standing so far.
     pub(crate) history: Mix,
-    pub(crate) players: [Player; SEATS],
-    pub(crate) units: [Unit; SEATS * UNITS_PER_SEAT],
+    pub(crate) players: Vec<Player>,
+    pub(crate) units: Vec<Unit>,
 }
 
 impl World {
@@ -63,14 +62,15 @@ impl World {
     }
 
     pub(crate) fn empty(seats: usize, state_bytes: u32, seed: u32) -> World {
+        let seats = seats.clamp(1, SEATS_MAX.into());
         World {
-            seats: seats.clamp(1, SEATS),
+            seats,
             state_bytes,
             seed,
             turns: 0,
             history: Mix(seed, Mix::START.1),
-            players: [Player::default(); SEATS],
-            units: [Unit::default(); SEATS * UNITS_PER_SEAT],
+            players: vec![Player::default(); seats],
+            units: vec![Unit::default(); seats * UNITS_PER_SEAT],
         }
     }
 
@@ -80,12 +80,12 @@ impl World {
     }
 
     pub fn players(&self) -> &[Player] {
-        &self.players[..self.seats]
+        &self.players
     }
 
     /// Seat 0's units, then seat 1's, and so on.
     pub fn units(&self) -> &[Unit] {
-        &self.units[..self.seats * UNITS_PER_SEAT]
+        &self.units
     }
 
     pub fn step(&mut self, turn: &Turn) {
@@ -96,10 +96,11 @@ impl World {
             }
         }
         // Only one unit looks for an enemy in each turn, which keeps a step linear in the number of
-        // units. The stride, 53, is a prime above any count of units, so every unit gets its turn
+        // units. The stride is a prime above the count of units, so every unit gets its turn
         // and a seat's looks are spread over time.
         let count = self.units().len();
-        self.pick_target(self.turns as usize % count * 53 % count);
+        let stride = if count < 53 { 53 } else { 1511 };
+        self.pick_target(self.turns as usize % count * stride % count);
         let luck = scramble(self.history.0 ^ self.turns);
         for index in 0..count {
             self.act(index, luck);
@@ -177,7 +178,7 @@ impl World {
             let distance = looker.at.distance(unit.at);
             let hostile = other / UNITS_PER_SEAT != index / UNITS_PER_SEAT && unit.health > 0;
             if hostile && distance < nearest.0 {
-                nearest = (distance, other as u8);
+                nearest = (distance, other as u16);
             }
         }
         self.units[index].foe = nearest.1;
@@ -218,7 +219,7 @@ impl World {
                 (enemy.timer, enemy.foe) = (0, NO_FOE);
                 player.kills = player.kills.wrapping_add(1);
             } else if enemy.foe == NO_FOE {
-                enemy.foe = index as u8;
+                enemy.foe = index as u16;
             }
         }
     }

@@ -90,3 +90,15 @@ fn the_state_has_the_size_asked_for_and_half_compresses_away() {
     assert_eq!(bytes.len(), 200_000);
     assert!((98_000..104_000).contains(&lz4_flex::compress(&bytes).len()));
 }
+
+#[test]
+fn a_world_of_any_size_reads_back_in_the_middle_of_its_fights() {
+    for seats in [1, 9, 43, 53, 250] {
+        let mut world = World::new(&spec(seats, 0));
+        for _ in 0..40 {
+            play(&mut world, 50);
+            assert_eq!(World::decode(&world.encode()).as_ref(), Ok(&world));
+        }
+        assert_eq!(world.players().iter().any(|player| player.kills > 0), seats > 1);
+    }
+}

@@ -1,5 +1,5 @@
-//! Decides when a player sends an input and how large it is, from a Poisson process or from a
-//! recorded trace.
+//! Decides when a player sends an input and how large it is, from a Poisson process, at even
+//! intervals or from a recorded trace.
 
 use crate::workload::Inputs;
 use anyhow::{Context, ensure};
@@ -8,17 +8,16 @@ use ironfield_protocol::limits::INPUT_BYTES_MAX;
 use std::collections::BTreeMap;
 
 pub enum Source {
-    Poisson {
+    Random {
         per_s: f64,
         bytes: [u32; 2],
+        /// Whether the inputs are evenly spaced, and only their sizes are random.
+        is_even: bool,
     },
     /// A recorded trace. `ring` holds the time and size of every input, with the traced players
     /// laid end to end. Each bot starts at a random moment and wraps around, so the mean rate is
     /// the trace's.
-    Trace {
-        ring: Vec<(f64, u16)>,
-        speed: f64,
-    },
+    Trace { ring: Vec<(f64, u16)>, speed: f64 },
 }
 
 /// One player's place in a `Source`.
@@ -32,7 +31,7 @@ impl Source {
     pub fn new(inputs: &Inputs) -> anyhow::Result<Source> {
         let Some(file) = &inputs.trace else {
             let (per_s, bytes) = (inputs.per_s.unwrap_or(2.5), inputs.bytes.unwrap_or([8, 40]));
-            return Ok(Source::Poisson { per_s, bytes });
+            return Ok(Source::Random { per_s, bytes, is_even: inputs.even });
         };
         let text = std::fs::read_to_string(file).map_err(anyhow::Error::from);
         let ring = text.and_then(|text| ring(&text));
@@ -49,9 +48,10 @@ impl Source {
     /// Returns the seconds until a player's next input, and the input's size.
     pub fn next(&self, cursor: &mut Cursor) -> (f64, usize) {
         let (work, rate, size) = match self {
-            Source::Poisson { per_s, bytes } => {
+            Source::Random { per_s, bytes, is_even } => {
                 let size = cursor.rng.u32(bytes[0]..=bytes[1]) as usize;
-                (-(1.0 - cursor.rng.f64()).ln(), *per_s, size)
+                let work = if *is_even { 1.0 } else { -(1.0 - cursor.rng.f64()).ln() };
+                (work, *per_s, size)
             }
             Source::Trace { ring, speed } => {
                 if cursor.index == ring.len() {

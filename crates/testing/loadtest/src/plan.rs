@@ -144,9 +144,8 @@ impl Plan {
         let age = rng.u32(youngest..=oldest.min(longest - 1));
         let length = rng.u32(shortest.max(age + 1)..=longest);
         let state_bytes = rng.u32(population.snapshot_bytes[0]..=population.snapshot_bytes[1]);
-        let defaults = MatchSpec::default();
+        let defaults = MatchSpec::with_seats(seats);
         let spec = MatchSpec {
-            seats,
             turn_hz: population.turn_hz,
             // The seed has 53 bits, so that a JSON reader in any language keeps it exactly.
             seed: rng.u64(..1 << 53),

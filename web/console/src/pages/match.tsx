@@ -3,7 +3,16 @@
 
 import { download, get, post } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
-import { clock, count, hostList, matchName, plural, seatList, sentence } from "../format.js";
+import {
+  clock,
+  count,
+  hostList,
+  matchName,
+  plural,
+  seatList,
+  SEATS_LISTED,
+  sentence,
+} from "../format.js";
 import { useFetched } from "../hooks.js";
 import { Action, Badge, Card, Empty, Facts, Metric, Heading } from "../parts/basics.js";
 import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
@@ -156,10 +165,15 @@ function lagSeconds({ room, spec }: MatchStatus, seat: SeatStatus): number {
 function Seats({ match }: { match: MatchStatus }) {
   const { room } = match;
   const ended = isOver(room.phase);
+  // Among many seats, those in trouble come first.
+  const seats = [...room.seats.entries()];
+  const isWell = ([, seat]: [number, SeatStatus]) =>
+    +(presenceOf(seat, room.phase).tone === "good");
+  if (seats.length > SEATS_LISTED) seats.sort((a, b) => isWell(a) - isWell(b));
   return (
     <Card title="Seats" note={!ended && "lag is how long a seat's next hash is overdue"}>
-      <Table columns={["Seat", "State", ended ? "Final hash" : "Lag", "#Last hash at turn"]}>
-        {room.seats.map((seat, index) => {
+      <Table columns={["Seat", "State", ended ? "Final hash" : "Lag", "#Last hash at turn"]} capped>
+        {seats.map(([index, seat]) => {
           const [{ tone, words }, lag] = [presenceOf(seat, room.phase), lagSeconds(match, seat)];
           return (
             <tr key={index}>
@@ -195,7 +209,9 @@ function Divergences({ divergences }: { divergences: Divergence[] }) {
         <Empty title="None">No two seats have reported different hashes for a turn.</Empty>
       )}
       {divergences.map(({ turn, minority, hashes }) => {
-        const odd = hashes.map(([seat]) => seat).filter((seat) => minority & (1 << seat));
+        const odd = Array.isArray(minority)
+          ? minority
+          : [...Array(8).keys()].filter((seat) => minority & (1 << seat));
         return (
           <div class="divergence">
             <p>
@@ -203,9 +219,14 @@ function Divergences({ divergences }: { divergences: Divergence[] }) {
               {odd.length > 0 ? `${seatList(odd)} against the majority` : "there is no majority"}
             </p>
             <div>
-              {hashes.map(([seat, hash]) => (
-                <span class={odd.includes(seat) ? "odd" : ""}>
-                  <SeatName seat={seat} /> <span class="mono">{hash}</span>
+              {camps(hashes).map(([hash, seats]) => (
+                <span class={seats.every((seat) => odd.includes(seat)) ? "odd" : ""}>
+                  {seats.length === 1 ? (
+                    <SeatName seat={seats[0]!} />
+                  ) : (
+                    <span title={seats.join(", ")}>{plural(seats.length, "seat")}</span>
+                  )}{" "}
+                  <span class="mono">{hash}</span>
                 </span>
               ))}
             </div>
@@ -214,6 +235,14 @@ function Divergences({ divergences }: { divergences: Divergence[] }) {
       })}
     </Card>
   );
+}
+
+/** Each hash with the seats that gave it. They are grouped only if there are too many to list. */
+function camps(hashes: Divergence["hashes"]): [string, number[]][] {
+  if (hashes.length <= SEATS_LISTED) return hashes.map(([seat, hash]) => [hash, [seat]]);
+  const byHash = new Map<string, number[]>();
+  for (const [seat, hash] of hashes) byHash.set(hash, [...(byHash.get(hash) ?? []), seat]);
+  return [...byHash];
 }
 
 function Snapshots({ match: { room, spec } }: { match: MatchStatus }) {

@@ -3,7 +3,7 @@
 import { useEffect, useState } from "preact/hooks";
 import { get } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
-import { clock, count, matchName, plural, sentence } from "../format.js";
+import { clock, count, matchName, plural, sentence, SEATS_LISTED } from "../format.js";
 import { pageParameter, useFetched } from "../hooks.js";
 import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
 import { isOver, PHASES, type MatchPage, type MatchStatus } from "../wire.js";
@@ -112,6 +112,21 @@ async function loadPage(search: string, phase: string, after: string): Promise<M
   return page;
 }
 
+/** A mark for each seat, or a count if there are too many. */
+function Pips({ room }: Pick<MatchStatus, "room">) {
+  const seats = room.seats.map((seat) => presenceOf(seat, room.phase));
+  if (seats.length > SEATS_LISTED) {
+    return <>{`${seats.filter((seat) => seat.connected).length} of ${seats.length}`}</>;
+  }
+  return (
+    <span class="pips" role="img" aria-label={plural(seats.length, "seat")}>
+      {seats.map(({ tone, words }) => (
+        <i class={tone} title={words} />
+      ))}
+    </span>
+  );
+}
+
 export function MatchTable({ matches }: { matches: MatchStatus[] }) {
   const mayWatch = useMayManageMatches();
   return (
@@ -127,13 +142,7 @@ export function MatchTable({ matches }: { matches: MatchStatus[] }) {
             {room.divergences.length > 0 && <Badge tone="bad">Diverged</Badge>}
           </td>
           <td>
-            <span class="pips" role="img" aria-label={plural(room.seats.length, "seat")}>
-              {room.seats
-                .map((seat) => presenceOf(seat, room.phase))
-                .map(({ tone, words }) => (
-                  <i class={tone} title={words} />
-                ))}
-            </span>
+            <Pips room={room} />
           </td>
           <td class="number">{count(room.turns)}</td>
           <td class="number">{clock(room.turns / match.spec.turn_hz)}</td>

@@ -57,9 +57,10 @@ export function Metric(props: { name: string; note?: ComponentChildren } & Child
 }
 
 /** A table. A column whose name begins with `#` holds numbers, and is aligned to the right. */
-export function Table({ columns, children }: { columns: string[] } & Children) {
+export function Table(props: { columns: string[]; capped?: boolean } & Children) {
+  const { columns, capped, children } = props;
   return (
-    <div class="scrolls">
+    <div class={capped ? "scrolls capped" : "scrolls"}>
       <table>
         <thead>
           <tr>

@@ -31,7 +31,7 @@ export function Scores({ world, own }: { world: World; own?: number | null }) {
   return (
     <Card>
       <div class="scores">
-        <Table columns={["Seat", "#Gold", "#Kills", "#Level"]}>
+        <Table columns={["Seat", "#Gold", "#Kills", "#Level"]} capped>
           {world.players.map((player, seat) => (
             <tr class={player.standing === "present" ? "" : "dim"}>
               <td>

@@ -44,7 +44,7 @@ export function Players({ match }: { match: MatchStatus }) {
   const note = agreement && <Badge tone={AGREEMENT_TONES[agreement]}>{sentence(agreement)}</Badge>;
   return (
     <Card title={isOver ? "Result" : "Players"} note={note}>
-      <Table columns={["Seat", "Player", "Outcome", ...(hasOrders ? ["Orders"] : [])]}>
+      <Table columns={["Seat", "Player", "Outcome", ...(hasOrders ? ["Orders"] : [])]} capped>
         {result.seats.map((seat, index) => (
           <tr key={index}>
             <td>

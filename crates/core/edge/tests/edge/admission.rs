@@ -11,17 +11,17 @@ fn each_bad_hello_is_told_why() {
     let [forged, future, rude, huge] = [(); 4].map(|()| rig.connect());
     let hello = |version| ClientMessage::Hello { version, ticket: "AAAA", start: Start::Turn(0) };
     rig.says(forged, &hello(VERSION));
-    rig.says(future, &hello(VERSION + 1));
+    rig.says(future, &hello(VERSION + 2));
     rig.acts(rude, input(1));
     rig.edge.receive(rig.now, ConnId(huge), 2, &[0xff, 0x10]);
     let lost = rig.hello(MatchId::new(CellId(0), GROUP, 2), Grant::Seat(Seat(0)), Start::Turn(0));
-    let ninth = rig.player(8, 0);
+    let unseated = rig.player(250, 0);
     rig.edge.set_unix_s(1000);
     let expired = rig.player(0, 0);
 
     use CloseReason::*;
     assert_eq!(
-        byes(&mut rig, [forged, future, rude, huge, lost, ninth, expired]),
+        byes(&mut rig, [forged, future, rude, huge, lost, unseated, expired]),
         [BadTicket, BadVersion, Malformed, Malformed, NoSuchMatch, BadTicket, ExpiredTicket]
             .map(Some)
     );

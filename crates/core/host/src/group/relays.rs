@@ -7,7 +7,7 @@
 //! the leader, so those are relayed too.
 
 use crate::context::Context;
-use crate::feeds::FEEDS_PER_ROOM_MAX;
+use crate::feeds::feeds_max;
 use crate::group::command::Slot;
 use crate::group::history::turns_in_memory;
 use crate::group::state::{SavedTurn, State};
@@ -73,7 +73,8 @@ impl Relays {
         leases.retain(|old| old.request.edge != request.edge || old.request.feed == request.feed);
         if let Some(lease) = leases.iter_mut().find(|lease| lease.request.edge == request.edge) {
             lease.until = until;
-        } else if leases.len() < FEEDS_PER_ROOM_MAX
+        } else if leases.len() < feeds_max(hosted.room.spec())
+            && cx.out.edge_format(request.edge) >= hosted.room.spec().oldest_format()
             && let Some(missed) = turns_in_memory(&hosted.history, request.from, TURN_BYTES_MAX)
         {
             let RelayRequest { edge, feed, .. } = request;

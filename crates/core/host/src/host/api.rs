@@ -3,7 +3,7 @@
 use crate::api::call::{Call, CallId, Listing, Refusal, Reply};
 use crate::cell::placement;
 use crate::host::state::Host;
-use ironfield_protocol::api::Phase;
+use ironfield_protocol::api::{MatchPage, Phase};
 use ironfield_protocol::{GroupId, MatchId};
 
 const LIST_MAX: usize = 1000;
@@ -117,7 +117,7 @@ impl Host {
             Some(leading.status(leading.state.find(id).ok()?.1))
         };
         Listing {
-            matches: ids.into_iter().take(limit.min(LIST_MAX)).filter_map(status).collect(),
+            matches: MatchPage::fill(ids.into_iter().filter_map(status), limit.min(LIST_MAX)).0,
             groups: self
                 .replicas
                 .iter()

@@ -75,6 +75,13 @@ impl Leading<'_> {
             Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Operation::Key),
             Call::Create { id, ref spec, ref label, recorded, ref registration } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
+                if spec.oldest_format() > self.cx.formats.in_use {
+                    return Err(Refusal::NoEffect(format!(
+                        "`seats` is {}, but must be from 2 to 8 until every node of the cell is \
+                         upgraded and it uses format 2",
+                        spec.seats
+                    )));
+                }
                 if label.len() > LABEL_BYTES_MAX {
                     return Err(Refusal::Invalid(format!(
                         "`label` is over {LABEL_BYTES_MAX} bytes"

@@ -1,6 +1,6 @@
 //! The leader's side of feeds: opening and closing them, and acting on what edges send through them.
 
-use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed, Page};
+use crate::feeds::{Feed, Page, feeds_max};
 use crate::group::command::Slot;
 use crate::ids::EdgeId;
 use crate::leader::state::{Leading, Led};
@@ -30,16 +30,18 @@ impl Leading<'_> {
         };
         let due_in = self.leader.due_in(self.cx.now, slot, hosted);
         // An older edge makes no claims, so a held room's players must find another.
-        let can_serve = hosted.held.is_none() || self.cx.out.edge_format(edge) > Format::FIRST;
+        let (format, feeds_max) = (self.cx.out.edge_format(edge), feeds_max(hosted.room.spec()));
+        let can_serve = (hosted.held.is_none() || format > Format::FIRST)
+            && format >= hosted.room.spec().oldest_format();
         self.leader.serial += 1;
         let name = self.leader.serial;
         if urgency == Urgency::Player
             && let Some(led) = self.leader.led(slot)
         {
-            led.subscribers.make_room_for_a_player(self.cx);
+            led.subscribers.make_room_for_a_player(feeds_max, self.cx);
         }
         let has_place = |led: &&mut Led| {
-            can_serve && led.sequencer.is_some() && led.subscribers.feeds.len() < FEEDS_PER_ROOM_MAX
+            can_serve && led.sequencer.is_some() && led.subscribers.feeds.len() < feeds_max
         };
         let Some(led) = self.leader.led(slot).filter(has_place) else {
             return self

@@ -1,7 +1,7 @@
 //! The feeds of one room, and the client connections that hold its seats.
 
 use crate::context::Context;
-use crate::feeds::{FEEDS_PER_ROOM_MAX, Feed};
+use crate::feeds::Feed;
 use crate::group::state::SavedTurn;
 use ironfield_core_room::Room;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
@@ -32,11 +32,11 @@ impl Subscribers {
 
     /// If the room has all the feeds that it may, closes the newest that holds no seat. The
     /// spectators behind it go to another edge.
-    pub(super) fn make_room_for_a_player(&mut self, cx: &mut Context) {
+    pub(super) fn make_room_for_a_player(&mut self, feeds_max: usize, cx: &mut Context) {
         let holds_no_seat = |(feed, _): &(Feed, u64)| {
             self.places.values().all(|place| place.holder.is_none_or(|holder| holder.feed != *feed))
         };
-        if self.feeds.len() >= FEEDS_PER_ROOM_MAX
+        if self.feeds.len() >= feeds_max
             && let Some(at) = self.feeds.iter().rposition(holds_no_seat)
         {
             let (feed, _) = self.feeds.remove(at);

@@ -25,6 +25,7 @@ mod rejoining;
 mod relays;
 mod revival;
 mod sealing;
+mod sizes;
 mod slow_apply;
 mod slow_copies;
 mod unanimity;

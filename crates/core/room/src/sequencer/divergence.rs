@@ -7,7 +7,7 @@
 //! reports on disk, on another thread: see `report_scan`.
 
 use super::RoomEffect;
-use super::owed_flags::{FLAGS_AHEAD_MAX, FLAGS_PER_TURN_MAX, OwedFlags};
+use super::owed_flags::OwedFlags;
 use super::record_builder::RecordBuilder;
 use super::report_scan::{ReportScan, ScanResult, Spans};
 use super::scan_schedule::ScanSchedule;
@@ -26,9 +26,9 @@ use std::collections::{BTreeSet, VecDeque};
 /// 20 turns apart, a state that went wrong is then flagged within 32 turns.
 const FLAG_WAIT_TURNS: TurnNumber = 12;
 
-/// How many more flags may be owed for the reports of seats that a pause is waiting for. They take
-/// eight more turns, which the scans that run during the pause have saved.
-const FLAGS_AHEAD_RESERVED: usize = FLAGS_AHEAD_MAX / 2;
+/// How many reports about the last few turns a seat may have saved in each tick, however many flags
+/// are owed. So liars cannot hold up the inputs of a player that keeps up.
+const PROMPT_REPORTS_MIN: usize = 2;
 
 /// How many of a seat's reports about turns that do not exist yet are held until their turn comes.
 /// Such a report can only be a guess.
@@ -58,6 +58,8 @@ pub(super) struct DivergenceDetector {
     complete_from: TurnNumber,
     /// The turns at which a divergence has been found but not yet flagged.
     owed: OwedFlags,
+    /// The turns with new reports in this tick, in order. Each is compared once, not once for each seat.
+    fresh: Vec<TurnNumber>,
     /// The turns of the late reports that wait for the next scan, and how many the present scan has.
     /// Each may turn out to need a flag.
     unjudged: BTreeSet<TurnNumber>,
@@ -106,7 +108,8 @@ impl DivergenceDetector {
             reporting: SeatSet::EMPTY,
             reports: ReportsByTurn::new(),
             complete_from: room.report_log.complete_from(),
-            owed: OwedFlags::default(),
+            owed: OwedFlags::new(room.spec().seats),
+            fresh: Vec::new(),
             unjudged: BTreeSet::new(),
             being_judged: 0,
             uncompared: Spans::default(),
@@ -189,7 +192,7 @@ impl DivergenceDetector {
         self.reporters.iter().all(|reporter| reporter.queued.is_empty())
             && self.uncompared.first().is_none()
             && self.scans.is_idle()
-            && self.owed.len() <= FLAGS_PER_TURN_MAX
+            && self.owed.len() <= self.owed.per_turn
     }
 
     /// Saves and compares the reports received since the last tick.
@@ -197,8 +200,10 @@ impl DivergenceDetector {
         let turns = record.state.turns;
         // While too many flags may be owed, the seats share half of what one turn can flag.
         let has_turns = matches!(record.state.phase, Phase::Playing | Phase::Ending);
-        let share = FLAGS_PER_TURN_MAX / 2 / self.reporting.len().max(1);
-        for seat in self.reporting.iter() {
+        let (shared, sharers) = (self.owed.per_turn / 2, self.reporting.len());
+        for (at, seat) in self.reporting.iter().enumerate() {
+            // What cannot be divided goes to the seats in rotation.
+            let share = (shared + (at + turns as usize * shared) % sharers) / sharers;
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
             early.retain(|&(turn, _)| !record.state.had_left_before(seat, turn));
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
@@ -208,18 +213,22 @@ impl DivergenceDetector {
             let pause = record.state.officials.pause;
             let is_awaited =
                 matches!(pause, Some(ImposedPause::Disconnection(it)) if it.contains(seat));
-            let ahead_max = FLAGS_AHEAD_MAX + if is_awaited { FLAGS_AHEAD_RESERVED } else { 0 };
+            // Half as many again take eight more turns, which the scans during the pause have saved.
+            let ahead_max = self.owed.ahead_max() * if is_awaited { 3 } else { 2 } / 2;
             loop {
                 let recorded = (self.appended - before) as usize;
                 let is_rationed = self.flags_ahead() >= ahead_max;
+                let queued = &mut self.reporters[seat.index()].queued;
+                let is_prompt = |&(turn, _): &(TurnNumber, StateHash)| turns - turn <= self.window;
+                let takes_prompt = !has_turns || queued.front().is_some_and(is_prompt);
+                let share = if takes_prompt { share.max(PROMPT_REPORTS_MIN) } else { share };
                 if recorded >= self.reports_per_turn || (is_rationed && recorded >= share) {
                     break;
                 }
-                let queued = &mut self.reporters[seat.index()].queued;
                 // No flag goes out in a pause, but it may be waiting for a seat to catch up. So reports
                 // about the last few turns are still taken, which can add only a few flags.
                 let next = if is_rationed && !has_turns {
-                    let at = queued.iter().position(|(turn, _)| turns - turn <= self.window);
+                    let at = queued.iter().position(is_prompt);
                     at.and_then(|at| queued.remove(at))
                 } else {
                     queued.pop_front()
@@ -233,6 +242,11 @@ impl DivergenceDetector {
                 self.reporting.remove(seat);
             }
         }
+        for at in 0..self.fresh.len() {
+            self.compare(self.fresh[at]..=self.fresh[at]);
+        }
+        self.fresh.clear();
+        self.fresh.shrink_to(EARLY_MAX);
         if turns - self.pruned_at >= self.window
             || self.reports.len() > self.len_after_pruning + TURNS_ADDED_MAX
         {
@@ -240,9 +254,9 @@ impl DivergenceDetector {
         }
     }
 
-    /// How many flags are owed, or may be once the late reports so far are compared.
+    /// How many flags are owed, or may be once the reports so far are compared.
     fn flags_ahead(&self) -> usize {
-        self.owed.len() + self.unjudged.len() + self.being_judged
+        self.owed.len() + self.fresh.len() + self.unjudged.len() + self.being_judged
     }
 
     fn record_report(
@@ -275,8 +289,8 @@ impl DivergenceDetector {
             reporter.newest_late = Some(turn);
             self.uncompared.insert(turn..=turn);
             self.unjudged.insert(turn);
-        } else {
-            self.compare(turn..=turn);
+        } else if let Err(at) = self.fresh.binary_search(&turn) {
+            self.fresh.insert(at, turn);
         }
     }
 
@@ -317,7 +331,9 @@ impl DivergenceDetector {
                 || state.phase == Phase::Ended
                 || self.reports[turn].reporters.covers(awaited)
         };
-        for turn in self.owed.take(self.complete_from, is_ready) {
+        for turn in
+            self.owed.take(self.complete_from, is_ready, |turn| self.reports[turn].reporters)
+        {
             let reported = self.reports.entry(turn).or_default();
             let entry = ReportEntry::flagged(turn, reported.suspects());
             reported.add(entry);
@@ -348,7 +364,7 @@ impl DivergenceDetector {
         }
         // The allowance of late reports limits how often a seat can cause a scan in this way, and an
         // ending is short.
-        let is_piling_up = self.unjudged.len() >= FLAGS_AHEAD_MAX / 2;
+        let is_piling_up = self.unjudged.len() >= self.owed.ahead_max() / 2;
         let is_urgent = is_piling_up || room.phase() == Phase::Ending;
         if self.scans.may_begin(now) || (is_urgent && self.scans.is_idle()) {
             let request = self.next_request(room);

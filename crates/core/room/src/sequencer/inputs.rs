@@ -1,9 +1,12 @@
 //! Queues each seat's inputs until they go into a turn: in order, once each, and no faster than the
-//! seat's byte rate.
+//! seat's byte rate. If a turn cannot hold them all, the seats share it equally.
 
+use crate::size::encoded_len;
 use crate::state::MatchState;
 use ironfield_prefetch::{self as prefetch, Depth};
-use ironfield_protocol::limits::{INPUT_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS};
+use ironfield_protocol::limits::{
+    INPUT_BYTES_MAX, SEATS_MAX, TURN_BYTES_MAX, WINDOW_BYTES, WINDOW_INPUTS,
+};
 use ironfield_protocol::turn::{Input, TurnWriter};
 use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, TurnNumber};
 use std::collections::VecDeque;
@@ -20,8 +23,14 @@ const BURST_S: u64 = 2;
 /// connection may have had a window of inputs on their way, and as many again refused.
 const SEQ_CLEARANCE: InputSeq = 2 * WINDOW_INPUTS as InputSeq;
 
+/// How many bytes of a large match's turn may be inputs. The rest is for events.
+const SHARED_BYTES: usize = TURN_BYTES_MAX - 56 * 1024;
+// Each seat's share holds the longest input, whose header takes 9 bytes, so no seat waits for ever.
+const _: () = assert!(SHARED_BYTES / SEATS_MAX as usize >= INPUT_BYTES_MAX + 9);
+
 #[derive(Debug)]
 pub(super) struct Inputs {
+    is_large: bool,
     queues: Vec<Queue>,
     /// The seats whose queue is not empty.
     waiting: SeatSet,
@@ -62,7 +71,12 @@ impl Inputs {
             credited_at: state.turns,
             ..Queue::default()
         });
-        Inputs { queues: queues.collect(), waiting: SeatSet::EMPTY, rate }
+        Inputs {
+            is_large: spec.is_large(),
+            queues: queues.collect(),
+            waiting: SeatSet::EMPTY,
+            rate,
+        }
     }
 
     pub fn waiting(&self) -> SeatSet {
@@ -147,13 +161,40 @@ impl Inputs {
         state: &mut MatchState,
         must_wait: impl Fn(Seat) -> bool,
     ) {
-        for seat in self.waiting.iter().filter(|&seat| !must_wait(seat)) {
+        let sending = self.waiting.iter().filter(|&seat| !must_wait(seat)).collect();
+        let share = if self.is_large { self.share(sending, state.turns) } else { usize::MAX };
+        for seat in sending.iter() {
             let queue = &mut self.queues[seat.index()];
-            queue.take(seat, self.rate, turn, state);
+            queue.take(seat, self.rate, share, turn, state);
             if queue.inputs.is_empty() {
                 self.waiting.remove(seat);
             }
         }
+    }
+
+    /// The most bytes that one seat may put in this turn. What a seat leaves goes to the others.
+    fn share(&self, sending: SeatSet, turn: TurnNumber) -> usize {
+        let wanted = |seat: Seat| {
+            let due = self.queues[seat.index()].due(seat, self.rate, turn);
+            due.map(|input| encoded_len(&input) as usize).sum::<usize>()
+        };
+        if sending.iter().map(wanted).sum::<usize>() <= SHARED_BYTES {
+            return usize::MAX;
+        }
+        let mut wants: Vec<_> = sending.iter().map(wanted).collect();
+        wants.sort_unstable_by(|a, b| b.cmp(a));
+        let mut left = SHARED_BYTES;
+        while let Some(&least) = wants.last().filter(|&&least| least <= left / wants.len()) {
+            left -= least;
+            wants.pop();
+        }
+        left / wants.len()
+    }
+}
+
+impl Rate {
+    fn cost(self, input: &Input) -> u64 {
+        (input.payload.len() + INPUT_OVERHEAD) as u64 * self.per_byte
     }
 }
 
@@ -162,26 +203,40 @@ fn last_input(seat: Seat, state: &MatchState) -> InputSeq {
 }
 
 impl Queue {
-    fn take(&mut self, seat: Seat, rate: Rate, turn: &mut TurnWriter, state: &mut MatchState) {
-        let earned = u64::from(state.turns - self.credited_at) * rate.per_turn;
-        self.credit = rate.most.min(self.credit + earned);
-        self.credited_at = state.turns;
-        let mut taken = 0;
-        // A turn takes at most one window, whatever the credit. `TURN_BYTES_MAX` relies on this.
-        for _ in 0..WINDOW_INPUTS {
-            let Some(&(seq, len)) = self.inputs.front() else { break };
-            let len = usize::from(len);
-            let cost = (len + INPUT_OVERHEAD) as u64 * rate.per_byte;
-            if cost > self.credit || taken + len > WINDOW_BYTES {
-                break;
-            }
-            let input = Input { seat, seq, payload: &self.payloads[taken..taken + len] };
+    fn credit_at(&self, rate: Rate, turn: TurnNumber) -> u64 {
+        rate.most.min(self.credit + u64::from(turn - self.credited_at) * rate.per_turn)
+    }
+
+    /// The inputs that the seat has credit for in this turn. They are at most one window, whatever the
+    /// credit. `TURN_BYTES_MAX` relies on this.
+    fn due(&self, seat: Seat, rate: Rate, turn: TurnNumber) -> impl Iterator<Item = Input<'_>> {
+        let mut credit = self.credit_at(rate, turn);
+        let mut payloads = &self.payloads[..self.payloads.len().min(WINDOW_BYTES)];
+        self.inputs.iter().take(WINDOW_INPUTS).map_while(move |&(seq, len)| {
+            let input = Input { seat, seq, payload: payloads.split_off(..usize::from(len))? };
+            credit = credit.checked_sub(rate.cost(&input))?;
+            Some(input)
+        })
+    }
+
+    fn take(
+        &mut self,
+        seat: Seat,
+        rate: Rate,
+        mut share: usize,
+        turn: &mut TurnWriter,
+        state: &mut MatchState,
+    ) {
+        let (mut credit, mut count, mut bytes) = (self.credit_at(rate, state.turns), 0, 0);
+        for input in self.due(seat, rate, state.turns) {
+            let Some(rest) = share.checked_sub(encoded_len(&input) as usize) else { break };
             state.input(&input);
             turn.input(input);
-            self.inputs.pop_front();
-            self.credit -= cost;
-            taken += len;
+            (share, credit) = (rest, credit - rate.cost(&input));
+            (count, bytes) = (count + 1, bytes + input.payload.len());
         }
-        self.payloads.drain(..taken);
+        (self.credit, self.credited_at) = (credit, state.turns);
+        self.inputs.drain(..count);
+        self.payloads.drain(..bytes);
     }
 }

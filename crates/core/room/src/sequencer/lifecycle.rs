@@ -425,7 +425,7 @@ impl Lifecycle {
             Some(ImposedPause::Disconnection(seats)) => self.awaited(spec, state) != seats,
             None => {
                 let active = self.active(state);
-                let agreed = !active.is_empty() && (active & self.attendance.want_pause).is_empty();
+                let agreed = carries(active - self.attendance.want_pause, active, spec);
                 agreed || unsaved >= pause_left(spec, state)
             }
         };
@@ -473,8 +473,8 @@ impl Lifecycle {
         }
         let active = self.active(&record.state);
         let asking = active & self.attendance.want_pause;
-        let is_called_for =
-            record.state.officials.pause.is_some() || (asking == active && asking.len() >= 2);
+        let is_called_for = record.state.officials.pause.is_some()
+            || (carries(asking, active, spec) && asking.len() >= usize::from(spec.seats).min(2));
         if is_called_for && !is_everyone_out {
             self.since = now;
             record.event(Event::Paused);
@@ -581,6 +581,12 @@ impl Lifecycle {
             record.event(Event::Ended { hashes: hashes.clone() });
         }
     }
+}
+
+/// Whether `ayes` are enough of the `voters` to begin or end a pause. A small match needs them all. In
+/// a large one somebody never answers, so more than half decide.
+fn carries(ayes: SeatSet, voters: SeatSet, spec: &MatchSpec) -> bool {
+    if spec.is_large() { 2 * ayes.len() > voters.len() } else { ayes == voters && !ayes.is_empty() }
 }
 
 /// Makes the imposed pause one that waits for `seats`, or ends it if there are none.

@@ -3,24 +3,47 @@
 //! P17 (divergence flagged) gives a flag 40 turns. It may wait 20 for a scan, so the rest must do for
 //! all the flags that are ahead of it.
 
-use ironfield_protocol::TurnNumber;
+use ironfield_protocol::{SeatSet, TurnNumber};
 use std::collections::BTreeMap;
 
-/// The most flags in one turn. At 90 bytes each, they fit in what `TURN_BYTES_MAX` leaves for events.
-pub(super) const FLAGS_PER_TURN_MAX: usize = 500;
+/// The most flags in one turn.
+const FLAGS_PER_TURN_MAX: usize = 500;
 
-/// When this many flags may be owed, reports are taken more slowly than flags go out. That many
-/// flags take 17 turns.
+/// The most bytes of them, which fit in what `TURN_BYTES_MAX` leaves for events. No flag of a small
+/// match takes over 90.
+const FLAG_BYTES_PER_TURN_MAX: usize = 90 * FLAGS_PER_TURN_MAX;
+
+/// When this many flags may be owed in a small match, reports are taken more slowly than flags go out.
+/// That many flags take 17 turns.
 pub(super) const FLAGS_AHEAD_MAX: usize = 8192;
 
-#[derive(Debug, Default)]
+/// The most bytes of a flag for a turn that these seats have reported.
+pub(super) fn flag_len(reporters: SeatSet) -> usize {
+    let wide_set = if reporters.bits().is_some() { 0 } else { SeatSet::BYTES + 2 };
+    9 + wide_set + 9 * (reporters.len() + 1)
+}
+
+#[derive(Debug)]
 pub(super) struct OwedFlags {
+    /// How many flags one turn is sure to hold.
+    pub per_turn: usize,
     /// Each turn that needs a flag, and its place in the order in which they were found.
     turns: BTreeMap<TurnNumber, u64>,
     found: u64,
 }
 
 impl OwedFlags {
+    pub fn new(seats: u8) -> OwedFlags {
+        let longest = flag_len(SeatSet::all(seats));
+        let per_turn = FLAGS_PER_TURN_MAX.min(FLAG_BYTES_PER_TURN_MAX / longest);
+        OwedFlags { per_turn, turns: BTreeMap::new(), found: 0 }
+    }
+
+    /// How many flags go out in the time that a small match takes for [`FLAGS_AHEAD_MAX`].
+    pub fn ahead_max(&self) -> usize {
+        FLAGS_AHEAD_MAX * self.per_turn / FLAGS_PER_TURN_MAX
+    }
+
     pub fn extend(&mut self, turns: impl Iterator<Item = TurnNumber>) {
         for turn in turns {
             self.found += 1;
@@ -50,11 +73,17 @@ impl OwedFlags {
         &mut self,
         recent: TurnNumber,
         is_ready: impl Fn(&TurnNumber) -> bool,
+        reporters: impl Fn(&TurnNumber) -> SeatSet,
     ) -> Vec<TurnNumber> {
         let mut ready: Vec<_> = self.turns.keys().copied().filter(is_ready).collect();
-        if ready.len() > FLAGS_PER_TURN_MAX {
+        if ready.len() > self.per_turn {
             ready.sort_by_cached_key(|turn| (*turn < recent, self.turns[turn]));
             ready.truncate(FLAGS_PER_TURN_MAX);
+            let mut bytes = 0;
+            ready.retain(|turn| {
+                bytes += flag_len(reporters(turn));
+                bytes <= FLAG_BYTES_PER_TURN_MAX
+            });
         }
         ready.iter().for_each(|turn| _ = self.turns.remove(turn));
         ready

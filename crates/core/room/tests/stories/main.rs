@@ -9,5 +9,6 @@ mod logins;
 mod officials;
 mod recorded;
 mod results;
+mod sizes;
 mod snapshots;
 mod table;

@@ -19,7 +19,8 @@ pub struct Amount {
     /// Each seat counts as one connection, whether or not its player is there. A player's standby
     /// is not counted: it gives way to any other client, and in a failover it replaces the first.
     pub seats: u64,
-    /// The turns that those seats would be sent in a second.
+    /// The turns that those seats would be sent in a second. One that fills several packets counts
+    /// once for each.
     pub seat_turns: u64,
     pub spectators: u64,
     pub rooms: u64,

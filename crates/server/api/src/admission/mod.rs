@@ -27,6 +27,7 @@ use futures_util::future::join_all;
 pub use headroom::Ratchet;
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::ProblemCode;
+use ironfield_protocol::limits::packets_per_s;
 use ironfield_server_membership::gossip::LocalNode;
 use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
 use metrics::gauge;
@@ -64,7 +65,7 @@ impl Demand {
     fn amount(self) -> Amount {
         match self {
             Demand::Match { seats, turn_hz } => {
-                let seat_turns = u64::from(seats) * u64::from(turn_hz);
+                let seat_turns = u64::from(seats) * u64::from(packets_per_s(seats, turn_hz));
                 Amount { seats: seats.into(), seat_turns, rooms: 1, spectators: 0 }
             }
             Demand::Spectators(count) => Amount { spectators: count.into(), ..Amount::default() },

@@ -17,8 +17,9 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
-/// The limit on a JSON body. A spec with the longest setup, with every byte escaped, is 25 KiB.
-const JSON_BYTES_MAX: usize = 64 << 10;
+/// The limit on a JSON body. With every byte escaped, the longest setup is 25 KiB and the most players'
+/// ids are 95 KiB.
+const JSON_BYTES_MAX: usize = 128 << 10;
 const JSON_TIMEOUT: Duration = Duration::from_secs(60);
 pub const FILE_TIMEOUT: Duration = Duration::from_secs(300);
 const IDEMPOTENCY_KEY_BYTES_MAX: usize = 256;

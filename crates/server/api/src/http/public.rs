@@ -24,7 +24,7 @@ use axum::routing::{delete, get, post};
 use axum::{Extension, Json as Reply};
 use ironfield_protocol::api::*;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec};
-use ironfield_protocol::{CellId, GroupId, MatchId, NodeId};
+use ironfield_protocol::{CellId, GroupId, MatchId, MatchSpec, NodeId};
 use ironfield_server_membership::RunId;
 use ironfield_server_net::keys::{KeyName, Scope};
 use serde::Deserialize;
@@ -156,7 +156,11 @@ async fn create(
     IdempotencyKey(key): IdempotencyKey,
     body: JsonText,
 ) -> Result<impl IntoResponse> {
-    let (request, seed) = (body.parse()?, Seed::of_request(&body.parse()?)?);
+    let (mut request, json): (CreateMatch, serde_json::Value) = (body.parse()?, body.parse()?);
+    let seed = Seed::of_request(&json)?;
+    if json.pointer("/spec/seat_bytes_per_s").is_none() {
+        request.spec.seat_bytes_per_s = MatchSpec::with_seats(request.spec.seats).seat_bytes_per_s;
+    }
     node.create(key.as_deref(), request, seed, None).await.map(created)
 }
 

@@ -10,6 +10,7 @@ use crate::{Error, Node, Result};
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
 use ironfield_protocol::format::OptionalSince;
+use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 use ironfield_protocol::{CellId, NodeId};
 use ironfield_server_archive::{
     Batch, COPIES_NEEDED, Cell, Comparers, Name, Positions, with_failure_domains,
@@ -18,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-/// A page ends with the batch that takes it past this many events.
+/// A page ends with the batch that takes it past this many events. The result of a large match counts
+/// once for every eight seats.
 const PAGE_EVENTS: usize = 500;
 /// A page that has events also ends with the batch that takes it past this time.
 const PAGE_TIME: Duration = Duration::from_secs(15);
@@ -134,6 +136,15 @@ impl ReadResults {
     }
 }
 
+fn weight(event: &FeedEvent) -> usize {
+    match event {
+        FeedEvent::Divergence { .. } => 1,
+        FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
+            status.spec.seats.div_ceil(SMALL_MATCH_SEATS).into()
+        }
+    }
+}
+
 /// Keeps the events of a page whose match has `search` in its label or in a player's id.
 pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
     let mut page: FeedPage = serde_json::from_slice(page).map_err(Error::unavailable)?;
@@ -212,7 +223,7 @@ async fn read_stream<F: Future<Output = Result<Option<Batch>>>>(
     deadline: Instant,
 ) -> Result<()> {
     let mut unread: BTreeMap<_, _> = listed.into_iter().map(|number| (number, None)).collect();
-    while events.len() < PAGE_EVENTS
+    while events.iter().map(weight).sum::<usize>() < PAGE_EVENTS
         && (events.is_empty() || Instant::now() < deadline)
         && let Some((number, date)) = unread.pop_first()
     {

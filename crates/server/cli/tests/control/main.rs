@@ -36,6 +36,7 @@ mod settings;
 mod shares;
 mod short_lists;
 mod sick_disks;
+mod sizes;
 mod stolen_keys;
 mod upgrades;
 mod wiped_hosts;

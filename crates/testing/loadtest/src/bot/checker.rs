@@ -10,9 +10,8 @@ use crate::plan::MatchPlan;
 use crate::tally::Fingerprint;
 use crate::workload::Misbehaviour;
 use ironfield_demo_game::World;
-use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::turn::{Input, Turn};
-use ironfield_protocol::{InputSeq, Link, Seat, StateHash, Time, TurnNumber};
+use ironfield_protocol::{InputSeq, Link, PerSeat, Seat, StateHash, Time, TurnNumber};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -26,7 +25,7 @@ const REFERENCE_TAIL_S: u32 = 3;
 
 pub struct TurnChecker {
     next: TurnNumber,
-    last_seqs: [Option<InputSeq>; SEATS_MAX as usize],
+    last_seqs: PerSeat<Option<InputSeq>>,
     fingerprints: VecDeque<Fingerprint>,
     fingerprints_max: usize,
     fingerprint_every: TurnNumber,
@@ -119,9 +118,11 @@ impl TurnChecker {
     }
 
     /// Checks that the input's seat exists, and that the seat's inputs come once each and in order.
-    pub fn input(&mut self, &Input { seat, seq, .. }: &Input) -> Result<(), String> {
-        let last = self.last_seqs.get_mut(seat.index());
-        match last.ok_or_else(|| format!("P6: there is no seat {seat}"))?.replace(seq) {
+    pub fn input(&mut self, &Input { seat, seq, .. }: &Input, seats: u8) -> Result<(), String> {
+        if seat.0 >= seats {
+            return Err(format!("P6: there is no seat {seat}"));
+        }
+        match self.last_seqs[seat].replace(seq) {
             Some(last) if last == seq => Err(format!("P4: seat {seat}'s input {seq} comes again")),
             Some(last) if last > seq => {
                 Err(format!("P5: seat {seat}'s input {seq} follows {last}"))

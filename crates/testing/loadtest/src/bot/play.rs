@@ -63,12 +63,14 @@ impl Bot {
         self.timings.turn(now, number, env);
         for item in turn.items() {
             let checked = match item {
-                Item::Input(input) => self.checker.input(&input).and_then(|()| {
-                    let own = self.sender.as_mut().filter(|_| Some(input.seat) == self.seat);
-                    let settled =
-                        |at, landed: bool| self.timings.command(at, landed.then_some(now), env);
-                    own.map_or(Ok(()), |sender| sender.landed(&input, number, settled))
-                }),
+                Item::Input(input) => {
+                    self.checker.input(&input, self.match_plan.spec.seats).and_then(|()| {
+                        let own = self.sender.as_mut().filter(|_| Some(input.seat) == self.seat);
+                        let settled =
+                            |at, landed: bool| self.timings.command(at, landed.then_some(now), env);
+                        own.map_or(Ok(()), |sender| sender.landed(&input, number, settled))
+                    })
+                }
                 Item::Event(event) => self.event(&event, turn, env),
             };
             broken = broken.or(checked.err());

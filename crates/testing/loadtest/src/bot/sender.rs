@@ -203,7 +203,8 @@ mod tests {
         let sent =
             |seq| Sent { seq, intended_at: at(seq.into()), sent_at: at(1000), payload: vec![1] };
         InputSender {
-            cursor: Source::Poisson { per_s: 1.0, bytes: [1, 1] }.cursor(Rng::with_seed(0)),
+            cursor: Source::Random { per_s: 1.0, bytes: [1, 1], is_even: false }
+                .cursor(Rng::with_seed(0)),
             script: Script::new(0, Seat(0)),
             period: Duration::from_millis(100),
             intended_at: Time::NEVER,

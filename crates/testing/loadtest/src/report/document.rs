@@ -39,6 +39,9 @@ pub struct Report {
 #[derive(Serialize)]
 pub struct BoundCheck {
     pub key: String,
+    /// The population that was judged, unless it was the whole run.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub population: Option<String>,
     pub min: Option<f64>,
     pub max: Option<f64>,
     pub value: Option<f64>,
@@ -63,6 +66,22 @@ pub fn show(value: Option<f64>) -> String {
 }
 
 impl BoundCheck {
+    pub fn new(
+        key: &str,
+        population: Option<&str>,
+        [min, max]: [Option<f64>; 2],
+        metrics: &Metrics,
+    ) -> BoundCheck {
+        let (value, population) = (metrics.get(key), population.map(String::from));
+        let within = |it: f64| min.is_none_or(|min| min <= it) && max.is_none_or(|max| it <= max);
+        BoundCheck { key: key.into(), population, min, max, value, held: value.is_some_and(within) }
+    }
+
+    /// The metric, and the population if the bound is for one.
+    pub fn name(&self) -> String {
+        self.population.as_ref().map_or(self.key.clone(), |it| format!("{} of {it}", self.key))
+    }
+
     pub fn limits(&self) -> String {
         let limits = [("at least", self.min), ("at most", self.max)];
         let limits =
@@ -80,13 +99,13 @@ impl Report {
 
     pub fn print(&self, out: &Path) {
         for (key, value) in self.metrics.list() {
-            match self.bounds.iter().find(|bound| bound.key == key) {
-                Some(bound) => {
-                    let verdict = if bound.held { "held" } else { "MISSED" };
-                    println!("{key:30}{:>12}  {verdict}: {}", show(value), bound.limits());
-                }
-                None if value.is_some() => println!("{key:30}{:>12}", show(value)),
-                None => {}
+            let bounds = || self.bounds.iter().filter(|bound| bound.key == key);
+            if value.is_some() && bounds().all(|bound| bound.population.is_some()) {
+                println!("{key:30}{:>12}", show(value));
+            }
+            for bound in bounds() {
+                let (name, verdict) = (bound.name(), if bound.held { "held" } else { "MISSED" });
+                println!("{name:30}{:>12}  {verdict}: {}", show(bound.value), bound.limits());
             }
         }
         if self.machines.is_some() {

@@ -185,14 +185,12 @@ fn metrics(report: &Report) -> String {
         .chain(populations().map(|it| it.0.as_str()))
         .collect();
     let rows = report.metrics.list().into_iter().map(|(key, value)| {
-        let bound =
-            report.bounds.iter().find(|bound| bound.key == key).map_or(String::new(), |bound| {
-                format!(
-                    "<span class={}>{}</span>",
-                    if bound.held { "good" } else { "bad" },
-                    bound.limits()
-                )
-            });
+        let bounds = report.bounds.iter().filter(|bound| bound.key == key).map(|bound| {
+            let whose = bound.population.as_ref().map_or(String::new(), |it| escape(it) + ": ");
+            let class = if bound.held { "good" } else { "bad" };
+            format!("<span class={class}>{whose}{}</span>", bound.limits())
+        });
+        let bound = bounds.collect::<Vec<_>>().join("<br>");
         [key.into(), cell(value), bound]
             .into_iter()
             .chain(populations().map(|it| cell(it.1.get(key))))

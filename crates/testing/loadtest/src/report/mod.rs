@@ -23,6 +23,7 @@ pub use witnesses::Witnesses;
 use crate::cluster::disk;
 use crate::metrics::{Metrics, spread};
 use crate::tally::Violations;
+use crate::workload::{Bound, Workload};
 use anyhow::{Context, Result};
 use document::{BoundCheck, MachineReport, Report};
 use failover::FaultMetrics;
@@ -60,19 +61,15 @@ pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -
     violations.add(&whole.counts.violations);
     let metrics = Metrics { violations: violations.count, ..whole.metrics() };
     let names = results.workload.matches.iter().map(|population| population.name.clone());
-    let populations = names.zip(0..).map(|(name, index)| (name, scope(Some(index)).metrics()));
-    let bounds = results.workload.expect.iter().map(|(key, bound)| {
-        let (min, max, value) = (bound.min, bound.max, metrics.get(key));
-        let within = |it: f64| min.is_none_or(|min| min <= it) && max.is_none_or(|max| it <= max);
-        BoundCheck { key: key.clone(), min, max, value, held: value.is_some_and(within) }
-    });
-    let bounds: Vec<_> = bounds.collect();
+    let populations: BTreeMap<_, _> =
+        names.zip(0..).map(|(name, index)| (name, scope(Some(index)).metrics())).collect();
+    let bounds = check_bounds(&results.workload, &metrics, &populations);
     let roaming_players = whole.roaming_players();
     let report = Report {
         roaming_players,
         roaming_share: roaming_players as f64 / metrics.players.max(1) as f64,
         ok: violations.count == 0 && bounds.iter().all(|bound| bound.held),
-        populations: populations.collect(),
+        populations,
         first_violations: violations.first,
         faults: listed(&whole.faults),
         worst_match: whole.worst_match(),
@@ -87,6 +84,27 @@ pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -
     std::fs::write(out.join("report.html"), html::page(&report, &whole))?;
     report.print(out);
     Ok(report.ok)
+}
+
+/// Judges the workload's bounds: `min` and `max` for the whole run, and `over_period` for each population.
+fn check_bounds(
+    workload: &Workload,
+    whole: &Metrics,
+    populations: &BTreeMap<String, Metrics>,
+) -> Vec<BoundCheck> {
+    let mut checks = Vec::new();
+    for (key, &Bound { min, max, over_period }) in &workload.expect {
+        if min.is_some() || max.is_some() || over_period.is_none() {
+            checks.push(BoundCheck::new(key, None, [min, max], whole));
+        }
+        let Some(margin_ms) = over_period else { continue };
+        for it in workload.matches.iter().filter(|it| it.count > 0) {
+            let max = (10_000.0 / f64::from(it.turn_hz)).round() / 10.0 + margin_ms;
+            let metrics = &populations[&it.name];
+            checks.push(BoundCheck::new(key, Some(&it.name), [None, Some(max)], metrics));
+        }
+    }
+    checks
 }
 
 fn machine_report(results: &RunResults, summary: Machines) -> MachineReport {

@@ -62,8 +62,9 @@ fn population(it: &Population) -> Result<()> {
     ensure!(it.age_turns[0] < it.length_turns[1], "age_turns must be less than length_turns");
     pair("snapshot_bytes", it.snapshot_bytes, 0, 64 << 20)?;
     within("spectator_delay_turns", it.spectator_delay_turns, 0, 108_000)?;
-    let Inputs { per_s, bytes, trace, speed } = &it.inputs;
-    let mixed = if trace.is_some() { per_s.is_some() || bytes.is_some() } else { speed.is_some() };
+    let Inputs { per_s, bytes, even, trace, speed } = &it.inputs;
+    let mixed =
+        if trace.is_some() { per_s.is_some() || bytes.is_some() || *even } else { speed.is_some() };
     ensure!(!mixed, "inputs takes either per_s and bytes, or trace and speed");
     within("inputs.per_s", per_s.unwrap_or(0.0), 0.0, 10_000.0)?;
     within("inputs.speed", speed.unwrap_or(0.0), 0.0, 10_000.0)?;
@@ -123,7 +124,7 @@ mod tests {
     fn a_mistake_is_named() {
         for (rest, named) in [
             ("colour = 1", "colour"),
-            ("players = { 9 = 1.0 }", "players"),
+            ("players = { 251 = 1.0 }", "players"),
             ("age_turns = [36000, 36000]", "age_turns"),
             ("length_turns = [5, 4]", "[low, high]"),
             ("inputs = { per_s = 1.0, trace = 'a' }", "either"),

@@ -62,6 +62,8 @@ pub struct Population {
 pub struct Inputs {
     pub per_s: Option<f64>,
     pub bytes: Option<[u32; 2]>,
+    #[serde(default)]
+    pub even: bool,
     pub trace: Option<PathBuf>,
     pub speed: Option<f64>,
 }
@@ -166,6 +168,8 @@ pub enum FaultKind {
 pub struct Bound {
     pub min: Option<f64>,
     pub max: Option<f64>,
+    /// By how many milliseconds each population's figure may exceed its own period.
+    pub over_period: Option<f64>,
 }
 
 const DEFAULT_POPULATION: &str = "ladder";

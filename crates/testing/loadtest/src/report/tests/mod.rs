@@ -221,3 +221,14 @@ fn a_fault_in_another_cell_or_of_no_server_does_not_lift_the_bound_on_a_failover
         assert_eq!(metrics(&results).violations, 1);
     }
 }
+
+#[test]
+fn each_population_is_judged_against_its_own_period() {
+    let text = "[[matches]]\nname = 'fast'\nturn_hz = 60\n[[matches]]\nname = 'slow'\n\
+                [expect]\ncommand_p99_ms = { over_period = 30 }";
+    let p99 = |ms| Metrics { command_p99_ms: Some(ms), ..Metrics::default() };
+    let populations = [("fast".into(), p99(50.0)), ("slow".into(), p99(120.0))].into();
+    let checks = check_bounds(&Workload::parse(text, &[]).unwrap(), &p99(40.0), &populations);
+    let verdicts: Vec<_> = checks.iter().map(|it| (it.max, it.held)).collect();
+    assert_eq!(verdicts, [(Some(46.7), false), (Some(130.0), true)]);
+}

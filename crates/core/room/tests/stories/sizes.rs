@@ -1,0 +1,132 @@
+//! Matches of one seat, and of very many.
+
+use crate::table::*;
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::client::Action;
+use ironfield_protocol::limits::{INPUT_BYTES_MAX, SEATS_MAX, TURN_BYTES_MAX};
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{MatchSpec, Seat, SeatSet, TurnNumber};
+use std::ops::Range;
+
+fn input(table: &mut Table, seat: u8, seq: u32, len: usize) {
+    table.act(seat, Action::Input { seq, payload: &vec![0; len] });
+}
+
+fn want_pause(table: &mut Table, seats: Range<u8>, wants: bool) -> Phase {
+    seats.for_each(|seat| table.act(seat, Action::WantPause(wants)));
+    table.run(2);
+    table.room.phase()
+}
+
+fn vouch(table: &mut Table, seats: Range<u8>, turn: TurnNumber, hash: u64, state: &[u8]) {
+    seats.for_each(|seat| table.act(seat, Action::Vouch(claim(turn, hash, state))));
+}
+
+#[test]
+fn a_large_match_starts_without_those_who_are_late_and_takes_them_in() {
+    let mut table = Table::waiting(MatchSpec { start_timeout_s: 1, ..spec(SEATS_MAX) });
+    (0..248).for_each(|seat| table.join(seat));
+    table.run(30);
+    table.fail_over();
+    table.join(249);
+    table.run(40);
+    assert_eq!(table.events()[0], (0, Event::Started { present: SeatSet::all(248) }));
+    assert_eq!(table.when(|event| *event == Event::Joined { seat: Seat(249) }).len(), 1);
+    let no_shows = table.room.result().seats.iter().map(|it| it.no_show).collect::<Vec<_>>();
+    assert_eq!(no_shows[247..], [false, true, false]);
+}
+
+#[test]
+fn a_full_turn_is_shared_equally_and_a_modest_seat_waits_for_nobody() {
+    let mut table = Table::playing(MatchSpec { seat_bytes_per_s: 256 << 10, ..spec(SEATS_MAX) });
+    for seq in 1..=30 {
+        (0..100).for_each(|seat| input(&mut table, seat, seq, INPUT_BYTES_MAX));
+        (100..SEATS_MAX).for_each(|seat| input(&mut table, seat, seq, 4));
+    }
+    table.run(16);
+    let inputs = table.inputs();
+    let in_first = |seat| inputs.iter().filter(|it| (it.0, it.1) == (1, seat)).count();
+    assert!((0..100).all(|seat| in_first(seat) == 2));
+    assert!((100..SEATS_MAX).all(|seat| in_first(seat) == 30));
+    assert!(table.turns.iter().all(|turn| turn.len() <= TURN_BYTES_MAX));
+    let of = |seat| inputs.iter().filter(move |it| it.1 == seat).map(|it| it.2);
+    assert!((0..SEATS_MAX).all(|seat| of(seat).eq(1..=30)));
+}
+
+#[test]
+fn more_than_half_of_a_large_match_pause_and_resume_it() {
+    let mut table = Table::playing(spec(160));
+    assert_eq!(want_pause(&mut table, 80..160, true), Phase::Playing);
+    assert_eq!(want_pause(&mut table, 70..80, true), Phase::Paused);
+    assert_eq!(want_pause(&mut table, 70..80, false), Phase::Paused);
+    assert_eq!(want_pause(&mut table, 80..81, false), Phase::Playing);
+}
+
+#[test]
+fn a_lone_seat_pauses_has_snapshots_and_finishes() {
+    let mut table = Table::playing(MatchSpec { snapshot_every_turns: 20, ..spec(1) });
+    assert_eq!(want_pause(&mut table, 0..1, true), Phase::Paused);
+    assert_eq!(want_pause(&mut table, 0..1, false), Phase::Playing);
+    table.run_through(20);
+    vouch(&mut table, 0..1, 20, TRUE, b"state");
+    table.run(2);
+    assert_eq!(table.room.status().snapshots, [20]);
+    table.finish_with(0, b"won");
+    table.run(30);
+    assert!(table.room.is_ended());
+}
+
+#[test]
+fn the_silent_and_the_lying_keep_no_snapshot_from_a_large_match_unless_they_are_half() {
+    let mut table = Table::playing(MatchSpec { snapshot_every_turns: 50, ..spec(160) });
+    for (turn, honest) in [(50, 79..160), (100, 80..160)] {
+        table.run_through(turn);
+        vouch(&mut table, honest, turn, TRUE, b"state");
+        vouch(&mut table, 0..40, turn, 13, b"forgery");
+    }
+    table.run(35);
+    assert_eq!(table.room.status().snapshots, [50]);
+    assert!(table.flags().iter().all(|(_, flag)| flag.minority == SeatSet::all(40)));
+    table.find_snapshot(u32::MAX);
+    assert!(matches!(table.asked[..], [(79.., 50)]));
+}
+
+#[test]
+fn a_high_seats_old_lie_is_flagged_once_whatever_leaders_come_and_go() {
+    let mut table = Table::playing(spec(160));
+    table.reporting = SeatSet::all(159);
+    table.run(2 * COMPACT_EVERY_TICKS);
+    for _ in 0..2 {
+        table.report(159, 10, 13);
+        table.run(COMPACT_EVERY_TICKS);
+        table.fail_over();
+    }
+    let [(_, flag)] = &table.flags()[..] else { panic!("{:?}", table.flagged()) };
+    assert_eq!((flag.turn, flag.minority, flag.hashes.len()), (10, seats(&[159]), 160));
+}
+
+#[test]
+fn many_liars_about_the_whole_past_overfill_no_turn_and_hold_up_no_honest_seat() {
+    let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(SEATS_MAX) });
+    table.reporting = SeatSet::all(220);
+    table.run(1500);
+    // Each tells the truth between its lies, so that every lie begins a run of disagreement.
+    for (liar, turn) in (220..SEATS_MAX).flat_map(|liar| (1..1400).map(move |turn| (liar, turn))) {
+        table.sequencer.act(table.now, Seat(liar), lie_now_and_then(liar, turn));
+    }
+    for seq in 1..=150 {
+        let turn = table.room.turns();
+        input(&mut table, 219, seq, 4);
+        table.run(1);
+        assert!(table.inputs().ends_with(&[(turn, 219, seq)]), "input {seq} waited");
+    }
+    table.run(1000);
+    assert!(table.turns.iter().all(|turn| turn.len() <= TURN_BYTES_MAX));
+    let flagged = std::collections::BTreeSet::from_iter(table.flagged());
+    assert!(flagged.into_iter().eq(1..1400));
+}
+
+fn lie_now_and_then(liar: u8, turn: TurnNumber) -> Action<'static> {
+    let hash = if turn % 30 == u32::from(liar) % 30 { 13 } else { TRUE };
+    Action::Report { turn, hash: hash.into() }
+}
