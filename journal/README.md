@@ -77,6 +77,7 @@ before the first release.
 | [cold-clients](cold-clients.md) | A client leaves idle sockets alone, and bots are loaded into the cache in groups. |
 | [certificates](certificates.md) | A client says which authority it trusts, so a public certificate locks nobody out. |
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
+| [asides](asides.md) | New words of a player travel in a form that a released edge ignores. |
 | [standby](standby.md) | A player keeps a second connection, and asks there when a turn is late. |
 | [returning-host](returning-host.md) | A host that returns catches up under a budget, and no wait at an edge is endless. |
 | [pushed-turns](pushed-turns.md) | Survivors push turns to standbys, clients leave dead edges alone, and a lossy path uses both connections. |

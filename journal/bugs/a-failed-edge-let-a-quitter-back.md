@@ -18,7 +18,7 @@ The leader already notices a silent edge within about 100 ms, and a dead one at 
 towards the second, which can so grow to 3 s. The count goes on when the edge is heard again, or the seat has another. No client can cause this, and P7 does not hold in a failover.
 
 We did not let the seat in at once and discount it afterwards. Its inputs could decide the game meanwhile, and the turns would have to drop a seat that is connected.
-[A delay that no server can see](a-rivals-slow-answer-lets-a-quitter-back.md) is still open.
+[A delay that no server can see](a-rivals-slow-answer-lets-a-quitter-back.md) was mended later.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A client that sends no `Loaded` is not told of a withdrawal if no hashes differ
 
-**State:** open, no fix is possible. **Found by:** an independent review (K2).
+**State:** fixed in matches that name their players. **Found by:** an independent review (K2).
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Such a client knows three ways to be told, and none will do.
 - After a temporary `Bye`, or one that it asks other edges about, it resumes with the world that it has.
 - `Bye Malformed` stops it for good, and a player that stops is dropped, and counts as a quitter.
 
-## Fix
+## What was thought at first
 
 None is possible while such a client must keep working, and keep P13 (late joiners catch up). Take two matches of three seats. In both, seats 0 and 1 vouch for a snapshot while seat 2 is away, the client
 loads it, and an official then revokes their passes. In one the snapshot is true, and in the other it is forged. The server never runs the game, so the two differ only in bytes
@@ -36,10 +36,14 @@ A client that sends `Loaded` apart from its `Hello` looks like such a client unt
 A client that sends `Loaded` in one write with its `Hello` is told in every case, as the SDKs and the Python example are. It takes forgers who were
 a majority of the seats in play, against whom P16 (colluders do not win) promises nothing.
 
+## Fix
+
+The second policy above is safe, and it is now taken where a result counts: in a match that names its `players`, a client gets a snapshot only if
+`Loaded` came in one write with its `Hello`. Any other plays from the seed. A new field in `Hello` would have done too, but would have taken
+snapshots from the released SDKs, which already write the two together.
+
+Other matches keep P13 for every client. There it takes forgers who are a majority, against whom P16 promises nothing.
+
 ## Test
 
-`a_client_that_sends_no_loaded_is_told_though_no_seat_has_disputed_its_snapshot` and `a_client_is_told_however_long_after_its_hello_it_names_its_snapshot`, which are expected to fail.
-
-## Cost
-
-None.
+`a_ranked_matchs_snapshot_goes_only_to_a_client_that_can_always_be_told_of_its_withdrawal`.
