@@ -6,6 +6,7 @@ pub use aside::Aside;
 
 use crate::{Digest, EdgeAddress, InputSeq, Link, MatchSpec, NodeId, Seat, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// The version of the client protocol that a small match needs.
 pub const VERSION: u8 = 1;
@@ -22,6 +23,12 @@ pub fn version_for(ticket: &str) -> u8 {
 
 /// The turn in a `Loaded` that stands for whichever snapshot the connection will be sent.
 pub const ANY_SNAPSHOT: TurnNumber = TurnNumber::MAX;
+
+/// How much longer than usual either end waits for the other on a path with this round trip. The usual
+/// waits allow for 300 ms, and a connection takes up to four round trips to make.
+pub fn path_allowance(round_trip: Duration) -> Duration {
+    4 * round_trip.min(Duration::from_secs(4)).saturating_sub(Duration::from_millis(300))
+}
 
 /// A message from a client to an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

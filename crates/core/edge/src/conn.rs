@@ -13,6 +13,7 @@ use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
 use ironfield_protocol::{InputSeq, PackedDigest, Seat, Time, TurnNumber, frame};
+use std::time::Duration;
 
 pub struct Conn {
     pub state: ConnState,
@@ -40,6 +41,8 @@ pub struct Conn {
 pub enum ConnState {
     Unauthenticated {
         since: Time,
+        /// How much longer than usual it may take to show a ticket, because its path is long.
+        allowance: Duration,
     },
     Admitted(Client),
     Standby(Standby),
@@ -176,7 +179,7 @@ impl Conn {
         Conn {
             has_socket: socket == SocketKind::Dedicated,
             was_admitted: false,
-            state: ConnState::Unauthenticated { since: now },
+            state: ConnState::Unauthenticated { since: now, allowance: Duration::ZERO },
             partial: Vec::new(),
             notices: Vec::new(),
             meter: Meter::default(),

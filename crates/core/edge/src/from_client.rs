@@ -295,7 +295,7 @@ impl Edge {
         greeting: Greeting,
     ) -> Result<(), Disconnect> {
         let arrived = match self.conns.get(id).map(|conn| &conn.state) {
-            Some(&ConnState::Unauthenticated { since }) => since,
+            Some(&ConnState::Unauthenticated { since, .. }) => since,
             _ => now,
         };
         let ticket = self.authenticate(now, id, ticket)?;

@@ -19,7 +19,7 @@ use std::time::Duration;
 /// How often each connection and feed is visited. The driver does its own periodic work as often.
 pub const SWEEP: Duration = Duration::from_millis(50);
 
-/// How long a connection may take to show a ticket. It is enough for TLS on a bad path.
+/// How long a connection may take to show a ticket. It is enough for TLS on a lossy path, and a long one adds to it.
 const UNAUTHENTICATED_FOR_MAX: Duration = Duration::from_secs(5);
 
 /// How long a client has to read its `Bye` and close the connection.
@@ -183,7 +183,7 @@ impl Edge {
                 return Err((CloseReason::TimedOut, "a standby must send something every 5 s"));
             }
             ConnState::Standby(_) => return self.visit_standby(now, id),
-            ConnState::Unauthenticated { since } if now - *since >= UNAUTHENTICATED_FOR_MAX => {
+            ConnState::Unauthenticated { since, allowance } if now - *since >= UNAUTHENTICATED_FOR_MAX + *allowance => {
                 return Err((CloseReason::TimedOut, "no Hello came"));
             }
             ConnState::Lingering { since } if now - *since >= LINGER => {

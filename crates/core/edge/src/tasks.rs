@@ -50,6 +50,15 @@ impl Edge {
         Some(victim)
     }
 
+    /// Tells the edge the round trip of a connection that it has just taken in, which has its handshakes
+    /// still to do. On a long path it gets longer to show a ticket.
+    pub fn note_round_trip(&mut self, conn: ConnId, round_trip: Duration) {
+        let state = self.conns.get_mut(conn).map(|conn| &mut conn.state);
+        if let Some(ConnState::Unauthenticated { allowance, .. }) = state {
+            *allowance = ironfield_protocol::client::path_allowance(round_trip);
+        }
+    }
+
     /// Tells the edge that a connection has closed. This is harmless if the edge has forgotten it
     /// already.
     pub fn closed(&mut self, now: Time, conn: ConnId) {

@@ -131,10 +131,12 @@ impl Clients {
                     return metrics::counter!("ironfield_edge_accept_errors_total").increment(1);
                 }
             };
+            let round_trip = ironfield_server_net::round_trip(&tcp);
             match listener.stream(tcp, config).and_then(|stream| self.register(stream)) {
                 Ok(slot) => {
                     let source = Source { ip: address.ip(), is_verified: true };
-                    self.add(now, arrived, slot, source, edge);
+                    let id = self.add(now, arrived, slot, source, edge);
+                    edge.note_round_trip(id, round_trip);
                 }
                 Err(error) => tracing::debug!(%error, "could not take a client"),
             }

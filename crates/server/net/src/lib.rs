@@ -25,7 +25,7 @@ pub use lookup::Lookup;
 pub use peers::{ConnectionId, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent, Purpose};
 pub use polling::wait_for_events;
 pub use shares::{Share, Shares};
-pub use stream::{Stream, listen, time_in_backlog};
+pub use stream::{Stream, listen, round_trip, time_in_backlog};
 pub use udp::{BATCH as UDP_BATCH, Steering, UdpSocket};
 
 use std::net::{IpAddr, Ipv6Addr};

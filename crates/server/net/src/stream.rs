@@ -39,11 +39,21 @@ pub fn time_in_backlog(tcp: &TcpStream) -> Duration {
     /// Where `tcp_info` has the milliseconds since data was last sent, or since the connection was
     /// made if none has been.
     const LAST_DATA_SENT: usize = 44;
-    let mut info = [0; LAST_DATA_SENT + 4];
+    Duration::from_millis(tcp_info_field(tcp, LAST_DATA_SENT).into())
+}
+
+/// The round trip that the system has measured on a connection, or zero where it does not say.
+pub fn round_trip(tcp: &TcpStream) -> Duration {
+    /// Where `tcp_info` has it, in microseconds.
+    const ROUND_TRIP: usize = 68;
+    Duration::from_micros(tcp_info_field(tcp, ROUND_TRIP).into())
+}
+
+fn tcp_info_field(tcp: &TcpStream, offset: usize) -> u32 {
+    let mut info = [0; 128];
     #[cfg(target_os = "linux")]
     crate::socket_option::get(tcp, libc::IPPROTO_TCP, libc::TCP_INFO, &mut info).ok();
-    let [.., a, b, c, d] = info;
-    Duration::from_millis(u32::from_ne_bytes([a, b, c, d]).into())
+    info[offset..].first_chunk().copied().map_or(0, u32::from_ne_bytes)
 }
 
 /// One TCP connection, with its TLS session if it has one.

@@ -169,6 +169,10 @@ impl Client {
             (State::Handshaking(handshaking), Some(Packet::Retry { echo, cookie }))
                 if handshaking.request.starts_with(&echo) && cookie != handshaking.cookie =>
             {
+                // The first cookie costs a round trip, however long that is.
+                if handshaking.cookie == [0; 16] {
+                    handshaking.give_up_at = now + HANDSHAKE_MAX;
+                }
                 (handshaking.cookie, handshaking.since, handshaking.init_at) = (cookie, now, now);
             }
             (State::Handshaking(_), Some(Packet::Accept(answer))) => drop(self.accept(now, answer)),

@@ -178,3 +178,16 @@ fn a_player_gets_in_when_spectators_have_used_up_the_rooms_feeds() {
     rig.wait_ms(400);
     assert_eq!(rig.clients[spectator].bye(), Some(CloseReason::Overloaded));
 }
+
+#[test]
+fn a_caller_on_a_long_path_has_longer_to_show_a_ticket_up_to_a_limit() {
+    for (round_trip_ms, limit_ms) in [(300, 5000), (2800, 15_000), (60_000, 19_800)] {
+        let mut rig = Rig::new();
+        let caller = rig.connect();
+        rig.edge.note_round_trip(ConnId(caller), std::time::Duration::from_millis(round_trip_ms));
+        rig.wait_ms(limit_ms - 100);
+        assert_eq!(rig.clients[caller].bye(), None);
+        rig.wait_ms(200);
+        assert_eq!(rig.clients[caller].bye(), Some(CloseReason::TimedOut));
+    }
+}
