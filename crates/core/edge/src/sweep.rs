@@ -183,7 +183,9 @@ impl Edge {
                 return Err((CloseReason::TimedOut, "a standby must send something every 5 s"));
             }
             ConnState::Standby(_) => return self.visit_standby(now, id),
-            ConnState::Unauthenticated { since, allowance } if now - *since >= UNAUTHENTICATED_FOR_MAX + *allowance => {
+            ConnState::Unauthenticated { since, allowance }
+                if now - *since >= UNAUTHENTICATED_FOR_MAX + *allowance =>
+            {
                 return Err((CloseReason::TimedOut, "no Hello came"));
             }
             ConnState::Lingering { since } if now - *since >= LINGER => {
