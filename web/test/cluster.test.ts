@@ -120,7 +120,13 @@ test("a replay of version 2 has the result, and names the duellist who lied", as
   );
   const outcome = Uint8Array.of(7);
   const ruling = adjudicate(referenceGame, replay, () => outcome);
-  assert.deepEqual(ruling, { outcome, honest: [0], dishonest: [1], forfeits: [1] });
+  assert.deepEqual(ruling, {
+    outcome,
+    honest: [0],
+    dishonest: [1],
+    forfeits: [1],
+    resumeFrom: null,
+  });
   let played = 0;
   const decidedTooLate = () => (++played > seats[0]!.turnsAtOutcome! ? outcome : null);
   assert.deepEqual(adjudicate(referenceGame, replay, decidedTooLate).dishonest, [0, 1]);

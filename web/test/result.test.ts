@@ -78,7 +78,13 @@ test("the turns after `ending` decide nothing, and make no liar of a seat that p
     const outcomeOf = (world: number[]) => (world.length > decidedAfter ? Uint8Array.of(1) : null);
     return adjudicate(game, { turns, result: { seats } } as unknown as Replay, outcomeOf);
   };
-  assert.deepEqual(rule(4), { outcome: null, honest: [0], dishonest: [], forfeits: [1] });
+  assert.deepEqual(rule(4), {
+    outcome: null,
+    honest: [0],
+    dishonest: [],
+    forfeits: [1],
+    resumeFrom: null,
+  });
   assert.deepEqual(rule(3).outcome, Uint8Array.of(1));
 });
 
@@ -107,5 +113,11 @@ test("the true outcome is kept though the game writes its memory again", () => {
     hash: () => 0n,
   };
   const ruling = adjudicate(game, { turns, result: { seats } } as unknown as Replay, (it) => it);
-  assert.deepEqual(ruling, { outcome: Uint8Array.of(1), honest: [0], dishonest: [], forfeits: [] });
+  assert.deepEqual(ruling, {
+    outcome: Uint8Array.of(1),
+    honest: [0],
+    dishonest: [],
+    forfeits: [],
+    resumeFrom: null,
+  });
 });
