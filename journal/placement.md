@@ -122,3 +122,20 @@ We overlooked the edges at first. An edge asks only leaders, so the client of a 
 ever. The simulator showed it, and an edge now asks whether a group that has long had no leader still exists.
 
 The two hours are counted by one leader, so a group whose leader changes more often than that stays.
+
+## Which hosts share a machine
+
+Each node counted as a machine of its own unless it was given `--machine`, and the first cluster's steps never gave one. An independent review
+pointed out that containers could so put two replicas, or all copies of a replay, on one machine while `health` passed. The options were weighed by reasoning:
+
+| The default name | What is wrong with it |
+|---|---|
+| The host name | Each container has its own |
+| `/etc/machine-id` | A container has none, or its image's. Cloned machines share one, and would count as one |
+| The kernel's boot id (chosen) | It changes at a reboot. A stopped host then seems to be apart from its neighbour, until it starts and its replicas move |
+
+A name that an operator gives is believed, even if two names share a kernel, since `ironfield dev` and the load tester imitate machines that way.
+
+Failing `health` for a cell on one machine would break every first trial. Counting it as one machine everywhere would turn off what a trial is meant
+to show: zones, the reserve for a failure, and the correction of clocks. So such a cell behaves as if its hosts were apart, and `admin health` says that it is a trial.
+Hosts that are found on two machines are no trial, and fail `health`.

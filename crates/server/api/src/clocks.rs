@@ -4,6 +4,7 @@ use crate::rpc::Rpc;
 use crate::{Node, Result};
 use futures_util::future::join_all;
 use ironfield_protocol::NodeInfo;
+use ironfield_server_membership::machines::apart_in_a_trial;
 use ironfield_server_net::clock::{self, Reading};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -38,7 +39,12 @@ impl Node {
             let answer = tokio::time::timeout(ANSWER_WITHIN, self.call(&host, &ReadClock)).await;
             Some((host.machine, answer.ok()?.ok()?.lead()))
         };
-        let others = self.own_hosts().into_iter().filter(|host| host.machine != self.info.machine);
+        let nodes = apart_in_a_trial(self.own_members());
+        let own = nodes.iter().find(|node| node.id == self.info.id).map(|me| &me.machine);
+        let others = nodes
+            .iter()
+            .filter(|it| it.peer_address.is_some() && Some(&it.machine) != own)
+            .cloned();
         let leads = BTreeMap::from_iter(join_all(others.map(read)).await.into_iter().flatten());
         leads.into_values().collect()
     }

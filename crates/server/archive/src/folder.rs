@@ -11,7 +11,7 @@ use ironfield_server_storage::is_shortage;
 use object_store::local::LocalFileSystem;
 use std::fs::{self, DirEntry, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -56,6 +56,19 @@ impl Folder {
     pub fn clear_private(&self) -> io::Result<()> {
         self.ensure_not_foreign()?;
         unless_missing(fs::remove_dir_all(&self.private)).map(drop)
+    }
+
+    /// Closes the objects to other users, whatever umask they were written or copied in with. The group's bits stay,
+    /// since they also limit what an access list grants.
+    pub fn close_to_others(&self) -> io::Result<()> {
+        for path in [REPLAYS, FEED].map(|section| self.root.join(section)) {
+            if let Some(about) =
+                unless_missing(fs::metadata(&path))?.filter(|it| it.mode() & 0o007 != 0)
+            {
+                fs::set_permissions(path, fs::Permissions::from_mode(about.mode() & !0o007))?;
+            }
+        }
+        Ok(())
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
@@ -124,7 +137,7 @@ impl Folder {
     fn draft(&self, blob: &Blob, archived_unix_s: u64) -> io::Result<NamedTempFile> {
         create_durably(&self.private)?;
         // As for any new file, the umask decides who may read it.
-        let permissions = std::os::unix::fs::PermissionsExt::from_mode(0o666);
+        let permissions = fs::Permissions::from_mode(0o666);
         let file = tempfile::Builder::new().permissions(permissions).tempfile_in(&self.private)?;
         io::copy(&mut io::BufReader::with_capacity(1 << 16, blob.reader()), &mut file.as_file())?;
         file.as_file().set_modified(UNIX_EPOCH + Duration::from_secs(archived_unix_s))?;

@@ -538,6 +538,8 @@ impl Archive {
             let canary = crate::random();
             match self.store.in_folder(move |folder| folder.swap_canary(canary)).await {
                 Ok(found) => {
+                    // Not every file system has modes, and a shared folder may be another user's.
+                    self.store.in_folder(Folder::close_to_others).await.ok();
                     let is_full = self.ensure_room(0).await.is_err();
                     let mut state = self.monitor.state();
                     (state.folder_failure, state.is_full) = (None, is_full);

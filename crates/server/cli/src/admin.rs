@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use ironfield_protocol::api::{AddNode, Cluster};
 use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_api::Client;
+use ironfield_server_membership::machines;
 use reqwest::{Method, RequestBuilder};
 use std::process::ExitCode;
 
@@ -171,12 +172,12 @@ fn print(cluster: &Cluster) {
         stalled => println!("; {stalled} matches are stalled\n"),
     }
     println!(
-        " node  kind     state         leads   holds  clients  build           format  machine       zone      api"
+        " node  kind     state         leads   holds  clients  build           format  machine        zone      api"
     );
     for node in nodes {
         let (info, version) = (&node.info, node.version.as_ref());
         println!(
-            "{:>5}  {:<7}  {:<11}  {:>6}  {:>6}  {:>7}  {:<14}  {:<6}  {:<12}  {:<8}  {}",
+            "{:>5}  {:<7}  {:<11}  {:>6}  {:>6}  {:>7}  {:<14}  {:<6}  {:<13}  {:<8}  {}",
             info.id,
             if info.peer_address.is_some() { "host" } else { "gateway" },
             format!("{:?}", node.state).to_lowercase(),
@@ -190,6 +191,11 @@ fn print(cluster: &Cluster) {
             info.machine,
             info.zone,
             info.api.as_deref().unwrap_or_default(),
+        );
+    }
+    if machines::count_detected(nodes.iter().map(|node| &node.info)) == Some(1) {
+        println!(
+            "\nThis cell is only a trial: all of its hosts are on one machine, and would be lost with it."
         );
     }
     match problems.is_empty() {

@@ -144,7 +144,7 @@ fn open_marker(path: PathBuf, faults: &Faults) -> Option<(MarkerFile, Option<Mar
         Ok((file, _)) => {
             let path = file.path().to_owned();
             // A real loss of power destroys the marker, so an imitated one must too.
-            faults.on_power_loss(move || drop(std::fs::remove_file(&path)));
+            faults.on_power_loss(move || drop(marker::destroy(&path)));
         }
         Err(error) => tracing::warn!(
             %error,

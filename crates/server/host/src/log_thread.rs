@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-/// How often the thread makes sure that the log's files are still there.
+/// How often the thread makes sure that the log's files and the marker are still there.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// A request from the replica thread to the log thread.
@@ -104,7 +104,7 @@ impl LogThread {
             match self.orders.recv_timeout(LOOK_EVERY) {
                 Ok(order) => self.take(order),
                 Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Disconnected) => return self.look_at_marker(),
             }
             thread::sleep(not_before.saturating_duration_since(Instant::now()));
             not_before = Instant::now() + sync_batch;
@@ -141,8 +141,15 @@ impl LogThread {
         }
     }
 
+    fn look_at_marker(&mut self) {
+        if let Some(Err(error)) = self.marker.as_mut().map(MarkerFile::restore_if_gone) {
+            tracing::warn!(%error, "the restart marker is gone, and cannot be made again");
+        }
+    }
+
     fn save(&mut self) -> io::Result<()> {
         if Instant::now() >= self.next_look {
+            self.look_at_marker();
             self.wal.check_files()?;
             self.next_look = Instant::now() + LOOK_EVERY;
         }

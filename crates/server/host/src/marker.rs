@@ -45,7 +45,8 @@ impl MarkerFile {
         let folder = path.parent().expect("a marker's path names its folder");
         prepare(folder)?;
         let boot_id = fs::read_to_string(BOOT_ID)?.trim().to_owned();
-        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         lock(&file)?;
         let found = parse(&String::from_utf8_lossy(&fs::read(&path)?), &boot_id);
         Ok((MarkerFile { path, file, boot_id }, found))
@@ -53,6 +54,23 @@ impl MarkerFile {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Makes the file again if it has been deleted, as logind does when its user logs out. A file that has taken its
+    /// place is left alone, since it is another process's word.
+    pub fn restore_if_gone(&mut self) -> io::Result<()> {
+        if self.path.try_exists()? {
+            return Ok(());
+        }
+        prepare(self.path.parent().expect("a marker's path names its folder"))?;
+        let mut line = vec![0; self.file.metadata()?.len() as usize];
+        self.file.read_exact_at(&mut line, 0)?;
+        let file = File::create_new(&self.path)?;
+        file.try_lock()?;
+        file.write_all_at(&line, 0).inspect_err(|_| drop(fs::remove_file(&self.path)))?;
+        self.file = file;
+        tracing::warn!(path = %self.path.display(), "the restart marker was deleted, and has been made again");
+        Ok(())
     }
 
     /// Stores the marker of a batch that is synced. It is one write of one line within one page, so a
@@ -75,6 +93,12 @@ impl MarkerFile {
         removed.expect("a restart marker that cannot be written can be removed");
         None
     }
+}
+
+/// Imitates a loss of power. It leaves an empty file, so that the process does not make its marker again.
+pub fn destroy(path: &Path) -> io::Result<()> {
+    let empty = path.with_extension("empty");
+    File::create(&empty).and_then(|_| fs::rename(&empty, path))
 }
 
 /// Takes the marker for this process. One that still holds it may yet promise more, even from a disk
@@ -168,6 +192,24 @@ mod tests {
         stopped.file.set_modified(std::time::UNIX_EPOCH).unwrap();
         drop(stopped);
         assert_eq!(MarkerFile::open(path).unwrap().1, Some(at(300)));
+    }
+
+    #[test]
+    fn a_deleted_marker_is_made_again_but_not_one_that_a_power_cut_took() {
+        let folder = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = folder.path().join("run/host.marker");
+        let mut file = MarkerFile::open(path.clone()).unwrap().0.store(at(300)).unwrap();
+        for _ in 0..2 {
+            fs::remove_dir_all(path.parent().unwrap()).unwrap();
+            file.restore_if_gone().unwrap();
+        }
+        assert!(MarkerFile::open(path.clone()).is_err(), "it is not held");
+        drop(file);
+        let (mut file, found) = MarkerFile::open(path.clone()).unwrap();
+        assert_eq!(found, Some(at(300)));
+        destroy(&path).unwrap();
+        file.restore_if_gone().unwrap();
+        assert_eq!(MarkerFile::open(path).unwrap().1, None);
     }
 
     #[test]

@@ -29,6 +29,7 @@ pub mod gossip;
 mod listing;
 mod liveness;
 mod load;
+pub mod machines;
 mod other_cells;
 mod registry;
 mod signed;
@@ -150,7 +151,7 @@ impl Membership {
             };
             Member { info, status }
         };
-        self.view().members().into_iter().map(with_status).collect()
+        machines::apart_in_a_trial(self.view().members()).into_iter().map(with_status).collect()
     }
 
     /// The members of this node's cell in order of id, each with its latest load. `status` and

@@ -138,7 +138,7 @@ impl View {
         for me in nodes.iter_mut().filter(|node| node.id == self.me.info.id) {
             me.peer_address = self.local_peer_address.clone().or(me.peer_address.take());
         }
-        nodes
+        crate::machines::apart_in_a_trial(nodes)
     }
 
     /// The address that a host of this cell advertises, if it has moved. It is dialed in turn with that of

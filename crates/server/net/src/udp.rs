@@ -175,6 +175,18 @@ mod sys {
             socket_option::set(socket, libc::SOL_SOCKET, forced, &(KERNEL_BUFFER as libc::c_int))
                 .ok();
         }
+        // Linux reports twice what it has granted.
+        let bytes = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) / 2;
+        if bytes < KERNEL_BUFFER {
+            static WARNING: std::sync::Once = std::sync::Once::new();
+            WARNING.call_once(|| {
+                tracing::warn!(
+                    bytes,
+                    "UDP buffers are small, so a burst may lose packets; set net.core.rmem_max and \
+                     net.core.wmem_max to {KERNEL_BUFFER}"
+                );
+            });
+        }
         // Packets are never fragmented, so the kernel need not draw an IP id for each. They are small
         // enough for any path. This fails harmlessly on a socket that takes only IPv6.
         socket_option::set(

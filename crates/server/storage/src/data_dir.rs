@@ -8,6 +8,7 @@ use ironfield_protocol::format::{Format, Unreadable};
 use ironfield_protocol::{Identity, Mismatch, NodeId};
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 /// The reason why a data directory cannot be opened.
@@ -59,6 +60,10 @@ impl DataDir {
         let owner = owner::check_owner(root, host)?;
         for dir in [&root.join("wal"), &root.join("segments"), root] {
             disk.prepare_dir(dir).map_err(failed)?;
+        }
+        for dir in ["wal", "segments"] {
+            // It may be a copy, made with another umask. Not every file system has modes.
+            fs::set_permissions(root.join(dir), fs::Permissions::from_mode(0o700)).ok();
         }
         // The parent is synced, so that the directory's own name survives a power cut too.
         File::open(root.join("..")).and_then(|parent| parent.sync_all()).ok();

@@ -14,6 +14,7 @@ use ironfield_server_archive::{
     Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, News, ProbeAnswer, Summary,
     Versions, Whereabouts,
 };
+use ironfield_server_membership::machines::apart_in_a_trial;
 use serde::{Deserialize, Serialize};
 
 /// It is few, because the replica thread makes each page between two turns.
@@ -47,7 +48,7 @@ impl Cell for Node {
             machine: host.machine,
             zone: host.zone,
         };
-        self.own_hosts().into_iter().map(keeper).collect()
+        apart_in_a_trial(self.own_hosts()).into_iter().map(keeper).collect()
     }
 
     async fn is_nobody_left_out(&self, others: &[NodeId]) -> bool {

@@ -49,6 +49,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     groups::all_have_three_current_replicas,
     groups::replicas_are_on_different_machines,
     groups::leaders_last,
+    places::cell_has_a_third_machine,
     places::seats_fit_without_any_host,
     places::rooms_fit_without_any_host,
     storage::segments_are_sound,

@@ -3,7 +3,7 @@
 use super::{Evidence, NodeReport};
 use ironfield_protocol::api::NodeState;
 use ironfield_protocol::{NodeId, NodeInfo};
-use ironfield_server_membership::{GroupLoad, Load};
+use ironfield_server_membership::{GroupLoad, Load, machines};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Each room has this many replicas.
@@ -89,4 +89,16 @@ pub fn rooms_fit_without_any_host(evidence: &Evidence) -> Vec<String> {
     };
     let worst = worst_loss(evidence, |goes| replicas_lacking_without(evidence, goes));
     worst.map(problem).into_iter().collect()
+}
+
+/// Hosts on one machine are a trial, and those with named machines are as their operator means them to be. Hosts
+/// that are found on two were most likely meant to be apart.
+pub fn cell_has_a_third_machine(evidence: &Evidence) -> Vec<String> {
+    let nodes = || evidence.reports.iter().map(|it| &it.status.info);
+    let is_known = nodes().all(|it| it.peer_address.is_none() || !it.machine.is_empty());
+    let problem = "The hosts are on only two machines, so the loss of one can stop matches and lose turns. \
+                   Run a host on a third.";
+    Vec::from_iter(
+        (is_known && machines::count_detected(nodes()) == Some(2)).then(|| problem.into()),
+    )
 }

@@ -251,6 +251,23 @@ fn two_replicas_on_one_machine_are_a_problem_once_the_cell_has_three() {
 }
 
 #[test]
+fn hosts_that_are_found_on_two_machines_are_a_problem() {
+    let place = |cell: &mut Evidence, machines: [&str; 3]| {
+        cell.reports
+            .iter_mut()
+            .zip(machines)
+            .for_each(|(it, name)| it.status.info.machine = name.into());
+    };
+    assert_reported("only two machines", |cell| place(cell, ["boot-a", "boot-a", "boot-b"]));
+    for machines in [["boot-a"; 3], ["boot-a", "boot-b", "boot-c"], ["boot-a", "boot-a", "node-3"]]
+    {
+        let mut cell = sound_cell();
+        place(&mut cell, machines);
+        assert_eq!(cell.problems(), [""; 0]);
+    }
+}
+
+#[test]
 fn a_clock_that_is_over_a_minute_from_the_others_is_a_problem() {
     let mut evidence = sound_cell();
     evidence.reports[0].unix_s = Some(-61);

@@ -79,8 +79,8 @@ pub struct NodeArgs {
     /// The cell that this node belongs to. A cell has from 3 to about 16 hosts, and their gateways
     #[arg(long, default_value = "0", help_heading = "Cluster")]
     pub cell: CellId,
-    /// The name of this node's machine. Nodes that fail together must have the same one [default: a
-    /// machine of its own]
+    /// The name of this node's machine. Nodes that fail together must have the same one [default: one
+    /// name for all nodes that run on the same kernel]
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub machine: Option<String>,
     /// The name of this node's availability zone. A group's replicas, and the copies in the archive's

@@ -47,6 +47,9 @@ const SAVE_ADDRESSES_EVERY: Duration = Duration::from_secs(1);
 const LOG_LINES_QUEUED_MAX: usize = 4096;
 
 pub fn run(node: &NodeArgs, host: Option<&ReplicaArgs>) -> Result<ExitCode> {
+    // Logs and segments hold live turns, which spectators may see only after a delay.
+    // SAFETY: no pointer is passed.
+    unsafe { libc::umask(0o077) };
     let _flush_on_exit = start_log(node.log_format);
     // The first call raises the limit on descriptors. It is made here, before there is any thread
     // that would have to wait for it.

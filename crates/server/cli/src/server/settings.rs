@@ -5,7 +5,7 @@ use super::args::{NodeArgs, Peer, ReplicaArgs};
 use anyhow::{Context, Result, bail, ensure};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{EdgeAddress, NodeInfo};
-use ironfield_server_membership::Etcd;
+use ironfield_server_membership::{Etcd, machines};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -29,10 +29,13 @@ impl NodeArgs {
             websocket: websocket.transpose()?,
             udp: advertised(Listener::Udp, self.udp)?,
         };
+        let machine = self.machine.clone().filter(|name| !name.is_empty());
         Ok(NodeInfo {
             id: self.id,
             cell: self.cell,
-            machine: self.machine.clone().unwrap_or_else(|| format!("node-{}", self.id)),
+            machine: machine
+                .or_else(machines::detect)
+                .context("cannot tell which machine this is: give --machine")?,
             zone: self.zone.clone().unwrap_or_default(),
             peer_address: advertised(Listener::Peer, host.map(|host| host.peer_address))?,
             api: Some(self.api_url(&self.advertised.address(Listener::Api, self.api)?)),

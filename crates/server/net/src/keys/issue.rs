@@ -104,7 +104,11 @@ pub(super) fn generate(dir: &Path, names: &[String]) -> Result<(), KeysError> {
         return Err(at(dir)("there are keys here already"));
     }
     check_names(names).map_err(at(dir))?;
-    std::fs::create_dir_all(dir).map_err(at(dir))?;
+    let mut folder = std::fs::DirBuilder::new();
+    #[cfg(unix)]
+    std::os::unix::fs::DirBuilderExt::mode(&mut folder, 0o700);
+    dir.parent().map_or(Ok(()), std::fs::create_dir_all).map_err(at(dir))?;
+    folder.recursive(true).create(dir).map_err(at(dir))?;
     write_authority(dir, &Ring::of(new_authority().map_err(at(dir))?), names)?;
     let mut cluster = ClusterId::default();
     getrandom::fill(&mut cluster.0).map_err(at(dir))?;
