@@ -18,8 +18,9 @@ pub fn expand(program: &clap::Command, mut arguments: Vec<OsString>) -> Result<V
         other => other.strip_prefix("--config=").map(OsString::from),
     });
     if let Some(path) = path.as_ref().map(Path::new) {
-        let flags =
-            std::fs::read_to_string(path).map_err(Into::into).and_then(|t| flags(command, &t));
+        let flags = ironfield_server_net::text::read(path)
+            .map_err(Into::into)
+            .and_then(|t| flags(command, &t));
         arguments.splice(2..2, flags.with_context(|| path.display().to_string())?);
     }
     Ok(arguments)
@@ -45,6 +46,9 @@ fn flags(command: &clap::Command, text: &str) -> Result<Vec<OsString>> {
             flags.extend(match (value, flag.get_action().takes_values()) {
                 (Value::Boolean(on), false) => on.then(|| format!("--{long}")),
                 (_, false) => bail!("`{key}` must be true or false"),
+                (Value::String(text), _) if text.contains(char::REPLACEMENT_CHARACTER) => {
+                    bail!("`{key}` is not in UTF-8")
+                }
                 (Value::String(text), true) => Some(format!("--{long}={text}")),
                 (Value::Integer(number), true) => Some(format!("--{long}={number}")),
                 (Value::Float(number), true) => Some(format!("--{long}={number}")),

@@ -1,8 +1,8 @@
 //! How the tools reach a running cluster.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ironfield_server_api::Client;
-use ironfield_server_net::{Keys, Trust};
+use ironfield_server_net::{Keys, Trust, text};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -31,8 +31,15 @@ impl Remote {
     pub fn client(&self) -> Result<Client> {
         let url = self.url.as_ref().context("say where the cluster is, with --url")?;
         let keys = self.keys()?;
-        let key = self.key.clone().or(keys.as_ref().map(Keys::api_key));
-        let trust = self.trust.as_deref().map(Trust::load).transpose()?;
+        let key = self.key.as_deref().map(text::trim);
+        let is_plain = key.is_none_or(|key| key.bytes().all(|it| it.is_ascii_graphic()));
+        ensure!(is_plain, "--key, or IRONFIELD_KEY, has a character that no API key has");
+        let key = key.map(String::from).or(keys.as_ref().map(Keys::api_key));
+        let trust = self.trust.as_deref().map(|path| {
+            let trust = text::read(path).and_then(Trust::from_pem);
+            trust.with_context(|| path.display().to_string())
+        });
+        let trust = trust.transpose()?;
         let trust = trust.or(keys.as_ref().map(Keys::trust));
         Ok(Client::new(url.as_str(), &key.context("give --keys or --key")?, trust.as_ref())?)
     }

@@ -15,6 +15,7 @@ mod shares;
 #[cfg(target_os = "linux")]
 mod socket_option;
 mod stream;
+pub mod text;
 mod udp;
 mod wire_bytes;
 
@@ -35,6 +36,11 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 /// locks.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// Whether `text` has the form of a name in the DNS.
+pub fn is_host_name(text: &str) -> bool {
+    rustls::pki_types::DnsName::try_from(text).is_ok()
 }
 
 /// The address that a caller counts as, when places are shared out. One IPv6 subscriber has a whole

@@ -138,3 +138,80 @@ fn steps_out_of_order_are_refused_so_that_retire_always_drops_the_old_key() {
         assert!(!read().contains(leaked.trim()));
     }
 }
+
+/// Text as editors, shells and `cat` may leave it.
+const SAVINGS: [fn(&str) -> Vec<u8>; 5] = [
+    |text| format!("\u{feff}{}", text.replace("\n-----BEGIN", "\n\u{feff}-----BEGIN")).into(),
+    |text| text.replace('\n', "\r\n").into(),
+    |text| format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
+    |text| text.replace("-----\n-----", "----------").trim_end().into(),
+    |text| format!("  {}", text.replace('\n', "\u{a0}\n  ")).into(),
+];
+
+/// Installs a certificate that is good only with its intermediate, and returns what a browser trusts.
+fn install_chain(dir: &std::path::Path) -> Trust {
+    let params = |name: &str, is_ca| {
+        let mut params = rcgen::CertificateParams::new([name.into()]).unwrap();
+        params.distinguished_name.push(rcgen::DnType::CommonName, name);
+        params.is_ca = is_ca;
+        params
+    };
+    let is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    let [root_key, issuer_key, key] = [(); 3].map(|()| rcgen::KeyPair::generate().unwrap());
+    let root = rcgen::CertifiedIssuer::self_signed(params("root", is_ca), root_key).unwrap();
+    let issuer =
+        rcgen::CertifiedIssuer::signed_by(params("issuer", is_ca), issuer_key, &root).unwrap();
+    let leaf = params("play.example", rcgen::IsCa::NoCa).signed_by(&key, &issuer).unwrap();
+    fs::write(dir.join("public.pem"), leaf.pem() + &issuer.pem()).unwrap();
+    fs::write(dir.join("public.key"), key.serialize_pem()).unwrap();
+    fs::write(dir.join("public-authority.pem"), root.pem()).unwrap();
+    Trust::from_pem(root.pem()).unwrap()
+}
+
+#[test]
+fn every_file_reads_the_same_however_it_was_saved() {
+    for save in SAVINGS {
+        let dir = tempfile::tempdir().unwrap();
+        let (clean, browser) =
+            (Keys::generate(dir.path(), &[]).unwrap(), install_chain(dir.path()));
+        let before = (clean.api_key(), clean.cluster().unwrap());
+        for path in dir.path().read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+            fs::write(&path, save(&fs::read_to_string(&path).unwrap())).unwrap();
+        }
+        let keys = Keys::open(dir.path()).unwrap();
+        assert_eq!((keys.api_key(), keys.cluster().unwrap()), before);
+        assert_eq!(handshake(&keys, &browser, "play.example"), Ok(HandshakeKind::Full));
+        keys::rotate(dir.path(), Kind::Authority, RotationStep::Add).unwrap();
+        let trust = fs::read_to_string(dir.path().join(TRUST_FILE)).unwrap();
+        assert_eq!(trust.matches("BEGIN CERTIFICATE").count(), 3);
+    }
+}
+
+#[test]
+fn nothing_in_a_file_of_certificates_or_keys_is_skipped_without_a_word() {
+    type Spoil = fn(&str) -> String;
+    let cases: [(_, Spoil, _); 7] = [
+        ("public.pem", |text| text[..text.len() - 40].into(), "block 2 is cut short"),
+        ("public.pem", |text| text.replace("\n-----BEGIN", "\n\u{2014}BEGIN"), "has lost its line"),
+        ("public.pem", |text| format!("{text}{}", text.replace("CERTIFICATE", "PKCS7")), "`PKCS7`"),
+        (
+            "public.pem",
+            |text| text[text.rfind("-----BEGIN").unwrap()..].into(),
+            "first certificate",
+        ),
+        ("public.key", |text| text.replace("PRIVATE", "ENCRYPTED PRIVATE"), "password"),
+        ("public-authority.pem", |_| "0\u{82}\0".into(), "binary"),
+        ("public-authority.pem", |_| "to do".into(), "not PEM"),
+    ];
+    for (file, spoil, words) in cases {
+        let dir = tempfile::tempdir().unwrap();
+        Keys::generate(dir.path(), &[]).unwrap();
+        install_chain(dir.path());
+        let path = dir.path().join(file);
+        fs::write(&path, spoil(&fs::read_to_string(&path).unwrap())).unwrap();
+        let error = Keys::open(dir.path()).unwrap_err().to_string();
+        assert!(error.contains(file) && error.contains(words), "{error}");
+        fs::remove_file(dir.path().join("public.pem")).unwrap();
+        assert!(Keys::open(dir.path()).is_err(), "a key is left without its certificate");
+    }
+}

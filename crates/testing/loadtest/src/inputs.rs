@@ -33,7 +33,7 @@ impl Source {
             let (per_s, bytes) = (inputs.per_s.unwrap_or(2.5), inputs.bytes.unwrap_or([8, 40]));
             return Ok(Source::Random { per_s, bytes, is_even: inputs.even });
         };
-        let text = std::fs::read_to_string(file).map_err(anyhow::Error::from);
+        let text = ironfield_server_net::text::read(file).map_err(anyhow::Error::from);
         let ring = text.and_then(|text| ring(&text));
         let ring = ring.with_context(|| format!("cannot use the trace {}", file.display()))?;
         Ok(Source::Trace { ring, speed: inputs.speed.unwrap_or(1.0) })
@@ -66,15 +66,37 @@ impl Source {
     }
 }
 
-fn ring(csv: &str) -> anyhow::Result<Vec<(f64, u16)>> {
+const COLUMNS: [&str; 4] = ["match", "player", "ms", "bytes"];
+
+fn ring(text: &str) -> anyhow::Result<Vec<(f64, u16)>> {
+    let mut rows =
+        csv::ReaderBuilder::new().trim(csv::Trim::All).flexible(true).from_reader(text.as_bytes());
+    let header = rows.headers()?.clone();
+    let column = |name: &str| {
+        let mut found = header.iter().enumerate().filter(|(_, it)| it.eq_ignore_ascii_case(name));
+        found.next().filter(|_| found.next().is_none()).map(|(at, _)| at).with_context(|| {
+            format!("its header, on line 1, must have one column `{name}`, with commas between the columns")
+        })
+    };
+    let columns = COLUMNS.into_iter().map(column).collect::<anyhow::Result<Vec<_>>>()?;
     let mut players: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for (number, line) in csv.lines().enumerate().skip(1).filter(|(_, line)| !line.is_empty()) {
-        let fields: Result<Vec<u32>, _> = line.split(',').map(|it| it.trim().parse()).collect();
-        let Ok(&[match_number, player, ms, bytes]) = fields.as_deref() else {
-            anyhow::bail!("line {} is not match,player,ms,bytes", number + 1);
-        };
-        ensure!(bytes as usize <= INPUT_BYTES_MAX, "line {} has too large an input", number + 1);
-        players.entry((match_number, player)).or_default().push((ms, bytes as u16));
+    for row in rows.records() {
+        let row = row?;
+        if row.iter().all(str::is_empty) {
+            continue;
+        }
+        let line = row.position().map_or(0, csv::Position::line);
+        let (found, expected) = (row.len(), header.len());
+        ensure!(found == expected, "line {line} has {found} columns, and the header {expected}");
+        let [match_number, player, ms, bytes] = std::array::from_fn(|index| {
+            let (name, value) = (COLUMNS[index], &row[columns[index]]);
+            value.parse::<u32>().with_context(|| {
+                format!("on line {line}, `{name}` is {value:?} and no whole number")
+            })
+        });
+        let bytes = bytes?;
+        ensure!(bytes as usize <= INPUT_BYTES_MAX, "line {line} has too large an input");
+        players.entry((match_number?, player?)).or_default().push((ms?, bytes as u16));
     }
     let mut ring: Vec<(f64, u16)> = Vec::new();
     for mut inputs in players.into_values() {
@@ -89,6 +111,24 @@ fn ring(csv: &str) -> anyhow::Result<Vec<(f64, u16)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn columns_are_found_by_name() {
+        let usual = ring("match,player,ms,bytes\n0,0,500,1\n0,1,250,3\n").unwrap();
+        assert_eq!(ring("ms,match,player,bytes\n500,0,0,1\n250,0,1,3\n").unwrap(), usual);
+        let exported =
+            "Bytes, note ,\"MS\",match,player\r\n1,\"a,b\",500,0,0\r\n,,,,\r\n3,,250,0,1";
+        assert_eq!(ring(exported).unwrap(), usual);
+        for (text, words) in [
+            ("0,0,500,1\n0,1,250,3", "header"),
+            ("match,player,s,bytes\n0,0,5,1", "`ms`"),
+            ("match,player,ms,bytes,ms\n0,0,5,1,6", "`ms`"),
+            ("match,player,ms,bytes\n0,0,1,500,1", "line 2 has 5 columns"),
+            ("match,player,ms,bytes\n0,0,1.500,1", "line 2, `ms`"),
+        ] {
+            assert!(ring(text).unwrap_err().to_string().contains(words), "{text}");
+        }
+    }
 
     #[test]
     fn a_trace_keeps_its_rate_and_wraps_around() {

@@ -155,7 +155,7 @@ fn read_records(folders: &[PathBuf], start_unix_s: f64) -> Result<BTreeMap<u32, 
 }
 
 fn read_faults(file: &Path) -> Result<Faults> {
-    let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(file)?)?);
+    let read = || anyhow::Ok(toml::from_str(&ironfield_server_net::text::read(file)?)?);
     read().with_context(|| format!("cannot use the faults in {}", file.display()))
 }
 

@@ -183,14 +183,14 @@ fn access(options: &Options) -> Result<Access> {
         .as_ref()
         .zip(options.keys.as_ref())
         .context("--hosts and --keys are required")?;
-    let text =
-        std::fs::read_to_string(list).with_context(|| format!("cannot read {}", list.display()))?;
+    let text = ironfield_server_net::text::read(list)
+        .with_context(|| format!("cannot read {}", list.display()))?;
     let url =
         |host: &str| if host.contains("://") { host.into() } else { format!("http://{host}") };
     Ok(Access {
         urls: text.split_whitespace().map(url).collect(),
         key: Keys::open(dir)?.api_key(),
-        trust_pem: std::fs::read_to_string(dir.join(keys::TRUST_FILE))?,
+        trust_pem: ironfield_server_net::text::read(&dir.join(keys::TRUST_FILE))?,
     })
 }
 

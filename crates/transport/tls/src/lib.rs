@@ -6,6 +6,7 @@
 #![forbid(unsafe_code)]
 #![deny(missing_docs)]
 
+pub mod pem_file;
 mod provider;
 pub mod trust;
 

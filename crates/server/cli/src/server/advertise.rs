@@ -2,8 +2,9 @@
 //! proxy, they differ from the addresses that it listens on.
 
 use anyhow::{Result, bail, ensure};
+use ironfield_server_net::text::trim;
 use reqwest::Url;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 /// For each listener, the most specific of these settings wins.
@@ -55,7 +56,7 @@ impl AdvertiseArgs {
         };
         match self.own_endpoint(listener).or(for_clients).or(self.advertise.as_ref()) {
             Some(Endpoint { host, port }) => Ok(format!("{host}:{}", port.unwrap_or(bound.port()))),
-            None if bound.ip().is_unspecified() => {
+            None if check_address(bound.ip()).is_err() => {
                 bail!("nobody can dial {bound}: say with --advertise how this node is reached")
             }
             None => Ok(bound.to_string()),
@@ -119,8 +120,9 @@ impl FromStr for Endpoint {
 
     fn from_str(text: &str) -> Result<Endpoint, Self::Err> {
         const EXPECTED: &str = "expected a host and perhaps a port, such as play.example.com:443";
+        let text = trim(text);
         if text.parse::<Ipv6Addr>().is_ok() {
-            return Ok(Endpoint { host: format!("[{text}]"), port: None });
+            return format!("[{text}]").parse();
         }
         let (host, port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
             Some((host, port)) => {
@@ -128,12 +130,39 @@ impl FromStr for Endpoint {
             }
             None => (text, None),
         };
-        let is_host = match host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
-            Some(address) => address.parse::<Ipv6Addr>().is_ok(),
-            None => !host.is_empty() && !host.contains([':', '/', '@', '[', ']', ' ']),
-        };
-        if is_host { Ok(Endpoint { host: host.into(), port }) } else { Err(EXPECTED) }
+        if host.is_empty() || !host.starts_with('[') && host.contains([':', '/', '@']) {
+            return Err(EXPECTED);
+        }
+        check_host(host).map(|()| Endpoint { host: host.into(), port })
     }
+}
+
+/// Refuses what cannot be one machine's name or address. An IPv6 address has its brackets.
+fn check_host(host: &str) -> Result<(), &'static str> {
+    let in_brackets = host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
+    let address = match in_brackets {
+        Some(address) => address.parse::<Ipv6Addr>().map(IpAddr::from),
+        None => host.parse::<Ipv4Addr>().map(IpAddr::from),
+    };
+    // A URL's parser knows the odd spellings, such as `10.1`, that resolvers take for addresses.
+    let is_name = ironfield_server_net::is_host_name(host)
+        && Url::parse(&format!("ws://{host}")).is_ok_and(|url| url.domain().is_some());
+    match address {
+        Ok(address) => check_address(address),
+        Err(_) if is_name => Ok(()),
+        Err(_) if !host.is_ascii() => Err(
+            "it has a character that is not ASCII; write an international name in its xn-- form",
+        ),
+        Err(_) => Err("it is neither a host name nor an IP address"),
+    }
+}
+
+fn check_address(address: IpAddr) -> Result<(), &'static str> {
+    let is_nobodys = match address.to_canonical() {
+        IpAddr::V4(ip) => ip.octets()[0] == 0 || ip.is_multicast() || ip.is_broadcast(),
+        IpAddr::V6(ip) => ip.is_unspecified() || ip.is_multicast() || ip.is_unicast_link_local(),
+    };
+    if is_nobodys { Err("nobody can dial that address") } else { Ok(()) }
 }
 
 /// `--advertise` covers listeners on several ports, so no one port can be right for it.
@@ -145,8 +174,14 @@ fn host_only(text: &str) -> Result<Endpoint, &'static str> {
 }
 
 fn websocket_url(text: &str) -> Result<Url, &'static str> {
-    let url = text.parse::<Url>().ok().filter(|url| ["ws", "wss"].contains(&url.scheme()));
-    url.ok_or("expected a URL such as wss://play.example.com/edge-1")
+    let url = trim(text).parse::<Url>().ok().filter(|url| {
+        // Browsers refuse a fragment, and a password would be in every pass.
+        let is_bare =
+            url.fragment().is_none() && url.username().is_empty() && url.password().is_none();
+        ["ws", "wss"].contains(&url.scheme()) && url.port() != Some(0) && is_bare
+    });
+    let url = url.ok_or("expected a URL such as wss://play.example.com/edge-1")?;
+    check_host(url.host_str().unwrap_or_default()).map(|()| url)
 }
 
 /// Where a listener is reached from its own machine. One on `[::]` takes IPv4 too, and that is all
@@ -179,6 +214,7 @@ mod tests {
     fn an_endpoint_is_a_name_or_an_address_with_or_without_a_port() {
         for (text, host, port) in [
             ("example.com", "example.com", None),
+            (" my_host.example.\u{a0}\u{200b}", "my_host.example.", None),
             ("example.com:443", "example.com", Some(443)),
             ("10.0.0.1:7000", "10.0.0.1", Some(7000)),
             ("2001:db8::1", "[2001:db8::1]", None),

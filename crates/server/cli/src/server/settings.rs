@@ -6,6 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{EdgeAddress, NodeInfo};
 use ironfield_server_membership::{Etcd, machines};
+use ironfield_server_net::keys::pem_files::{certificates, private_key};
+use ironfield_server_net::text::trim;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -29,14 +31,15 @@ impl NodeArgs {
             websocket: websocket.transpose()?,
             udp: advertised(Listener::Udp, self.udp)?,
         };
-        let machine = self.machine.clone().filter(|name| !name.is_empty());
+        let machine =
+            self.machine.as_deref().map(trim).filter(|name| !name.is_empty()).map(String::from);
         Ok(NodeInfo {
             id: self.id,
             cell: self.cell,
             machine: machine
                 .or_else(machines::detect)
                 .context("cannot tell which machine this is: give --machine")?,
-            zone: self.zone.clone().unwrap_or_default(),
+            zone: self.zone.as_deref().map(trim).unwrap_or_default().into(),
             peer_address: advertised(Listener::Peer, host.map(|host| host.peer_address))?,
             api: Some(self.api_url(&self.advertised.address(Listener::Api, self.api)?)),
             edge,
@@ -101,17 +104,19 @@ impl NodeArgs {
         if self.etcd.is_empty() {
             return Ok(None);
         }
-        let read = |path: &Path| std::fs::read(path).with_context(|| path.display().to_string());
         // A watch is silent for minutes, so only TCP can notice that etcd's machine has gone.
         let mut http =
             ironfield_server_api::Client::builder(None).tcp_keepalive(Duration::from_secs(30));
         if let Some(path) = &self.etcd_ca {
-            http = http.tls_certs_only(reqwest::Certificate::from_pem_bundle(&read(path)?)?);
+            http = http.tls_certs_only(reqwest::Certificate::from_pem_bundle(
+                certificates(path)?.as_bytes(),
+            )?);
         } else if self.etcd.iter().all(|url| url.scheme() == "http") {
             http = http.tls_certs_only([]);
         }
         if let Some(path) = &self.etcd_identity {
-            http = http.identity(reqwest::Identity::from_pem(&read(path)?)?);
+            let identity = certificates(path)? + &private_key(path)?;
+            http = http.identity(reqwest::Identity::from_pem(identity.as_bytes())?);
         }
         for url in &self.etcd {
             ensure!(["http", "https"].contains(&url.scheme()), "--etcd {url} is not an HTTP URL");

@@ -50,6 +50,41 @@ fn wrong_settings_are_refused_in_words() {
 }
 
 #[test]
+fn an_address_that_nobody_can_dial_is_not_advertised() {
+    let lab = Lab::new(false);
+    let host = "host --config node.toml --id 1 --keys nowhere --peer 2@a:1@a:2 --api 127.0.0.1:1 \
+                --peer-address 127.0.0.1:2 --tls 127.0.0.1:3 --udp 127.0.0.1:3 --tcp 127.0.0.1:4 --websocket 127.0.0.1:5";
+    let refuse = |setting: &str, value: &str| {
+        // PowerShell writes UTF-16.
+        let line = format!("\u{feff}{setting} = '{value}'");
+        let bytes = Vec::from_iter(line.encode_utf16().flat_map(u16::to_le_bytes));
+        std::fs::write(lab.path("node.toml"), bytes).unwrap();
+        assert_refused(&lab, host, &format!("for '--{} ", setting.replace('_', "-")));
+    };
+    let nobodys =
+        ["0.0.0.0", "[::]", "[::ffff:0.0.0.0]", "224.0.0.1", "255.255.255.255", "[fe80::1]"];
+    let no_names = ["0", "10.0.0.256", "a..b", "a\u{a0}b", "*.example", "${HOST}", "a,b", "\"a\""];
+    for value in nobodys.into_iter().chain(no_names) {
+        for listener in ["", "_clients", "_api", "_peer_address", "_tls", "_udp", "_tcp"] {
+            refuse(&format!("advertise{listener}"), value);
+        }
+        refuse("advertise_websocket", &format!("wss://{value}/1"));
+    }
+    for url in ["wss://example.com:0", "wss://example.com/#1", "wss://me:secret@example.com"] {
+        refuse("advertise_websocket", url);
+    }
+}
+
+#[test]
+fn an_api_key_may_end_in_a_carriage_return() {
+    let lab = Lab::new(false).with_cell("");
+    let mut health = Command::new(BINARY);
+    health.args(["admin", "health", "--url", &lab.url(1)]);
+    let output = health.env("IRONFIELD_KEY", lab.keys.api_key() + "\r").output().unwrap();
+    assert!(text(&output).starts_with("Cell 0"), "{}", text(&output));
+}
+
+#[test]
 fn the_example_files_are_sound_and_a_flag_wins_over_them() {
     let lab = Lab::new(false);
     for role in ["host", "gateway"] {

@@ -175,13 +175,18 @@ pub(super) fn trust_pem(dir: &Path) -> Result<String, KeysError> {
     // Games are given this file after `add`, so it names the key that will outlast the rotation.
     let secret = *read_ring(&dir.join(DATAGRAM_FILE))?.newest();
     let public = curve25519_dalek::MontgomeryPoint::mul_base_clamped(secret).to_bytes();
-    let operators = read(&dir.join(PUBLIC_AUTHORITY_FILE)).map_or(String::new(), |pem| pem + "\n");
-    Ok(read(&dir.join(AUTHORITY_FILE))?
+    let operators = dir.join(PUBLIC_AUTHORITY_FILE);
+    let operators = operators
+        .exists()
+        .then(|| pem_files::certificates(&operators))
+        .transpose()?
+        .unwrap_or_default();
+    Ok(pem_files::certificates(&dir.join(AUTHORITY_FILE))?
         + &operators
         + &block(ironfield_transport_tls::trust::DATAGRAM_KEY_TAG, &public))
 }
 
-fn block(tag: &str, bytes: &[u8]) -> String {
+pub(super) fn block(tag: &str, bytes: &[u8]) -> String {
     let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
     pem::encode_config(&pem::Pem::new(tag, bytes), config)
 }
@@ -201,12 +206,12 @@ fn new_authority() -> Result<KeyPair, String> {
 
 fn parse_authority(text: &str) -> Result<(Ring<KeyPair>, Vec<String>), Box<dyn std::error::Error>> {
     let (mut keys, mut names, mut is_second_old) = (Vec::new(), Vec::new(), false);
-    for block in pem::parse_many(text)? {
+    for block in ironfield_transport_tls::pem_file::blocks(text.as_bytes())? {
         match block.tag() {
             KEY_TAG => keys.push(KeyPair::try_from(block.contents())?),
             SECOND_IS_OLD_TAG => is_second_old = true,
             NAMES_TAG => names.extend(str::from_utf8(block.contents())?.lines().map(String::from)),
-            _ => {}
+            other => return Err(format!("it has a `{other}` block").into()),
         }
     }
     if keys.is_empty() {

@@ -17,6 +17,7 @@ mod api_keys;
 mod certificate_choice;
 mod issue;
 mod node_certificate;
+pub mod pem_files;
 mod resumption;
 mod summary;
 mod tls;
@@ -71,7 +72,7 @@ fn at<E: ToString>(path: &Path) -> impl Fn(E) -> KeysError {
 }
 
 fn read(path: &Path) -> Result<String, KeysError> {
-    std::fs::read_to_string(path).map_err(at(path))
+    crate::text::read(path).map_err(at(path))
 }
 
 type Secret = [u8; 32];
@@ -124,6 +125,7 @@ impl Loaded {
         // The fingerprint is taken first, so that a file that changes while it is being read is
         // read again.
         let fingerprint = fingerprint(dir);
+        warn_of_strangers(dir);
         let tickets = read_secrets(&dir.join(TICKET_FILE))?;
         let derived =
             |context| tickets.iter().map(|key| blake3::derive_key(context, key)).collect();
@@ -140,11 +142,29 @@ impl Loaded {
     }
 }
 
-fn fingerprint(dir: &Path) -> blake3::Hash {
-    let mut hasher = blake3::Hasher::new();
+/// The files that a running process rereads.
+fn watched_files() -> impl Iterator<Item = &'static str> {
     let cluster = [AUTHORITY_FILE, NODE_FILE, TICKET_FILE, DATAGRAM_FILE];
     let public = [PUBLIC_FILE, PUBLIC_KEY_FILE, PUBLIC_AUTHORITY_FILE];
-    for file in cluster.into_iter().chain(Scope::ALL.map(Scope::file)).chain(public) {
+    cluster.into_iter().chain(Scope::ALL.map(Scope::file)).chain(public)
+}
+
+/// A file such as `public.pem.txt` was meant to be read.
+fn warn_of_strangers(dir: &Path) {
+    for name in dir.read_dir().into_iter().flatten().flatten().map(|entry| entry.file_name()) {
+        let mut known = watched_files().chain([CLUSTER_FILE, TRUST_FILE, AUTHORITY_KEY_FILE]);
+        if !known.any(|file| name == file) && !name.as_encoded_bytes().starts_with(b".") {
+            tracing::warn!(
+                ?name,
+                "the keys folder has a file whose name is unknown, so it is not read"
+            );
+        }
+    }
+}
+
+fn fingerprint(dir: &Path) -> blake3::Hash {
+    let mut hasher = blake3::Hasher::new();
+    for file in watched_files() {
         hasher.update(file.as_bytes()).update(&std::fs::read(dir.join(file)).unwrap_or_default());
     }
     hasher.finalize()

@@ -2,8 +2,9 @@
 
 use super::certificate_choice::{CertificateChoice, PublicCertificate};
 use super::node_certificate::NodeCredentials;
+use super::pem_files::{certificates, private_key};
 use super::resumption::Resumption;
-use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at, read};
+use super::{AUTHORITY_FILE, KeysError, NODE_FILE, PUBLIC_FILE, PUBLIC_KEY_FILE, Secret, at};
 use crate::clock;
 use ironfield_transport_tls::PROVIDER;
 use ironfield_transport_tls::trust::Trust;
@@ -34,7 +35,7 @@ pub(super) struct Configs {
 impl Configs {
     pub fn read(dir: &Path, ticket_keys: &[Secret]) -> Result<Configs, KeysError> {
         let (authority, node) = (dir.join(AUTHORITY_FILE), dir.join(NODE_FILE));
-        let roots = Arc::new(roots(read(&authority)?.as_bytes()).map_err(at(&authority))?);
+        let roots = Arc::new(roots(certificates(&authority)?.as_bytes()).map_err(at(&authority))?);
         let nodes_only =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
         let nodes_only = nodes_only.build().map_err(at(&authority))?;
@@ -45,7 +46,9 @@ impl Configs {
             PublicCertificate::new(certified).map(Arc::new).map_err(at(&public))
         };
         let choice = CertificateChoice {
-            public: public.exists().then(read_public).transpose()?,
+            public: (public.exists() || dir.join(PUBLIC_KEY_FILE).exists())
+                .then(read_public)
+                .transpose()?,
             node: Arc::new(certified_key(&node, &node)?),
             authorities: roots.subjects().into(),
             dialled_address: None,
@@ -56,7 +59,7 @@ impl Configs {
         let peer_client = client_builder().with_root_certificates(roots);
         let mut peer_client = peer_client.with_client_auth_cert(chain, key).map_err(at(&node))?;
         peer_client.resumption = rustls::client::Resumption::disabled();
-        let own_authority = trust(&read(&authority)?).map_err(at(&authority))?;
+        let own_authority = trust(&certificates(&authority)?).map_err(at(&authority))?;
         let mut api_client = ClientConfig::clone(&own_authority.tls());
         api_client.client_auth_cert_resolver = peer_client.client_auth_cert_resolver.clone();
         api_client.resumption = rustls::client::Resumption::disabled();
@@ -138,14 +141,20 @@ fn roots(pem: &[u8]) -> Result<RootCertStore, String> {
 
 fn certified_key(chain_file: &Path, key_file: &Path) -> Result<CertifiedKey, KeysError> {
     let (chain, key) = identity(chain_file, key_file)?;
-    CertifiedKey::from_der(chain, key, &PROVIDER).map_err(at(chain_file))
+    CertifiedKey::from_der(chain, key, &PROVIDER).map_err(|error| match error {
+        rustls::Error::InconsistentKeys(_) => at(chain_file)(format!(
+            "its first certificate is not that of the key in {}",
+            key_file.display()
+        )),
+        error => at(chain_file)(error),
+    })
 }
 
 fn identity(
     chain_file: &Path,
     key_file: &Path,
 ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), KeysError> {
-    let (chain, key) = (read(chain_file)?, read(key_file)?);
+    let (chain, key) = (certificates(chain_file)?, private_key(key_file)?);
     let chain = CertificateDer::pem_slice_iter(chain.as_bytes()).collect::<Result<_, _>>();
     let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(at(key_file))?;
     Ok((chain.map_err(at(chain_file))?, key))

@@ -12,7 +12,7 @@ use std::path::Path;
 impl Workload {
     /// Reads and checks `file`, after setting each `path.to.key=value` of `overrides`.
     pub fn read(file: &Path, overrides: &[String]) -> anyhow::Result<Workload> {
-        let text = std::fs::read_to_string(file);
+        let text = ironfield_server_net::text::read(file);
         let text = text.with_context(|| format!("cannot read {}", file.display()))?;
         let mut workload = Workload::parse(&text, overrides)
             .with_context(|| format!("{} is not a valid workload", file.display()))?;

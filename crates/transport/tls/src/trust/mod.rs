@@ -51,7 +51,7 @@ impl Trust {
     /// Like [`Trust::from_pem`], but `clock` decides whether a certificate has expired.
     pub fn from_pem_with_clock(pem: &[u8], clock: Arc<dyn TimeProvider>) -> io::Result<Trust> {
         let (mut roots, mut datagram_key) = (RootCertStore::empty(), None);
-        for block in pem::parse_many(pem).map_err(invalid)? {
+        for block in crate::pem_file::blocks(pem).map_err(invalid)? {
             match block.tag() {
                 "CERTIFICATE" => roots.add(block.contents().into()).map_err(invalid)?,
                 DATAGRAM_KEY_TAG => {
