@@ -31,6 +31,8 @@ namespace Ironfield
         Failed,
         /// <summary>The rivals came back before <c>Leave</c> reached the room. Play on, or leave again.</summary>
         LeaveRefused,
+        /// <summary>The match was cut off with <c>Number</c> turns, and has no result. <c>Failed</c> follows.</summary>
+        CutOff,
     }
 
     /// <summary>News for the game's user interface.</summary>

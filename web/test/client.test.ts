@@ -199,6 +199,20 @@ test("a match that has ended short of the client's turn is a fork", (t) => {
   assert.deepEqual(told, [{ kind: "failed", failure: new Failure("broken_chain") }]);
 });
 
+test("a game plays the turns that were kept, and is then told of the cut-off", (t) => {
+  const { client, log, newest, play } = scripted(t);
+  newest()
+    .open()
+    .welcome({ head: 2 })
+    .turns(log.add(), log.add())
+    .bye(0, "cut off: 2 turns were kept");
+  assert.equal(client.nextNotice()?.kind, "connected");
+  assert.equal(client.nextNotice(), null);
+  const told = play("failed", "ended");
+  assert.deepEqual(told, [{ kind: "failed", failure: new Failure("cut_off", 2) }]);
+  assert.ok(client.isOver);
+});
+
 test("a client stops when it is told that its next turn is lost", (t) => {
   const { newest, play } = scripted(t);
   newest().open().welcome().bye(1, "turns lost: turn 0");

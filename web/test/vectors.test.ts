@@ -82,7 +82,7 @@ test("every client message encodes to its frame", () => {
 
 test("every aside encodes to its frame", () => {
   each(vectors.asides, ({ frame, message }) => {
-    const aside = variant(message, { Login: "first_seq", Played: "turns" });
+    const aside = variant(message, { Login: "first_seq", Played: "turns", Link: "link" });
     assert.equal(bytesToHex(encode(aside)), frame);
   });
 });

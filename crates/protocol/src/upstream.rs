@@ -12,8 +12,8 @@
 use crate::client::{Action, SnapshotHeader};
 use crate::format::{Needs, OptionalSince};
 use crate::{
-    GroupId, InputSeq, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat, SeatSet,
-    TurnNumber,
+    GroupId, InputSeq, Link, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat,
+    SeatSet, TurnNumber,
 };
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -106,6 +106,9 @@ pub enum ToHost<'a> {
         /// The turn that the player needs next, unless it starts from a snapshot. Only a held room heeds it.
         #[serde(default, with = "OptionalSince::<2>")]
         next_turn: Option<TurnNumber>,
+        /// The link of the turn before that, if the edge knows it.
+        #[serde(default, with = "OptionalSince::<2>")]
+        link: Option<Link>,
         /// The player's login, if it has named one. If a later one is known, the answer is `Superseded`.
         #[serde(default, with = "OptionalSince::<2>")]
         login: Option<InputSeq>,
@@ -132,7 +135,13 @@ pub enum ToHost<'a> {
     /// recovering sends `Relayed` turns, from turn `from`, for [`RELAY_LEASE`]. It does so only if
     /// the turns so far are in memory and together no longer than the largest turn. Any other host
     /// does not answer, and nor does one whose room is held, or whose latest `hold` is not the feed's.
-    Relay { feed: FeedId, match_id: MatchId, from: TurnNumber, hold: u64 },
+    Relay {
+        feed: FeedId,
+        match_id: MatchId,
+        from: TurnNumber,
+        #[serde(rename = "era")]
+        hold: u64,
+    },
     /// Asks whether a group has been disbanded. It is answered by `Disbanded` if so, and otherwise
     /// not at all.
     CheckGroup { group: GroupId },
@@ -200,6 +209,7 @@ pub enum ToEdge<'a> {
         head: TurnNumber,
         from: TurnNumber,
         ended: bool,
+        #[serde(rename = "era")]
         hold: u64,
         /// If turns are closing, in how many milliseconds turn `head` is due.
         due_in_ms: Option<u16>,

@@ -121,10 +121,7 @@ export class Client {
       session.outbox.setIntent({ kind: "ready" });
       session.flush();
     }
-    if (session.stage === "complete" && playback.isEmpty) {
-      session.stop("ended");
-      session.notify({ kind: "ended" });
-    }
+    if (session.stage === "complete" && playback.isEmpty) session.conclude();
     return session.spec && playback.next(performance.now(), session.spec, session.seat);
   }
 

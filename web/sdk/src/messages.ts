@@ -39,7 +39,10 @@ export type Action =
   | { kind: "ready" | "finish" | "leave" };
 
 /** An optional message in a form that every edge takes, and ignores if it does not know it. */
-export type Aside = { kind: "login"; firstSeq: number } | { kind: "played"; turns: number };
+export type Aside =
+  | { kind: "login"; firstSeq: number }
+  | { kind: "played"; turns: number }
+  | { kind: "link"; link: bigint };
 
 export type ClientMessage =
   | { kind: "hello"; version: number; ticket: string; start: Start }
@@ -155,6 +158,8 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     writeAside(to, new Writer().u32(0).u32(message.firstSeq));
   } else if (message.kind === "played") {
     writeAside(to, new Writer().u32(1).u32(message.turns));
+  } else if (message.kind === "link") {
+    writeAside(to, new Writer().u32(2).hash(message.link));
   } else {
     writeAction(to.u32(1), message);
   }

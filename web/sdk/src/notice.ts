@@ -38,7 +38,10 @@ export type Notice =
 
 export type Notify = (notice: Notice) => void;
 
-const FAILURES: Record<CloseReason | "turns_lost" | "broken_chain" | "no_edges", string> = {
+const FAILURES: Record<
+  CloseReason | "turns_lost" | "broken_chain" | "cut_off" | "no_edges",
+  string
+> = {
   ended: "the match is over",
   unreachable: "the edge cannot reach the match",
   overloaded: "the edge is full",
@@ -51,6 +54,7 @@ const FAILURES: Record<CloseReason | "turns_lost" | "broken_chain" | "no_edges",
   no_such_match: "there is no such match, or it has gone to the archive",
   turns_lost: "the turns that the client needs are lost",
   broken_chain: "no edge sends a turn that follows from the turns before it",
+  cut_off: "the match was cut off, and has no result",
   no_edges: "the pass lists no edge with a WebSocket address",
 };
 
@@ -61,10 +65,17 @@ export class Failure extends Error {
   /** The reason as a code for programs. `message` has it as a sentence for people. */
   readonly why: keyof typeof FAILURES;
 
+  /**
+   * For `cut_off`, how many turns were kept. The servers may have lost a later one, so the match can
+   * go on only as a new one.
+   */
+  readonly turns: number | undefined;
+
   /** Creates the error, with the message that belongs to `why`. */
-  constructor(why: keyof typeof FAILURES) {
-    super(FAILURES[why]);
+  constructor(why: keyof typeof FAILURES, turns?: number) {
+    super(FAILURES[why] + (turns === undefined ? "" : `; ${turns} turns were kept`));
     this.why = why;
+    this.turns = turns;
   }
 }
 

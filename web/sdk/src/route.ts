@@ -132,7 +132,13 @@ export interface RouteOwner {
   dial: Dial;
   notify: Notify;
   hasStandby(): boolean;
-  hello(): { ticket: string; start: Start; loaded: number | null; login: number | null };
+  hello(): {
+    ticket: string;
+    start: Start;
+    loaded: number | null;
+    login: number | null;
+    link: bigint | null;
+  };
   message(conn: EdgeConnection, message: ServerMessage): void;
 }
 
@@ -358,7 +364,7 @@ export class Route {
   }
 
   private sendHello(conn: EdgeConnection): void {
-    const { ticket, start, loaded, login } = this.owner.hello();
+    const { ticket, start, loaded, login, link } = this.owner.hello();
     conn.start = start;
     conn.helloSent = conn.heard = performance.now();
     conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS;
@@ -369,6 +375,7 @@ export class Route {
       { kind: "want_advice" },
       ...(turn === null ? [] : [{ kind: "loaded", turn } as const]),
       ...(login === null ? [] : [{ kind: "login", firstSeq: login } as const]),
+      ...(link === null ? [] : [{ kind: "link", link } as const]),
     );
   }
 

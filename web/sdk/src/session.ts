@@ -19,6 +19,9 @@ import { CHUNK_TOKEN, Uploads } from "./uploads.js";
 /** How the detail of a `bye` begins if the next turn is on no disk, so that no edge can help. */
 const TURNS_LOST = "turns lost:";
 
+/** How the detail of an `ended` begins if the match was cut off, with the turns that were kept. */
+const CUT_OFF = /^cut off: (\d+)/;
+
 /** How the detail of a `bye` begins if a game that was started later has the seat. */
 const SUPERSEDED = "superseded:";
 
@@ -84,6 +87,8 @@ export class Session {
   private login: number | null = null;
   /** The most turns that a world has played which was given up for a bad snapshot. */
   playedBefore = 0;
+  /** If the match was cut off, how many turns were kept. The game is told once it has played all that came. */
+  private cutOffAt: number | null = null;
   private rejections = 0;
   private chainBreaks = 0;
   private lastSent = 0;
@@ -104,6 +109,7 @@ export class Session {
         start: this.stream.start,
         loaded: this.stream.playback.snapshotTurn,
         login: this.login,
+        link: this.seat === null ? null : this.stream.link,
       }),
       message: (conn, message) => this.read(conn, message),
     });
@@ -139,8 +145,16 @@ export class Session {
     this.stage = stage;
     this.stopTicking();
     this.closeAll();
-    if (stage === "complete") this.outbox.abandon();
-    else this.stopAdvancing();
+    if (stage !== "complete") this.stopAdvancing();
+    // After a cut-off nobody knows whether an unsettled input was in a turn.
+    else if (this.cutOffAt === null) this.outbox.abandon();
+  }
+
+  /** Tells the game how the match is over, now that it has played every turn. */
+  conclude(): void {
+    if (this.cutOffAt !== null) return this.fail("cut_off", this.cutOffAt);
+    this.stop("ended");
+    this.notify({ kind: "ended" });
   }
 
   get hasNoSay(): boolean {
@@ -206,7 +220,7 @@ export class Session {
 
   private start(): void {
     if (!this.route.hasEdges) return this.fail("no_edges");
-    [this.stage, this.chainBreaks] = ["receiving", 0];
+    [this.stage, this.chainBreaks, this.cutOffAt] = ["receiving", 0, null];
     let [last, skipped] = [performance.now(), false];
     const tickUnlessLate = () => {
       const now = performance.now();
@@ -255,11 +269,19 @@ export class Session {
     this.standby.closeAll();
   }
 
-  private fail(why: Failure["why"]): void {
+  private fail(why: Failure["why"], turns?: number): void {
     // Only `renew` makes it try again, which is then the player's choice to take the seat back.
     if (why === "displaced") this.login = null;
     this.stop("failed");
-    this.notify({ kind: "failed", failure: new Failure(why) });
+    this.notify({ kind: "failed", failure: new Failure(why, turns) });
+  }
+
+  private readEnded(detail: string): void {
+    const kept = CUT_OFF.exec(detail)?.[1];
+    // The last turn ends the session, so this one has had turns that the match has lost.
+    if (kept === undefined) return this.fail("broken_chain");
+    this.cutOffAt = Number(kept);
+    this.stop("complete");
   }
 
   private read(conn: EdgeConnection, message: ServerMessage): void {
@@ -268,8 +290,7 @@ export class Session {
       this.standby.learn(message.edges);
       this.route.moved(conn, message.edges);
     } else if (message.kind === "bye") {
-      // The last turn ends the session, so this one has had turns that the match has lost.
-      if (message.why === "ended" && welcomed) this.fail("broken_chain");
+      if (message.why === "ended" && welcomed) this.readEnded(message.detail);
       else if (welcomed && message.detail.startsWith(TURNS_LOST)) this.fail("turns_lost");
       else if (message.detail.startsWith(SUPERSEDED)) this.fail(message.why);
       else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);

@@ -32,6 +32,11 @@ export class Stream {
     return this.position?.next ?? 0;
   }
 
+  /** The link of the last turn that has arrived, if any has. */
+  get link(): bigint | null {
+    return this.position?.next ? this.position.link : null;
+  }
+
   /** Where a new connection should ask to start. */
   get start(): Start {
     return this.position ? { kind: "turn", turn: this.position.next } : this.origin;

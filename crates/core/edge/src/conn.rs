@@ -12,7 +12,7 @@ use ironfield_protocol::client::{Action, ServerMessage, Start};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::upstream::{Epoch, FeedId, ToHost, Urgency};
-use ironfield_protocol::{InputSeq, PackedDigest, Seat, Time, TurnNumber, frame};
+use ironfield_protocol::{InputSeq, Link, PackedDigest, Seat, Time, TurnNumber, frame};
 use std::time::Duration;
 
 pub struct Conn {
@@ -125,6 +125,8 @@ pub struct Player {
     pub leave_date: Option<TurnNumber>,
     /// Which of the seat's games it is, if it has said.
     pub login: Option<InputSeq>,
+    /// The turn that its `Hello` asked for, and the link of the one before, if it gave that.
+    pub came_with: Option<(TurnNumber, Link)>,
 }
 
 impl Player {

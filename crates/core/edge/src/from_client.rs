@@ -170,6 +170,7 @@ impl Edge {
                 match Aside::of(ClientMessage::Act(action)) {
                     Some(Aside::Played(turns)) => player.next_date = Some(turns),
                     Some(Aside::Login(login)) => self.on_login(id, login),
+                    Some(Aside::Link(_)) => {}
                     None => self.on_action(now, id, action),
                 }
                 Ok(())
@@ -333,6 +334,7 @@ impl Edge {
                     outcome_date: None,
                     leave_date: None,
                     login: greeting.login,
+                    came_with: Cursor::Welcome(start).next_turn().zip(greeting.link),
                 }))
             }
             Grant::View { serial: view } => {

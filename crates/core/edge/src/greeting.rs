@@ -1,7 +1,7 @@
 //! What a client has sent in one write with its `Hello`. The edge needs that before it answers.
 
 use ironfield_protocol::client::{Aside, ClientMessage};
-use ironfield_protocol::{InputSeq, frame};
+use ironfield_protocol::{InputSeq, Link, frame};
 
 /// How many messages after a `Hello` are looked at. Every optional one fits.
 const MESSAGES_MAX: usize = 8;
@@ -9,6 +9,7 @@ const MESSAGES_MAX: usize = 8;
 #[derive(Clone, Copy, Default)]
 pub struct Greeting {
     pub login: Option<InputSeq>,
+    pub link: Option<Link>,
     pub has_loaded: bool,
 }
 
@@ -18,8 +19,10 @@ impl Greeting {
         let mut greeting = Greeting::default();
         for message in frame::each(rest).flatten().take(MESSAGES_MAX).flat_map(frame::decode) {
             greeting.has_loaded |= matches!(message, ClientMessage::Loaded { .. });
-            if let Some(Aside::Login(login)) = Aside::of(message) {
-                greeting.login = Some(login);
+            match Aside::of(message) {
+                Some(Aside::Login(login)) => greeting.login = Some(login),
+                Some(Aside::Link(link)) => greeting.link = Some(link),
+                _ => {}
             }
         }
         greeting

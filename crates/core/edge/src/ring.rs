@@ -3,7 +3,7 @@
 
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::ServerMessage;
-use ironfield_protocol::{TurnNumber, frame};
+use ironfield_protocol::{Link, TurnNumber, frame};
 use std::collections::VecDeque;
 
 #[derive(Default)]
@@ -26,6 +26,14 @@ impl Ring {
 
     pub fn bytes(&self) -> usize {
         self.frames.len() - self.start_of(0)
+    }
+
+    /// The link of the turn before `next`, if the ring has that turn.
+    pub fn link_before(&self, next: TurnNumber) -> Option<Link> {
+        let count =
+            next.checked_sub(self.first).filter(|_| next > self.first && next <= self.next())?;
+        // A turn ends with its link, and a frame with its turn.
+        self.frames[..self.start_of(count as usize)].last_chunk().copied().map(Link)
     }
 
     pub fn restart_at(&mut self, first: TurnNumber) {

@@ -156,13 +156,19 @@ impl Edge {
             self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection");
         let (seat, epoch) = (player.seat, player.epoch);
         let generation = feed.pass_generations[seat];
+        let next_turn = client.cursor.next_turn();
+        let link = match player.came_with {
+            Some((turn, link)) if Some(turn) == next_turn => Some(link),
+            _ => next_turn.and_then(|next| feed.ring.link_before(next)),
+        };
         upstream.send_now(&ToHost::Attach {
             feed: route.id,
             seat,
             conn: client.claim.serial,
             epoch,
             generation,
-            next_turn: client.cursor.next_turn(),
+            next_turn,
+            link,
             login: player.login,
         });
         player.unsaved.rewind();

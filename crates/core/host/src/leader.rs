@@ -73,7 +73,8 @@ impl Leader {
             // period from then is never too early. After a silent failure the next turn is due at
             // once, and after a handover it is on the old schedule.
             leader.take_on(slot, hosted, closings.last(hosted.room.spec().turn_hz), cx);
-            let hearing = hosted.held.map(|held| (hosted.id, Hearing::new(held.claims, cx.now)));
+            let hearing =
+                hosted.held.as_ref().map(|held| (hosted.id, Hearing::new(held.claims, cx.now)));
             leader.hearings.extend(hearing);
         }
 

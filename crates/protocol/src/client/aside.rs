@@ -5,7 +5,7 @@
 //! has. Every edge takes that, and one that does not know the aside ignores it.
 
 use super::{Action, ClientMessage};
-use crate::{InputSeq, TurnNumber, frame};
+use crate::{InputSeq, Link, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 
 /// The turn of an `Upload` that carries an aside.
@@ -21,6 +21,9 @@ pub enum Aside {
     /// Dates the outcome or `Leave` that follows: the game had played this many turns when it decided
     /// on that.
     Played(TurnNumber),
+    /// The link of the last turn that the client has. It goes in one write with a `Hello` that resumes,
+    /// so that a held match can tell whether its log has the same turns.
+    Link(Link),
 }
 
 impl Aside {

@@ -92,6 +92,9 @@ typedef enum IronfieldNoticeKind {
   // The client still has its seat: its rivals came back before `ironfield_leave` reached the room,
   // so this player would have been the quitter. Play on, or leave again.
   IRONFIELD_NOTICE_KIND_LEAVE_REFUSED,
+  // The servers may have lost a turn, so the match was cut off, and has no result. `number` turns
+  // were kept. `FAILED` follows.
+  IRONFIELD_NOTICE_KIND_CUT_OFF,
 } IronfieldNoticeKind;
 
 // The result of `ironfield_send`. Only `QUEUED` is a success.

@@ -17,7 +17,9 @@ pub use seats::{IronfieldSeats, ironfield_has_seat};
 
 use error::{catch_panic, set_error};
 use ironfield_client::protocol::Pass;
-use ironfield_client::{Client, Config, Notice, Options, Request, SendError, Transport, Trust};
+use ironfield_client::{
+    Client, Config, Failure, Notice, Options, Request, SendError, Transport, Trust,
+};
 use std::ffi::{CStr, c_char};
 use std::mem::MaybeUninit;
 use std::time::Duration;
@@ -30,8 +32,8 @@ pub struct IronfieldClient {
     items: Vec<IronfieldItem>,
     /// Set by a panic, which may have left the client half changed. It is not driven again.
     is_broken: bool,
-    /// That panic's message, until the game has been given it with a `FAILED` notice.
-    unreported_panic: Option<String>,
+    /// The message of that panic or of a cut-off, until the game has been given it with a `FAILED` notice.
+    unreported_failure: Option<String>,
 }
 
 impl IronfieldClient {
@@ -42,7 +44,7 @@ impl IronfieldClient {
         }
         let outcome = catch_panic(|| call(&mut self.client));
         self.is_broken = outcome.is_err();
-        outcome.map_err(|panic| self.unreported_panic = Some(panic)).ok()
+        outcome.map_err(|panic| self.unreported_failure = Some(panic)).ok()
     }
 }
 
@@ -163,7 +165,7 @@ pub unsafe extern "C" fn ironfield_connect_with_flags(
             request: None,
             items: Vec::new(),
             is_broken: false,
-            unreported_panic: None,
+            unreported_failure: None,
         })),
         Err(()) => std::ptr::null_mut(),
     }
@@ -225,14 +227,18 @@ pub extern "C" fn ironfield_next_notice(
     client: &mut IronfieldClient,
     notice: &mut MaybeUninit<IronfieldNotice>,
 ) -> bool {
-    if let Some(panic) = client.unreported_panic.take() {
-        set_error(panic);
+    if let Some(failure) = client.unreported_failure.take() {
+        set_error(failure);
         notice.write(IronfieldNotice { kind: IronfieldNoticeKind::Failed, number: 0 });
         return true;
     }
     let Some(next) = client.call(Client::next_notice).flatten() else { return false };
-    if let Notice::Failed(failure) = next {
-        set_error(failure);
+    match next {
+        Notice::Failed(cut_off @ Failure::CutOff { .. }) => {
+            client.unreported_failure = Some(cut_off.to_string());
+        }
+        Notice::Failed(failure) => set_error(failure),
+        _ => {}
     }
     notice.write(next.into());
     true

@@ -1,6 +1,6 @@
 //! Notices, measurements and errors as plain C values.
 
-use ironfield_client::{Notice, SendError, Session};
+use ironfield_client::{Failure, Notice, SendError, Session};
 
 /// The kinds of news that a client has for the game's user interface.
 #[repr(C)]
@@ -32,6 +32,9 @@ pub enum IronfieldNoticeKind {
     /// The client still has its seat: its rivals came back before `ironfield_leave` reached the room,
     /// so this player would have been the quitter. Play on, or leave again.
     LeaveRefused,
+    /// The servers may have lost a turn, so the match was cut off, and has no result. `number` turns
+    /// were kept. `FAILED` follows.
+    CutOff,
 }
 
 /// News for the game's user interface.
@@ -57,6 +60,7 @@ impl From<Notice> for IronfieldNotice {
             Notice::StateTooLarge { turn } => (Kind::StateTooLarge, turn),
             Notice::OutOfSync { turn } => (Kind::OutOfSync, turn),
             Notice::Ended => (Kind::Ended, 0),
+            Notice::Failed(Failure::CutOff { turns }) => (Kind::CutOff, turns),
             Notice::Failed(_) => (Kind::Failed, 0),
             Notice::LeaveRefused => (Kind::LeaveRefused, 0),
         };

@@ -78,6 +78,13 @@ pub enum Failure {
     /// The next turn that the client needs is damaged or missing on every disk of the servers.
     #[error("the turns that the client needs are lost")]
     TurnsLost,
+    /// The servers may have lost a turn, so the match cannot go on and has no result. The game has been
+    /// given the turns that were kept, or more. The backend can resume the match as a new one.
+    #[error("the match was cut off after {turns} turns, and has no result")]
+    CutOff {
+        /// How many turns were kept.
+        turns: TurnNumber,
+    },
     /// The pass has no address to connect to.
     #[error("the pass lists no edge")]
     NoEdges,

@@ -12,7 +12,7 @@ use crate::trace::Trace;
 use ironfield_protocol::client::{
     ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, Start, version_for,
 };
-use ironfield_protocol::{EdgeAddress, InputSeq, NodeId, Time, TurnNumber};
+use ironfield_protocol::{EdgeAddress, InputSeq, Link, NodeId, Time, TurnNumber};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -154,6 +154,8 @@ pub(crate) struct Route {
     pub loaded: Option<TurnNumber>,
     /// A player's login, which is named with each `Hello` once it has one.
     pub login: Option<InputSeq>,
+    /// The link of a player's last turn, which is named with each `Hello` that resumes.
+    pub link: Option<Link>,
     /// Until when the client counts as having just fled to its standby from a silent edge.
     fled_until: Time,
     /// When the latest `Move` is given up.
@@ -192,6 +194,7 @@ impl Route {
             has_standby: false,
             loaded: None,
             login: None,
+            link: None,
             fled_until: Time::ZERO,
             leaving_until: Time::ZERO,
             interrupted: true,
@@ -632,6 +635,9 @@ impl Route {
         }
         if let Some(login) = self.login {
             out.send_aside(now, attempt.id, Aside::Login(login));
+        }
+        if let Some(link) = self.link {
+            out.send_aside(now, attempt.id, Aside::Link(link));
         }
         self.has_tried_one = true;
         self.attempts.push(attempt);

@@ -84,7 +84,7 @@ fn optional_client_messages() -> Vec<Value> {
 
 fn asides() -> Vec<Value> {
     let vector = |it: Aside| json!({"message": it, "frame": hex_of(|out| it.put(out))});
-    [Aside::Login(513), Aside::Played(41_200)].map(vector).into()
+    [Aside::Login(513), Aside::Played(41_200), Aside::Link(Link(*b"ironlink"))].map(vector).into()
 }
 
 /// The messages that only a client which has asked for them is sent.

@@ -1,11 +1,15 @@
 //! What an edge tells a held room, and what it tells the clients of a match that is cut off.
 
-use crate::rig::{Rig, match_id, run};
-use ironfield_protocol::client::{CloseReason, ServerMessage, Start, turns_kept};
+use crate::rig::{Rig, keys, match_id, run};
+use ironfield_core_edge::ConnId;
+use ironfield_protocol::client::{
+    Aside, ClientMessage, CloseReason, ServerMessage, Start, VERSION, turns_kept,
+};
 use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::ticket::Grant;
+use ironfield_protocol::ticket::{Grant, Ticket};
+use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{ToEdge, ToHost};
-use ironfield_protocol::{Seat, TurnNumber};
+use ironfield_protocol::{Link, Seat, TurnNumber, frame};
 
 fn claims(rig: &Rig, host: usize) -> Vec<Option<TurnNumber>> {
     let claim = |message| match message {
@@ -40,6 +44,32 @@ fn a_new_leader_hears_how_far_each_player_and_the_edge_itself_have_got() {
     rig.wait_ms(20);
     assert_eq!(claims(&rig, 1), [Some(15), Some(15)]);
     assert_eq!(rig.hosts[1].count(|it| matches!(it, ToHost::Had { turns: 15, .. })), 1);
+}
+
+#[test]
+fn a_claim_has_the_link_that_the_player_gave_or_else_that_of_its_last_turn() {
+    let links = |rig: &Rig, host: usize| {
+        let link = |message| match message {
+            ToHost::Attach { link, .. } => Some(link),
+            _ => None,
+        };
+        Vec::from_iter(rig.hosts[host].received().into_iter().filter_map(link))
+    };
+    let mut rig = Rig::new();
+    rig.save_empty(10);
+    let (grant, generation) = (Grant::Seat(Seat(0)), Default::default());
+    let ticket = Ticket { match_id: match_id(), grant, expires_unix_s: 1000, generation };
+    let (ticket, start, mut bytes) = (&keys().sign(&ticket), Start::Turn(7), Vec::new());
+    frame::put(&mut bytes, &ClientMessage::Hello { version: VERSION, ticket, start });
+    Aside::Link(Link([7; 8])).put(&mut bytes);
+    let player = rig.connect();
+    rig.edge.receive(rig.now, ConnId(player), bytes.len(), &bytes);
+    rig.wait_ms(20);
+    assert_eq!(links(&rig, 0), [Some(Link([7; 8]))]);
+    rig.play(5);
+    rig.elect(1);
+    rig.wait_ms(20);
+    assert_eq!(links(&rig, 1), [Some(Turn::parse(&rig.log[14]).unwrap().link())]);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! logs a hold (`due_hold.rs`), and each live room then closes no turn until its players have been
 //! heard (`leader/hearing.rs`).
 
-use ironfield_protocol::{MatchId, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{Link, MatchId, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -24,11 +24,13 @@ pub struct Hold {
 pub type KnownTurns = BTreeMap<MatchId, TurnNumber>;
 
 /// The state of a room while it is held.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Held {
     /// How many of its turns were known to be committed before the hold. The rest may be a deposed
     /// leader's, whose place others took in a history that is lost. They count only if it plays on.
     pub known_turns: TurnNumber,
+    /// The links of the log's last turns, which may be in no replica's memory when a seat returns.
+    pub last_links: Vec<Link>,
     pub claims: Claims,
 }
 
@@ -39,25 +41,52 @@ pub struct Claims {
     pub attached: SeatSet,
     /// Those that came at the log's end, or just before it.
     pub confirming: SeatSet,
-    /// Those that have had more turns than the log.
+    /// Those that have had a turn which the log lacks.
     pub ahead: SeatSet,
     /// Whether an edge has had more turns than the log, if only for spectators.
     pub is_an_edge_ahead: bool,
 }
 
+/// Where a returning seat stands, compared with a held room's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// It has had a turn which the log lacks.
+    Ahead,
+    AtTheEnd,
+    /// It is further back, or starts from a snapshot, and so knows nothing of the log's end.
+    Behind,
+}
+
+impl Place {
+    /// The place of a seat that needs `next_turn`, and whose last turn has this `link`, in a log of
+    /// `turns` that ends with `last_links`.
+    pub fn of(
+        next_turn: Option<TurnNumber>,
+        link: Option<Link>,
+        turns: TurnNumber,
+        last_links: &[Link],
+        turn_hz: u8,
+    ) -> Place {
+        let Some(next_turn) = next_turn else { return Place::Behind };
+        let Some(lacks) = turns.checked_sub(next_turn) else { return Place::Ahead };
+        match link.zip(last_links.iter().nth_back(lacks as usize)) {
+            Some((theirs, &ours)) if theirs != ours => Place::Ahead,
+            _ if lacks <= CONFIRMS_WITHIN_S * TurnNumber::from(turn_hz) => Place::AtTheEnd,
+            _ => Place::Behind,
+        }
+    }
+}
+
 impl Claims {
-    /// Notes that `seat` has attached to a log of `turns`, and needs `next_turn`. Only its first claim can
-    /// confirm the log, since by a later one it may have been sent that very log.
-    pub fn note(&mut self, seat: Seat, next_turn: Option<TurnNumber>, turns: TurnNumber, hz: u8) {
-        let is_first = !self.attached.contains(seat);
-        self.attached.insert(seat);
-        match next_turn.map(|next| turns.checked_sub(next)) {
-            Some(None) => self.ahead.insert(seat),
-            Some(Some(lacks)) if is_first && lacks <= CONFIRMS_WITHIN_S * TurnNumber::from(hz) => {
-                self.confirming.insert(seat);
-            }
+    /// Notes that `seat` has attached. Only its first claim can confirm the log, since by a later one it
+    /// may have been sent that very log.
+    pub fn note(&mut self, seat: Seat, place: Place) {
+        match place {
+            Place::Ahead => self.ahead.insert(seat),
+            Place::AtTheEnd if !self.attached.contains(seat) => self.confirming.insert(seat),
             _ => {}
         }
+        self.attached.insert(seat);
     }
 
     pub fn is_anyone_ahead(&self) -> bool {

@@ -201,7 +201,16 @@ impl Leading<'_> {
     /// Answers the waiters for the entry at `index`, which has just been applied.
     pub(super) fn answer_waiters(&mut self, index: u64, outcome: &Outcome) {
         for waiter in std::mem::take(&mut self.leader.waiters.ending) {
-            self.answer(waiter, &Outcome::Nothing);
+            match waiter.asker {
+                // One more entry saves that the last turn is committed, so that no hold will doubt it.
+                Asker::Api(call, Operation::Ended(id))
+                    if self.state.find(id).is_ok_and(|(_, hosted)| hosted.has_ended()) =>
+                {
+                    let asker = Asker::Api(call, Operation::Ended(id));
+                    self.leader.waiters.unconfirmed.push(Waiter { asker, ..waiter });
+                }
+                _ => self.answer(waiter, &Outcome::Nothing),
+            }
         }
         while let Some((_, waiter)) =
             self.leader.waiters.by_index.pop_front_if(|(at, _)| *at <= index)
@@ -237,7 +246,13 @@ impl Leading<'_> {
         let find = |id| self.state.find(id).map(|(_, hosted)| hosted);
         let status = |hosted| Reply::Status(Box::new(self.status(hosted)));
         Ok(Some(match *operation {
-            Operation::Status(id) => status(find(id)?),
+            Operation::Status(id) => match find(id)? {
+                // Whether it has ended is in doubt.
+                hosted if hosted.held.is_some() && hosted.room.is_ended() => {
+                    return Err(Refusal::Unavailable);
+                }
+                hosted => status(hosted),
+            },
             Operation::Ended(id) => match find(id)? {
                 hosted if hosted.loading => {
                     return Err(Refusal::NoEffect("the match is still loading".into()));
@@ -253,6 +268,7 @@ impl Leading<'_> {
                 hosted if hosted.is_over() => {
                     Reply::Recording(hosted.recording(self.status(hosted)))
                 }
+                hosted if hosted.held.is_some() => return Err(Refusal::Unavailable),
                 _ => return Err(Refusal::NotEnded),
             },
             Operation::Ordered(id) => match find(id)? {

@@ -1,13 +1,14 @@
 //! Takes the claims about each held room to its hearing, and logs them and the verdict.
 
 use crate::group::command::{Command, Slot};
+use crate::group::hold::Place;
 use crate::group::state::Hosted;
 use crate::interface::InArchive;
 use crate::leader::hearing::{Hearing, Verdict};
 use crate::leader::state::{Leader, Leading, Led};
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::{MatchId, Seat, Time, TurnNumber};
+use ironfield_protocol::{Link, MatchId, Seat, Time, TurnNumber};
 
 impl Leader {
     /// How many of the group's rooms are held.
@@ -21,9 +22,17 @@ impl Leader {
     }
 
     /// Notes the claim of a seat that attaches, if its room is held.
-    pub(super) fn hear_seat(&mut self, hosted: &Hosted, seat: Seat, next_turn: Option<TurnNumber>) {
+    pub(super) fn hear_seat(
+        &mut self,
+        hosted: &Hosted,
+        seat: Seat,
+        next_turn: Option<TurnNumber>,
+        link: Option<Link>,
+    ) {
         if let Some(hearing) = self.hearings.get_mut(&hosted.id) {
-            hearing.claims.note(seat, next_turn, hosted.room.turns(), hosted.room.spec().turn_hz);
+            let (turns, hz) = (hosted.room.turns(), hosted.room.spec().turn_hz);
+            let links = hosted.held.as_ref().map_or(&[][..], |held| &held.last_links);
+            hearing.claims.note(seat, Place::of(next_turn, link, turns, links, hz));
         }
     }
 

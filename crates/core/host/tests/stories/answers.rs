@@ -44,6 +44,7 @@ fn attach(cell: &mut Cell, host: NodeId, feed: FeedId) {
             generation: Default::default(),
             next_turn: None,
             login: None,
+            link: None,
         },
     );
 }

@@ -414,7 +414,16 @@ impl Cell {
         let (conn, generation) = (RETURNING, Default::default());
         self.tell(
             leader,
-            &ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn, login: None },
+            &ToHost::Attach {
+                feed,
+                seat,
+                conn,
+                epoch: None,
+                generation,
+                next_turn,
+                login: None,
+                link: None,
+            },
         );
         self.tell(leader, &ToHost::Detach { feed, seat, conn, silent_ms: 0 });
     }

@@ -154,6 +154,7 @@ fn reports_that_are_on_no_disk_cost_neither_the_replay_nor_the_flags_of_other_tu
                 generation,
                 next_turn: None,
                 login: None,
+                link: None,
             },
         );
     }

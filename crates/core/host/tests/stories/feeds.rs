@@ -16,6 +16,7 @@ fn attach(feed: u64, seat: u8) -> ToHost<'static> {
         generation: Default::default(),
         next_turn: None,
         login: None,
+        link: None,
     }
 }
 
@@ -61,6 +62,7 @@ fn a_player_is_not_displaced_by_its_own_attach_on_a_feed_that_its_edge_has_given
                     generation,
                     next_turn: None,
                     login: None,
+                    link: None,
                 },
             );
             cell.run_ms(200);
@@ -81,7 +83,16 @@ fn a_displaced_connection_has_no_say_at_the_next_leader() {
         cell.tell(host, &ToHost::Open { feed, match_id, from: None, urgency });
         cell.tell(
             host,
-            &ToHost::Attach { feed, seat, conn, epoch, generation, next_turn: None, login: None },
+            &ToHost::Attach {
+                feed,
+                seat,
+                conn,
+                epoch,
+                generation,
+                next_turn: None,
+                login: None,
+                link: None,
+            },
         );
     };
     for conn in [0, 1] {

@@ -5,6 +5,7 @@ use ironfield_core_host::{Call, Order, Refusal, Reply};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{CutOff, CutOffReason, MatchId, MatchSpec, NodeId, Seat};
 use std::collections::BTreeMap;
@@ -38,7 +39,16 @@ impl Story {
             let (conn, epoch, next_turn) = (seat.0.into(), None, Some(0));
             self.cell.tell(
                 leader,
-                &ToHost::Attach { feed, seat, conn, epoch, generation, next_turn, login: None },
+                &ToHost::Attach {
+                    feed,
+                    seat,
+                    conn,
+                    epoch,
+                    generation,
+                    next_turn,
+                    login: None,
+                    link: None,
+                },
             );
             self.act(seat.0, Action::Ready);
         }
@@ -71,13 +81,18 @@ impl Story {
         self.cell.turns.len() as u32
     }
 
-    /// Reboots every machine, and returns how many turns the log has once its room is held.
-    fn cut_power(&mut self) -> u32 {
+    /// Reboots every machine, and waits for a leader.
+    fn reboot(&mut self) {
         let opened = self.cell.heads.len();
         HOSTS.into_iter().for_each(|host| self.cell.start(host));
         while self.cell.heads.len() == opened {
             self.cell.run_ms(10);
         }
+    }
+
+    /// The same, and returns how many turns the held room's log has.
+    fn cut_power(&mut self) -> u32 {
+        self.reboot();
         let status = self.status();
         assert!(status.held);
         status.room.turns
@@ -369,6 +384,36 @@ fn a_backup_does_not_end_an_archived_match_again_however_long_the_archive_is_dow
 }
 
 #[test]
+fn a_match_that_was_said_to_have_ended_is_not_held() {
+    let mut story = Story::playing();
+    story.cell.archive_is_down = true;
+    let Ok(Reply::Status(ended)) = story.call(Call::End(story.id)) else { panic!() };
+    story.reboot();
+    assert_eq!(story.status().room, ended.room);
+}
+
+#[test]
+fn a_seat_that_had_other_turns_than_a_deposed_leaders_cuts_the_match_off_though_it_had_no_more() {
+    for is_same in [true, false] {
+        let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+        let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
+        // By now the log's last turns are in a segment.
+        story.cell.idle_s(20);
+        let next = if is_same { saved } else { saved + 2 };
+        let link = Some(Turn::parse(&story.cell.turns[next as usize - 1].1).unwrap().link());
+        let (feed, seat, generation) = (story.cell.feed(), Seat(0), Default::default());
+        let (epoch, next_turn, login) = (None, Some(next), None);
+        let attach =
+            ToHost::Attach { feed, seat, conn: 7, epoch, generation, next_turn, link, login };
+        story.cell.tell(story.leader(), &attach);
+        match is_same {
+            true => story.assert_held_for(5),
+            false => assert_eq!(story.cut_off_within(3).ahead, [seat]),
+        }
+    }
+}
+
+#[test]
 fn a_confirmed_match_needs_no_archive() {
     let mut story = Story::playing();
     story.cell.archive_is_down = true;
@@ -409,7 +454,8 @@ fn with_a_deposed_leaders_turns(mut story: Story, last_words: impl Fn(&mut Story
     story.cell.run_ms(1500);
     backups.insert(leader, story.cell.disks[&leader].clone());
     story.cell.cut_off.clear();
-    assert!(story.restore(backups) > saved);
+    story.cell.disks = backups;
+    story.reboot();
     (story, saved)
 }
 
@@ -418,8 +464,7 @@ fn turns_that_only_a_deposed_leader_had_are_neither_served_nor_kept() {
     let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
     let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
     story.cell.run_ms(3000);
-    story.cut_power();
-    assert!(story.cell.heads.last().unwrap().0 <= saved);
+    assert!(story.cut_power() > saved && story.cell.heads.last().unwrap().0 <= saved);
     story.claim(0, Some(story.seen()));
     assert!((saved - 3..=saved).contains(&story.cut_off_within(3).turns));
 }
@@ -428,11 +473,11 @@ fn turns_that_only_a_deposed_leader_had_are_neither_served_nor_kept() {
 fn an_ending_that_only_a_deposed_leader_had_is_no_result() {
     let leave = |story: &mut Story| (0..3).for_each(|seat| story.act(seat, Action::Leave));
     let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), leave);
-    story.assert_held_for(5);
-    let status = story.status();
-    assert_eq!((status.room.phase, status.result.unwrap().agreement), (Phase::Ending, None));
+    story.cell.idle_s(5);
     assert!(!story.cell.heads.last().unwrap().1 && story.cell.archived.is_empty());
-    assert_eq!(story.call(Call::Recording(story.id)), Err(Refusal::NotEnded));
+    for call in [Call::Inspect, Call::Recording] {
+        assert_eq!(story.call(call(story.id)), Err(Refusal::Unavailable));
+    }
     story.claim(0, Some(story.seen()));
     assert!(story.cut_off_within(3).turns <= saved);
 }

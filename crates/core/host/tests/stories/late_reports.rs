@@ -20,6 +20,7 @@ fn report(cell: &mut Cell, seat: u8, turn: u32, hash: u64) {
         generation,
         next_turn: None,
         login: None,
+        link: None,
     };
     cell.tell(LEADER, &attach);
     let action = Action::Report { turn, hash: hash.into() };

@@ -30,6 +30,7 @@ fn attach(generation: u32) -> ToHost<'static> {
         generation,
         next_turn: None,
         login: None,
+        link: None,
     }
 }
 
@@ -82,6 +83,7 @@ fn takes_nothing_in_the_substitutes_name(after_a_failover: bool) {
                 generation,
                 next_turn: None,
                 login: None,
+                link: None,
             },
         );
     }

@@ -16,8 +16,16 @@ const QUITTER: Seat = Seat(1);
 fn join(cell: &mut Cell, edge: EdgeId, feed: u64, match_id: MatchId, seat: Seat) {
     let (feed, conn, generation) = (FeedId(feed), feed, Default::default());
     let open = ToHost::Open { feed, match_id, from: None, urgency: Urgency::Player };
-    let attach =
-        ToHost::Attach { feed, seat, conn, epoch: None, generation, next_turn: None, login: None };
+    let attach = ToHost::Attach {
+        feed,
+        seat,
+        conn,
+        epoch: None,
+        generation,
+        next_turn: None,
+        login: None,
+        link: None,
+    };
     for message in [open, attach, ToHost::Act { feed, seat, action: Action::Ready }] {
         cell.tell_from(edge, LEADER, &message);
     }

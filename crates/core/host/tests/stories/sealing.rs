@@ -57,6 +57,7 @@ fn act(cell: &mut Cell, leader: NodeId, payload: &[u8]) {
             generation,
             next_turn,
             login: Default::default(),
+            link: None,
         },
     );
     cell.tell(leader, &ToHost::Act { feed, seat, action: Action::Input { seq: 1, payload } });

@@ -36,6 +36,7 @@ fn cell_that_wants_a_snapshot() -> Cell {
                 generation,
                 next_turn: None,
                 login: None,
+                link: None,
             },
         );
         cell.tell(LEADER, &ToHost::Act { feed, seat, action: Action::Ready });
@@ -93,6 +94,7 @@ fn a_follower_tells_of_a_withdrawal_once_and_ahead_of_the_later_turns_that_it_re
                     generation,
                     next_turn: None,
                     login: None,
+                    link: None,
                 },
             );
             cell.tell(LEADER, &ToHost::Act { feed, seat, action });

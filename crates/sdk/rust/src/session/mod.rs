@@ -116,6 +116,8 @@ pub struct Session {
     rejections: u8,
     /// How many connections in a row have sent a turn that breaks the hash chain.
     chain_breaks: u8,
+    /// If the match was cut off, how many turns were kept. The game is told once it has played all that came.
+    cut_off_at: Option<TurnNumber>,
     route: Route,
     standby: Standby,
     hedge: Hedge,
@@ -155,6 +157,7 @@ impl Session {
             welcomes: 0,
             rejections: 0,
             chain_breaks: 0,
+            cut_off_at: None,
             standby: Standby::new(&pass.edges, pass.seat.is_some(), seed),
             hedge: Hedge::default(),
             route: Route::new(now, pass.edges, seed),
@@ -282,6 +285,10 @@ impl Session {
             let start = match self.position {
                 Position::Undecided { start, .. } => start,
                 Position::Flowing { next, .. } => Start::Turn(next),
+            };
+            self.route.link = match self.position {
+                Position::Flowing { next: 1.., link } => self.seat.and(Some(link)),
+                _ => None,
             };
             self.route.loaded = self.playback.snapshot_turn();
             self.tick_standby(now);

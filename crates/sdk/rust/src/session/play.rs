@@ -5,7 +5,7 @@ use crate::outbox::Report;
 use crate::playback::{Desync, Playback, World};
 use crate::saved_states::claim;
 use crate::trace::Trace;
-use crate::{Notice, Request, SavedState, SendError};
+use crate::{Failure, Notice, Request, SavedState, SendError};
 use ironfield_protocol::client::{SnapshotClaim, Start};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::{InputSeq, StateHash, Time, TurnNumber};
@@ -38,8 +38,12 @@ impl Session {
             self.flush(now);
         }
         if self.is_played_out() {
-            self.state = SessionState::Ended;
-            self.out.notify(Notice::Ended);
+            if let Some(turns) = self.cut_off_at.take() {
+                self.fail(Failure::CutOff { turns });
+            } else {
+                self.state = SessionState::Ended;
+                self.out.notify(Notice::Ended);
+            }
         }
         if self.playback.is_full() {
             self.route.reset_silence_timer(now);
@@ -104,7 +108,7 @@ impl Session {
         self.playback = Playback::default();
         (self.caught_up, self.chain_breaks) = (false, 0);
         if self.state == SessionState::Complete {
-            self.state = SessionState::Receiving;
+            (self.state, self.cut_off_at) = (SessionState::Receiving, None);
         }
         self.out.loaded(None);
         self.out.trace(now, || Trace::Restarted);

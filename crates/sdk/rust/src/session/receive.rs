@@ -8,7 +8,7 @@ use crate::upload::{CHUNK_TOKEN, Uploads};
 use crate::{Failure, Notice, SavedTurn};
 use ironfield_protocol::client::{
     Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage, SnapshotHeader, Start,
-    TURNS_LOST, Welcome,
+    TURNS_LOST, Welcome, turns_kept,
 };
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
@@ -128,9 +128,16 @@ impl Session {
                 self.standby.learn(&edges);
                 self.route.moved(now, conn, edges, &mut self.out);
             }
-            // The last turn ends the session, so this one has had turns that the match has lost.
-            ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => {
-                self.fail(Failure::BrokenChain { turn: self.received_turns() });
+            ServerMessage::Bye { why: CloseReason::Ended, detail } if welcomed => {
+                match turns_kept(detail) {
+                    Some(turns) => {
+                        self.state = SessionState::Complete;
+                        self.cut_off_at = Some(turns);
+                        self.close_all();
+                    }
+                    // The last turn ends the session, so this one has had turns that the match has lost.
+                    None => self.fail(Failure::BrokenChain { turn: self.received_turns() }),
+                }
             }
             ServerMessage::Bye { detail, .. } if welcomed && detail.starts_with(TURNS_LOST) => {
                 self.fail(Failure::TurnsLost);

@@ -5,6 +5,7 @@ use ironfield_client::{Failure, Notice, WrongPass};
 use ironfield_protocol::client::{
     Action, Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage,
 };
+use ironfield_protocol::turn::Turn;
 use ironfield_protocol::{MatchId, Pass, Seat};
 
 const LOGIN: Aside = Aside::Login(FIRST_SEQ);
@@ -20,16 +21,17 @@ fn a_game_that_is_superseded_fails_and_takes_its_seat_back_only_when_renewed() {
     let mut rig = Rig::playing(1);
     assert_eq!(rig.conns[0].asides(), [LOGIN]);
     rig.hang_up(0);
-    assert_eq!(rig.conns[1].asides(), [LOGIN]);
+    let link = Aside::Link(Turn::parse(&rig.log[0]).unwrap().link());
+    assert_eq!(rig.conns[1].asides(), [LOGIN, link]);
     rig.say(1, ServerMessage::Bye { why: CloseReason::Displaced, detail: SUPERSEDED });
     assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::Closed(CloseReason::Displaced))));
     rig.wait(5000);
     assert_eq!(rig.conns.len(), 2);
     rig.session.renew(rig.now, pass(Some(SEAT))).unwrap();
     rig.settle();
-    assert_eq!(rig.conns[2].asides(), []);
+    assert_eq!(rig.conns[2].asides(), [link]);
     rig.welcome(2);
-    assert_eq!(rig.conns[2].asides(), [LOGIN]);
+    assert_eq!(rig.conns[2].asides(), [link, LOGIN]);
 }
 
 #[test]

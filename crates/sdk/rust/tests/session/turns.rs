@@ -52,6 +52,15 @@ fn a_match_that_has_ended_short_of_the_clients_turn_is_a_fork() {
 }
 
 #[test]
+fn a_game_is_told_of_a_cut_off_and_of_the_turns_that_were_kept() {
+    let mut rig = Rig::playing(3);
+    let why = ironfield_protocol::client::CloseReason::Ended;
+    rig.say(0, ServerMessage::Bye { why, detail: &ironfield_protocol::client::cut_off_detail(2) });
+    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::CutOff { turns: 2 })));
+    assert!(rig.session.is_over() && !rig.notices.contains(&Notice::Ended));
+}
+
+#[test]
 fn a_report_rides_on_an_input_but_does_not_wait_long_or_at_the_end() {
     let mut rig = Rig::playing(3);
     assert_eq!(rig.conns[0].reported_turns(), []);

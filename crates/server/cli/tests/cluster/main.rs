@@ -8,6 +8,7 @@ mod damage;
 mod disks;
 mod failover;
 mod harness;
+mod hold;
 mod limits;
 mod long_match;
 mod membership;
