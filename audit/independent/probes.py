@@ -60,7 +60,7 @@ async def refusals(cluster, room):
     for wanted, *request in (
             (409, "GET", f"/v1/matches/{room.id}/replay"),
             (409, "POST", "/v1/matches", {"spec": {"seats": 3}}, {"Idempotency-Key": room.name}),
-            (400, "POST", "/v1/matches", {"spec": {"seats": 9}}),
+            (400, "POST", "/v1/matches", {"spec": {"seats": 251}}),
             (400, "POST", "/v1/matches", {"spec": {"turn_hz": 0}}),
             (400, "POST", "/v1/matches/from-replay", wire.invent_replay(room.spec, 20)[:-1]),
             (400, "POST", f"/v1/matches/{room.id}/passes", {"seat": len(room.cast)})):

@@ -107,12 +107,14 @@ pub const END_RULES: [EndRule; 11] = [
         applies: |it| it.seats == 2 && !it.with_outcomes.is_empty(),
     },
     EndRule {
-        when: "Two seats are done or have given an outcome, and there is an outcome for each other seat in play, and at least one",
+        when: "It has up to eight seats, two are done or have given an outcome, and there is an outcome for each other seat in play, and at least one",
         wait: EndWait::FinishTimeout,
         reason: EndReason::Finished,
         applies: |it| {
             let over = it.done | it.with_outcomes;
-            over.len() >= 2 && it.with_outcomes.len() >= (it.playing - over).len().max(1)
+            it.seats <= SMALL_MATCH_SEATS
+                && over.len() >= 2
+                && it.with_outcomes.len() >= (it.playing - over).len().max(1)
         },
     },
     EndRule {
@@ -128,11 +130,13 @@ pub const END_RULES: [EndRule; 11] = [
         applies: |it| it.playing.len() == 2 && !(it.with_outcomes & it.playing).is_empty(),
     },
     EndRule {
-        when: "It has more than eight seats, and over half of those in play are done",
-        wait: EndWait::LongFinishTimeout,
+        when: "It has more than eight seats, and at least two outcomes, and one for each seat that is in play and has given none",
+        wait: EndWait::FinishTimeout,
         reason: EndReason::Finished,
         applies: |it| {
-            it.seats > SMALL_MATCH_SEATS && 2 * (it.done & it.playing).len() > it.playing.len()
+            // Seats that are merely out count against, or two of them could stop the last duel of 160.
+            let without = (it.playing - it.with_outcomes).len();
+            it.seats > SMALL_MATCH_SEATS && it.with_outcomes.len() >= without.max(2)
         },
     },
     EndRule {

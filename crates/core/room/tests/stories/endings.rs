@@ -51,7 +51,7 @@ fn each_rule_ends_a_match_when_and_why_the_table_says() {
             table.run(1);
             table.say_outcome(0, b"0 won");
         }),
-        (160, 160, |table| (79..160).for_each(|seat| table.act(seat, Action::Finish))),
+        (160, 160, |table| (80..160).for_each(|seat| table.say_outcome(seat, b"0 won"))),
         (2, 2, |table| {
             (0..2).for_each(|seat| table.vanish(seat));
             table.run(table.room.spec().abandon_after_s * 10 - 1);

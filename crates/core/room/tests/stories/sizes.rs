@@ -130,3 +130,15 @@ fn lie_now_and_then(liar: u8, turn: TurnNumber) -> Action<'static> {
     let hash = if turn % 30 == u32::from(liar) % 30 { 13 } else { TRUE };
     Action::Report { turn, hash: hash.into() }
 }
+
+#[test]
+fn two_liars_among_those_who_are_out_do_not_stop_the_last_duel() {
+    let mut table = Table::playing(spec(160));
+    (2..160).for_each(|seat| table.act(seat, Action::Finish));
+    (2..4).for_each(|seat| table.say_outcome(seat, b"2 won"));
+    table.run(600);
+    assert_eq!(table.room.phase(), Phase::Playing);
+    (4..82).for_each(|seat| table.say_outcome(seat, b"0 won"));
+    table.run(150);
+    assert!(table.room.is_ended());
+}

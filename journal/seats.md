@@ -1,0 +1,58 @@
+# From eight seats to 250
+
+**The problem.** A set of seats was one byte, everywhere: in turns, in logs, in checkpoints and in the C header. Five against five
+did not fit. Matches of up to eight seats had to keep their bytes and their clients, and format 1 was frozen.
+
+## The encoding
+
+All 256 values of the byte are taken, so it cannot say that more follows.
+
+| Option | Why not |
+|---|---|
+| The match's size says how long a set is | Every reader of a turn would need the spec. Edges, relays and the archive parse turns without it |
+| Four new events | Each event with a set would exist twice in every SDK |
+| A varint of seven seats to a byte | It changes the bytes of a match with eight seats |
+| **A third kind of item, which puts the higher bytes ahead of an ordinary event** | Chosen. It has one shortest form, and needs no context |
+
+Between servers the format is the context: one byte in format 1, a length and bytes after that. Two places have no format. A report
+entry in a segment has no tag, so wide suspects are a variant of their own. And the sequencer encoded a note when it made it, which
+could be before the cell moved to format 2, in a record that was tagged after. Two stories failed on that, and notes are now encoded with their record.
+
+In JSON a set is the old number if it fits, and otherwise a list. A number of 250 bits would be rounded by most readers, and a list
+for all would break every backend.
+
+## What an ordinary match pays
+
+A set is 32 bytes and `Copy`. A set that moves to the heap when it is wide would be 16, but every use of one would have to clone it.
+Values for each seat keep their first eight in place, so a small match follows no new pointer. One turn's reports are a set and one hash
+until they differ, which is 48 bytes in place of 80. Counted from the types, a replica's room is about 0.7 KB larger, and a sequencer 1.3 KB. The time was not measured.
+
+## Telling an older client
+
+A client cannot always name version 2, since an older edge would refuse it for a small match too. It could try 1 and then 2, but an older edge
+takes the ticket of seat 8 for a bad one, and the client would give up. So the ticket says which version it needs. An older client is
+refused before it takes the seat. A host closes the feed of an edge that speaks format 1, whose clients then go to another.
+Older clients never checked the number of seats, so they play a match of one. Older servers did, so it needs format 2.
+
+## The rules
+
+| Rule | Among 160 seats | Now |
+|---|---|---|
+| A pause needs every seat | It would never begin, or never end | More than half decide |
+| A turn takes a window from each seat | 9 MB | 264 KiB, shared equally. A share always holds the longest input |
+| 16 KiB a second for each seat | 2.6 MB a second to each client | The default falls above 32 seats |
+| 500 flags in a turn | 750 KB | Limited by bytes too |
+| While flags pile up, seats share half a turn's worth of reports | A share of 0, which holds up every honest input | The remainder rotates, and prompt reports are always taken |
+| Each report compares each pair of seats | 2 million pairs for each hash turn, while one seat lies | Each turn is compared once in a tick, by sets |
+| An outcome for each seat that plays on ends the match | Two liars among those who are out stop the last duel | Seats that are out, and still there, count against |
+| Starts, final hashes, votes and flags wait for everyone | Each already had a timeout | Unchanged |
+| A listing has 1,000 matches, and the feed 500 results | Hundreds of MB | Both count seats |
+
+A bucket of bytes for the whole match was considered in place of a lower default. It would let one seat use what the others leave, but
+`seat_bytes_per_s` would no longer be a promise.
+
+**A wrong guess.** The first new ending was "over half of the seats in play are done". But a player who is merely out is told to call
+`finish`, so that would have ended every last-one-standing game halfway.
+
+`disconnect_pause_s` is still for each seat, so a large match can wait that long for each. `agreed` still needs every seat in play.
+Both say what they always said, and `adjudicate` settles the rest.
