@@ -49,6 +49,7 @@ before the first release.
 | [safe-restart](safe-restart.md) | A proof kept in memory lets a host restart beside a dead one. |
 | [recorded-membership](recorded-membership.md) | Foundings, incarnations, invitations and tombstones replace what recovery used to infer. |
 | [issued-ids](issued-ids.md) | A group's id shows that its cell issued it, so no silence can deny its matches. |
+| [hold](hold.md) | After a power cut, a room hears its players before it closes a turn. |
 | [repair](repair.md) | Damaged logs are reassembled from the pieces on all disks. |
 | [formats](formats.md) | One format number versions all that servers store and send. |
 | [archive](archive.md) | A match leaves its replicas only once the archive holds it safely. |

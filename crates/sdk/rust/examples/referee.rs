@@ -10,7 +10,7 @@ pub mod first_match;
 
 use first_match::Tug;
 use ironfield_client::protocol::replay::{BODY_BYTES_MAX, Replay};
-use ironfield_client::protocol::{Agreement, MatchId, MatchResult, Outcome};
+use ironfield_client::protocol::{Agreement, CutOff, MatchId, MatchResult, Outcome, Seat};
 use ironfield_client::{Trust, adjudicate};
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -23,9 +23,11 @@ pub struct Referee {
     http: reqwest::blocking::Client,
     url: String,
     key: String,
-    /// A real referee saves these two in its database, in one transaction.
+    /// A real referee saves these three in its database, in one transaction.
     cursor: String,
     pub rulings: BTreeMap<MatchId, String>,
+    /// The matches that were cut off and have no result, for the league to resume.
+    pub cut_offs: BTreeMap<MatchId, CutOff>,
 }
 
 impl Referee {
@@ -33,12 +35,14 @@ impl Referee {
         let http = reqwest::blocking::Client::builder();
         let http = http.tls_backend_preconfigured((*trust.tls()).clone()).build()?;
         let (url, key) = (url.into(), key.into());
-        Ok(Referee { http, url, key, cursor: String::new(), rulings: BTreeMap::new() })
+        let (cursor, rulings, cut_offs) = Default::default();
+        Ok(Referee { http, url, key, cursor, rulings, cut_offs })
     }
 
     /// Rules on the next page of the feed. After an error, the next call reads that page again.
     pub fn read_feed(&mut self) -> Result<()> {
-        let page: Value = self.get(&format!("/v1/feed?cursor={}", self.cursor))?.json()?;
+        let page: Value =
+            self.get(&format!("/v1/feed?cursor={}&cut_off=true", self.cursor))?.json()?;
         let events = page["events"].as_array().ok_or("the feed has no events")?;
         for status in events.iter().filter_map(|event| event.get("status")) {
             let id = serde_json::from_value(status["id"].clone())?;
@@ -47,13 +51,30 @@ impl Referee {
             let ranked =
                 result.filter(|result| result.seats.iter().all(|seat| seat.player.is_some()));
             if let Some(result) = ranked.filter(|_| !self.rulings.contains_key(&id)) {
+                if let Some(cut_off) = serde_json::from_value(status["cut_off"].clone())? {
+                    self.note_cut_off(id, &result, cut_off);
+                    continue;
+                }
                 let ruling = self.rule(id, &result, status["turns_lost"] == true)?;
                 println!("{id}: {ruling}");
                 self.rulings.insert(id, ruling);
+                self.cut_offs.remove(&id);
             }
         }
         self.cursor = page["cursor"].as_str().ok_or("the feed has no cursor")?.into();
         Ok(())
+    }
+
+    /// A cut-off is no ruling, since a result or a longer cut-off may still come and outrank it.
+    fn note_cut_off(&mut self, id: MatchId, result: &MatchResult, cut_off: CutOff) {
+        if self.cut_offs.get(&id).is_none_or(|known| known.turns < cut_off.turns) {
+            let name = |seat: &Seat| result.seats[seat.index()].player.clone().unwrap_or_default();
+            let [ahead, confirming] =
+                [&cut_off.ahead, &cut_off.confirming].map(|it| Vec::from_iter(it.iter().map(name)));
+            let claims = format!("claimed more: {ahead:?}, confirmed: {confirming:?}");
+            println!("{id}: cut off after {} turns, so resume it; {claims}", cut_off.turns);
+            self.cut_offs.insert(id, cut_off);
+        }
     }
 
     fn rule(&self, id: MatchId, result: &MatchResult, turns_lost: bool) -> Result<String> {

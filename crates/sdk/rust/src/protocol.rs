@@ -5,8 +5,8 @@
 
 pub use ironfield_protocol::client::{CloseReason, Refusal};
 pub use ironfield_protocol::{
-    Agreement, EdgeAddress, InputSeq, Link, MatchId, MatchResult, MatchSpec, NodeId, Outcome, Pass,
-    PassGeneration, Seat, SeatResult, SeatSet, StateHash, Time, TurnNumber,
+    Agreement, CutOff, CutOffReason, EdgeAddress, InputSeq, Link, MatchId, MatchResult, MatchSpec,
+    NodeId, Outcome, Pass, PassGeneration, Seat, SeatResult, SeatSet, StateHash, Time, TurnNumber,
 };
 
 /// Turns, and the inputs and events in them.

@@ -54,7 +54,9 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Error {
         let code = match refusal {
             Refusal::NotLeader { .. } | Refusal::Unavailable => ProblemCode::Unavailable,
-            Refusal::LogLost(_) | Refusal::NoTrace(_) => ProblemCode::Unavailable,
+            Refusal::LogLost(_) | Refusal::NoTrace(_) | Refusal::Held(_) => {
+                ProblemCode::Unavailable
+            }
             Refusal::LoadingInterrupted | Refusal::Disbanded(_) => ProblemCode::Unavailable,
             Refusal::TurnsLost => ProblemCode::Conflict,
             Refusal::Full => ProblemCode::Overloaded,

@@ -7,6 +7,7 @@ use crate::ids::SegmentNumber;
 use bytes::Bytes;
 use ironfield_core_room::Order;
 use ironfield_protocol::api::{MatchStatus, Phase};
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId};
@@ -169,6 +170,10 @@ pub enum Refusal {
     /// An order changed nothing on this host, for the reason given.
     #[error("{0}")]
     NoEffect(String),
+    #[error(
+        "the match is held until its players have confirmed its turns, as after a power cut; ask again"
+    )]
+    Held(Needs<2>),
 }
 
 /// Where the turns of an ended match are: first its block in each of `segments` on this host, then

@@ -59,7 +59,7 @@ impl Leading<'_> {
             && let Ok((_, hosted)) = self.state.find(id)
         {
             match (&hosted.held, &hosted.cut_off) {
-                (Some(_), _) => return Err(Refusal::Unavailable),
+                (Some(_), _) => return Err(self.held()),
                 (_, Some(_)) => return Err(Refusal::NoEffect("the match was cut off".into())),
                 _ => {}
             }
@@ -249,7 +249,7 @@ impl Leading<'_> {
             Operation::Status(id) => match find(id)? {
                 // Whether it has ended is in doubt.
                 hosted if hosted.held.is_some() && hosted.room.is_ended() => {
-                    return Err(Refusal::Unavailable);
+                    return Err(self.held());
                 }
                 hosted => status(hosted),
             },
@@ -268,7 +268,7 @@ impl Leading<'_> {
                 hosted if hosted.is_over() => {
                     Reply::Recording(hosted.recording(self.status(hosted)))
                 }
-                hosted if hosted.held.is_some() => return Err(Refusal::Unavailable),
+                hosted if hosted.held.is_some() => return Err(self.held()),
                 _ => return Err(Refusal::NotEnded),
             },
             Operation::Ordered(id) => match find(id)? {

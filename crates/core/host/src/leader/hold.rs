@@ -1,5 +1,6 @@
 //! Takes the claims about each held room to its hearing, and logs them and the verdict.
 
+use crate::api::call::Refusal;
 use crate::group::command::{Command, Slot};
 use crate::group::hold::Place;
 use crate::group::state::Hosted;
@@ -50,6 +51,11 @@ impl Leader {
 }
 
 impl Leading<'_> {
+    /// The answer to a call that a held room cannot take.
+    pub(super) fn held(&self) -> Refusal {
+        Needs::met_by(self.cx.formats.in_use).map_or(Refusal::Unavailable, Refusal::Held)
+    }
+
     /// Logs new claims, and each verdict that is due.
     pub(super) fn tick_hearings(&mut self) {
         let Leading { leader, consensus, state, cx } = self;

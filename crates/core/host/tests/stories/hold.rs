@@ -315,7 +315,7 @@ fn a_held_room_takes_no_order_and_its_timers_stand_still() {
     let mut story = Story::playing();
     let end = story.cut_power();
     for call in [Call::End(story.id), Call::Officiate(story.id, pause())] {
-        assert_eq!(story.call(call), Err(Refusal::Unavailable));
+        assert!(matches!(story.call(call), Err(Refusal::Held(_))));
     }
     story.assert_held_for(400);
     story.claim(0, Some(end));
@@ -476,7 +476,7 @@ fn an_ending_that_only_a_deposed_leader_had_is_no_result() {
     story.cell.idle_s(5);
     assert!(!story.cell.heads.last().unwrap().1 && story.cell.archived.is_empty());
     for call in [Call::Inspect, Call::Recording] {
-        assert_eq!(story.call(call(story.id)), Err(Refusal::Unavailable));
+        assert!(matches!(story.call(call(story.id)), Err(Refusal::Held(_))));
     }
     story.claim(0, Some(story.seen()));
     assert!(story.cut_off_within(3).turns <= saved);

@@ -359,21 +359,45 @@ fn a_seat_whose_numbers_a_thief_had_used_up_plays_on_in_a_match_from_its_replay(
     assert!(has_pulled, "every input of the seat was refused");
 }
 
-#[test]
-fn the_referee_reads_on_past_a_match_whose_replay_is_gone() {
-    let (listener, id) = (TcpListener::bind("127.0.0.1:0").unwrap(), MatchId([1; 16]));
+/// A referee whose requests get these answers, in order.
+fn referee_with(answers: Vec<(u16, String)>) -> Referee {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
-    let result = json!({ "agreement": "unconfirmed", "seats": [{ "player": "ann" }] });
-    let page = json!({ "events": [{ "status": { "id": id, "result": result } }], "cursor": "1" });
     std::thread::spawn(move || {
-        for (status, body) in [(200, page.to_string()), (404, String::new())] {
+        for (status, body) in answers {
             let (mut stream, _) = listener.accept().unwrap();
             BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
             let head = format!("Connection: close\r\nContent-Length: {}", body.len());
             write!(stream, "HTTP/1.1 {status} \r\n{head}\r\n\r\n{body}").unwrap();
         }
     });
-    let mut referee = Referee::new(&url, "key", &Default::default()).unwrap();
+    Referee::new(&url, "key", &Default::default()).unwrap()
+}
+
+#[test]
+fn the_referee_keeps_the_longest_cut_off_of_a_match_until_its_result_comes() {
+    let id = MatchId([1; 16]);
+    let page = |turns: Option<u32>| {
+        let result = json!({ "agreement": turns.map_or(Some("agreed"), |_| None), "seats": [{ "player": "ann" }] });
+        let cut_off = turns
+            .map(|it| json!({ "turns": it, "reason": "ahead", "ahead": [0], "confirming": [] }));
+        let status = json!({ "id": id, "result": result, "cut_off": cut_off });
+        (200, json!({ "events": [{ "status": status }], "cursor": "1" }).to_string())
+    };
+    let mut referee = referee_with([Some(9), Some(5), None, Some(12)].map(page).into());
+    for (kept, rulings) in [(Some(9), 0), (Some(9), 0), (None, 1), (None, 1)] {
+        referee.read_feed().unwrap();
+        assert_eq!(referee.cut_offs.get(&id).map(|it| it.turns), kept);
+        assert_eq!(referee.rulings.len(), rulings);
+    }
+}
+
+#[test]
+fn the_referee_reads_on_past_a_match_whose_replay_is_gone() {
+    let id = MatchId([1; 16]);
+    let result = json!({ "agreement": "unconfirmed", "seats": [{ "player": "ann" }] });
+    let page = json!({ "events": [{ "status": { "id": id, "result": result } }], "cursor": "1" });
+    let mut referee = referee_with(vec![(200, page.to_string()), (404, String::new())]);
     referee.read_feed().unwrap();
     assert!(referee.rulings[&id].starts_with("void"));
 }
