@@ -28,6 +28,11 @@ pub struct Stamp {
     pub batch: BatchNumber,
 }
 
+impl Stamp {
+    /// Batches are numbered from 1, so every disk has come this far.
+    const NONE: Stamp = Stamp { run: 0, batch: 0 };
+}
+
 /// How far a host's log has come.
 ///
 /// The driver keeps the marker of the newest synced batch in storage that outlives the process, is
@@ -37,7 +42,8 @@ pub struct Stamp {
 pub struct Marker {
     pub newest: Stamp,
     /// A disk that lacks both this batch and the newest is old. While a host is in doubt, only a batch that
-    /// adds to its age replaces it. So a run on the wrong disk does not make the right one seem old.
+    /// adds to its age replaces it. So a run on the wrong disk does not make the right one seem old. If that
+    /// was the first run since a reboot, any disk passes as it would have then, and its groups hold.
     pub required: Stamp,
     /// The last batch that was required in each founding, with the latest last. A disk of one of those needs
     /// that batch in place of `required`, since what its host has saved in another cell is no loss to its own.
@@ -95,13 +101,13 @@ pub struct Notes {
 impl Notes {
     /// The marker of the batch `newest`. `is_required` says whether a disk that lacks the batch is old.
     pub(super) fn mark(&mut self, newest: Stamp, is_required: bool) -> Marker {
-        let earlier = self.required.filter(|_| !is_required);
-        if let (None, Some(founding)) = (earlier, self.host.register.founding) {
+        if let (true, Some(founding)) = (is_required, self.host.register.founding) {
             self.by_founding.retain(|it| it.0 != founding);
             self.by_founding.push((founding, newest));
             self.by_founding.drain(..self.by_founding.len().saturating_sub(FOUNDINGS_KEPT));
         }
-        let required = *self.required.insert(earlier.unwrap_or(newest));
+        self.required = is_required.then_some(newest).or(self.required);
+        let required = self.required.unwrap_or(Stamp::NONE);
         Marker { newest, required, by_founding: self.by_founding.clone() }
     }
 
@@ -233,7 +239,8 @@ impl FoundNotes {
 
     fn has_a_trace_of(&self, stamp: Stamp) -> bool {
         let mut ends = self.notes.host.earlier_runs.iter().chain(&self.last_stamp);
-        ends.any(|end| end.run == stamp.run && end.batch >= stamp.batch)
+        stamp == Stamp::NONE
+            || ends.any(|end| end.run == stamp.run && end.batch >= stamp.batch)
             || self.reached.get(&stamp.run) >= Some(&stamp.batch)
     }
 

@@ -4,7 +4,7 @@
 use crate::cell::{Cell, Disk};
 use crate::sealing::seal;
 use ironfield_core_host::{Call, Refusal, Reply, Role};
-use ironfield_protocol::{CellId, Digest, GroupId, MatchId, NodeId};
+use ironfield_protocol::{CellId, Digest, GroupId, MatchId, NodeId, Seat};
 
 /// How a host comes back.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -48,6 +48,14 @@ fn assert_waits_for_the_order(cell: &mut Cell, hosts: &[NodeId], id: MatchId) {
     cell.run_ms(3000);
     seal(cell, hosts, id);
     assert!(!is_stopped(cell, hosts, id));
+}
+
+/// The hosts see a power cut. The players are ahead, so the match must never have another turn.
+fn assert_is_cut_off(cell: &mut Cell, id: MatchId) {
+    let delivered = cell.turns.len();
+    cell.run_ms(45_000);
+    let [(room, kept)] = cell.prefixes[..] else { panic!("it is not cut off once") };
+    assert_eq!((room, cell.cut_offs.last(), cell.turns.len()), (id, Some(&kept), delivered));
 }
 
 /// Two hosts are backed up. The third hears them for `heard_ms` more, and is then left behind.
@@ -270,30 +278,42 @@ fn a_power_cut_with_one_wiped_disk_does_not_wait_for_an_unrelated_dead_host() {
 
 /// Every disk and every memory is as after a power cut at the time of the backups.
 #[test]
-#[should_panic(expected = "the match goes on without turns that were delivered")]
-fn backups_that_are_newer_than_anything_a_witness_has_heard_stop_their_group() {
+fn backups_that_are_newer_than_anything_a_witness_has_heard_change_no_turn() {
     let mut cell = Cell::new(3);
     let (id, hosts, backups) = leave_the_third_behind(&mut cell, 0);
-    cell.stop_watching();
     (0..2).for_each(|at| come_back(&mut cell, hosts[at], RestoredAndRebooted, &backups[at]));
+    assert_is_cut_off(&mut cell, id);
+}
+
+/// One player lost contact as the backups were made, and only that one returns. The hosts and that player
+/// see just what they do after a power cut at that moment, from which the match must resume without the rest.
+#[test]
+#[should_panic(expected = "the match goes on without turns that were delivered")]
+fn backups_change_no_turn_though_no_player_who_had_the_later_ones_returns() {
+    let mut cell = Cell::new(3);
+    let (id, hosts) = cell.play();
+    let (backups, had) = (cell.disks.clone(), cell.turns.len());
     cell.run_ms(3000);
-    assert!(!is_led(&mut cell, &hosts, id), "the match goes on without turns that were delivered");
+    cell.turns.truncate(had);
+    cell.players_stay_away = true;
+    hosts.iter().for_each(|&host| come_back(&mut cell, host, RestoredAndRebooted, &backups[&host]));
+    cell.run_ms(5000);
+    cell.claim(cell.raft_leaders(id)[0], Seat(0), Some(had as u32));
+    cell.run_ms(45_000);
+    assert!(cell.turns.len() <= had + 1, "the match goes on without turns that were delivered");
 }
 
 /// Every disk that runs is as after a power cut of the cell when it had three hosts.
 #[test]
-#[should_panic(expected = "the old log has come back")]
-fn backups_from_before_the_cell_grew_wait_for_the_hosts_that_joined_it() {
+fn backups_from_before_the_cell_grew_change_no_turn() {
     let mut cell = Cell::new(3);
     let (id, former) = cell.play();
     let backups = cell.disks.clone();
     grow_to_six(&mut cell);
     move_away(&mut cell);
-    cell.stop_watching();
     cell.disks = backups;
     former.iter().for_each(|&host| cell.start(host));
-    cell.run_ms(3000);
-    assert!(!is_led(&mut cell, &former, id), "the old log has come back");
+    assert_is_cut_off(&mut cell, id);
 }
 
 #[test]
@@ -400,8 +420,7 @@ fn the_doubts_of_new_hosts_end_although_a_host_has_been_given_up() {
 
 /// The three that run see a power cut with one wiped disk, beside a dead host that never held the group.
 #[test]
-#[should_panic(expected = "the match goes on without turns that were delivered")]
-fn an_unwitnessed_backup_beside_a_wiped_disk_waits_for_the_one_host_that_is_down() {
+fn an_unwitnessed_backup_beside_a_wiped_disk_changes_no_turn_while_one_host_is_down() {
     let mut cell = Cell::new(4);
     let (id, hosts @ [a, b, c]) = cell.play();
     let replacement = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
@@ -412,9 +431,13 @@ fn an_unwitnessed_backup_beside_a_wiped_disk_waits_for_the_one_host_that_is_down
     come_back(&mut cell, a, Wiped, &backup);
     come_back(&mut cell, b, RestoredAndRebooted, &backup);
     cell.start(c);
-    cell.stop_watching();
-    cell.run_ms(8000);
-    assert!(!is_led(&mut cell, &hosts, id), "the match goes on without turns that were delivered");
+    assert_is_cut_off(&mut cell, id);
+
+    // Its log is the longer, and replaces nothing.
+    let delivered = cell.turns.len();
+    cell.start(replacement);
+    cell.run_ms(15_000);
+    assert!(cell.turns.len() == delivered && cell.overview(replacement).ready);
 }
 
 #[test]
@@ -425,7 +448,10 @@ fn a_run_on_empty_volumes_does_not_let_backups_pass() {
         (0..2).for_each(|at| come_back(&mut cell, hosts[at], how, &Disk::default()));
         cell.run_ms(5000);
         (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &backups[at]));
-        assert_waits_for_the_order(&mut cell, &hosts, id);
+        match how {
+            Wiped => assert_is_cut_off(&mut cell, id),
+            _ => assert_waits_for_the_order(&mut cell, &hosts, id),
+        }
     }
 }
 
@@ -440,6 +466,9 @@ fn run_on_empty_volumes(how: Return) {
     (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &own[at]));
     cell.run_ms(15_000);
     assert!(is_led(&mut cell, &hosts, id), "every disk is whole, and the group stands still");
+    let before = cell.turns.len();
+    cell.run_ms(2000);
+    assert!(cell.turns.len() > before + 10);
 }
 
 #[test]
@@ -449,7 +478,6 @@ fn a_group_goes_on_by_itself_when_two_hosts_get_their_own_disks_back_without_a_r
 
 /// The hosts see just what they do in the first case of `a_run_on_empty_volumes_does_not_let_backups_pass`.
 #[test]
-#[should_panic(expected = "every disk is whole, and the group stands still")]
 fn a_group_goes_on_by_itself_when_two_machines_that_booted_on_empty_volumes_get_their_own_back() {
     run_on_empty_volumes(Wiped);
 }
