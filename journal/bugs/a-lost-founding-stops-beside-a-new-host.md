@@ -1,6 +1,6 @@
 # An empty group whose founding was lost needs `accept-damage` beside a new host
 
-**State:** open. **Found by:** the simulator, as seed 1070005055 of `--officials`.
+**State:** fixed. **Found by:** the simulator, as seed 1070005055 of `--officials`.
 
 ## How it showed
 
@@ -17,17 +17,18 @@ The bug is older than the seed's failure. The test below fails at `6a5aa35d` too
 
 ## Fix
 
-None yet. `accept-damage` ends the stop, and loses nothing. Two ideas were weighed, and neither was built.
+Such a group is abandoned once the survey is complete, if some disk shows its founding, none shows more, and this host has never seen it led. It may have had turns on two disks that both forgot them.
+But no order could bring those back, and [its id](../issued-ids.md) keeps its matches from being denied, so stopping gained nothing. A group whose id has no check still stops.
 
-- Pass over a blank host that nobody remembers to have run. That is unsafe, since those who knew it may be the damaged host and one on a backup. A group with turns would then be dropped with no order.
+Two other ideas were weighed.
+
+- Pass over a blank host that nobody remembers to have run. Those who knew it may be the damaged host and one on a backup.
 - Name the voters in the note of how far a log has come. That changes the log's format and the survey, and needs an argument for members that changed in the part that was lost.
-
-The simulator's check is unchanged, since the stop is needless. So the seed still fails.
 
 ## Test
 
-`a_founding_that_only_a_damaged_disk_had_is_given_up_beside_a_new_host` is expected to fail, once it has shown that the order works. `a_founding_that_only_a_damaged_disk_had_is_given_up` is the same story without the new host, and passes.
+`a_founding_that_only_a_damaged_disk_had_is_given_up_beside_a_new_host`.
 
 ## Cost
 
-None.
+`health` does not name such a group. If it did have matches, their 503s do.

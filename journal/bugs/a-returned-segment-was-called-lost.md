@@ -1,6 +1,6 @@
 # Turns were called lost for 10 s after a disk that had them had returned
 
-**State:** fixed in part. **Found by:** the simulator, as seed 1070047218 of `--mix churn,forget`.
+**State:** fixed. **Found by:** the simulator, as seed 1070047218 of `--mix churn,forget`.
 
 ## How it showed
 
@@ -14,11 +14,12 @@ A holder's word that it lacks a segment stood until the next round of asking, 10
 
 A holder that begins another incarnation counts as unheard, and is asked again at once. Joiners wait for its answer.
 
-An independent review then showed that a restart with no reboot keeps the incarnation. A file that is put back in that way is still found only at the next round. That stays open.
+An independent review then showed that a restart with no reboot keeps the incarnation. So a joiner or a request for a replay is now refused only after a round of asking that began after it came
+(`storage/refusals.rs`). The request starts that round, and those that come together share one.
 
 ## Test
 
-`no_turn_is_called_lost_once_a_disk_that_has_it_is_back` plays the seed, which failed before. `a_joiner_is_not_sent_away_once_a_host_has_restarted_with_the_segment` is expected to fail.
+`no_turn_is_called_lost_once_a_disk_that_has_it_is_back` plays the seed, which failed before. `a_joiner_is_not_sent_away_once_a_host_has_restarted_with_the_segment` and `no_replay_is_refused_once_a_host_has_restarted_with_the_segment` cover the restart.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A key group that never had a leader needs `init` beside a new host
 
-**State:** open. **Found by:** the simulator, as seed 1070021937 of `--snapshots --late-votes`.
+**State:** fixed. **Found by:** the simulator, as seed 1070021937 of `--snapshots --late-votes`.
 
 ## How it showed
 
@@ -17,18 +17,21 @@ The seed fails in the same way at `6a5aa35d`, so the later changes to placement 
 
 ## Fix
 
-None yet. `ironfield admin init` ends the stop. Three ideas were weighed, and none was built.
+A host that has never been admitted, and has no witness, cannot have had a replica, so its doubt no longer counts. And a host that lacks the key group and has never seen it led bears no witness to a new one.
+So the new host waits outside until the group has been replaced. That pause is lifted once a host is lost or removed, since the new one may then be needed.
 
-- Pass over a blank host that nobody remembers to have run. That is unsafe, since those who knew it may be wiped or on backups. Keys would then be dropped with no order, and a retried create would make a second match.
-- Count only the founders, whom the register names. That is unsafe too, since the group may have moved to other hosts.
-- Record in the register that the key group has had a leader, and count only the founders until then. That may be sound. It changes the formats, and needs an argument for the disks that lose that record.
+For this to drop keys, the witnesses' disks must all have forgotten the new host. They are then in doubt themselves, and count.
 
-The simulator's check is unchanged, since the stop is needless. So the seed still fails.
+Three other ideas were weighed.
+
+- Pass over a blank host that nobody remembers to have run. That is unsafe, since one disk's memory is all that it rests on.
+- Count only the founders. That is unsafe too, since the group may have moved to other hosts.
+- Record in the register that the key group is open, and count only the founders until then. A new cell spends its first seconds in format 1, which has no place for that, and those are the seconds that matter.
 
 ## Test
 
-`a_key_group_that_only_a_wiped_disk_had_is_replaced_beside_a_new_host` is expected to fail, once it has shown that the order works. `a_key_group_that_only_a_wiped_disk_had_is_replaced` is the same story without the new host, and passes.
+`a_key_group_that_only_a_wiped_disk_had_is_replaced_beside_a_new_host`.
 
 ## Cost
 
-None.
+A cell that waits for `init` lets no new host in until it has had it.

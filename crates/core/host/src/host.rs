@@ -8,6 +8,7 @@ mod doubts;
 mod edges;
 mod founding;
 mod jobs;
+mod joining;
 mod key_group;
 mod late_reports;
 mod lookup;

@@ -5,6 +5,7 @@ pub mod compaction;
 pub mod doubt;
 pub mod late_reports_job;
 pub mod notes;
+pub mod refusals;
 pub mod restored;
 pub mod segments;
 pub mod wal;

@@ -128,9 +128,7 @@ fn no_turn_is_called_lost_once_a_disk_that_has_it_is_back() {
     play("churn,forget", [1_070_047_218]);
 }
 
-/// A known bug: see `journal/bugs/a-replica-waits-after-many-rollbacks.md`.
 #[test]
-#[should_panic(expected = "whole: GroupView")]
 fn a_cell_becomes_whole_after_many_rollbacks_of_one_host() {
     play("plain,forget", [1_110_002_937]);
 }

@@ -19,6 +19,22 @@ impl Cell {
         self.is_lost(host) || self.removed.contains(&host)
     }
 
+    /// Whether that host may ever have been given a replica.
+    pub fn may_have_held_groups(&self, host: NodeId) -> bool {
+        let admissions = &self.register.admissions;
+        admissions.lives.is_empty()
+            || admissions.has_had(host)
+            || admissions.claimants().any(|it| it == host)
+    }
+
+    /// Whether the key group may have to be replaced. A new host is not let in meanwhile, or its blank disk
+    /// could be one that had keys and was wiped. But it may be needed in place of a host that has left.
+    fn misses_its_key_group(&self) -> bool {
+        !self.has_seen_its_key_group_led()
+            && self.get(self.me).is_some_and(|me| me.status.founding_vote.is_some())
+            && !self.register.admissions.lives.keys().any(|&host| self.has_left(host))
+    }
+
     /// Makes each host that is lost or removed a new one, since this host now passes over it.
     pub fn revoke_admissions(&mut self) {
         let admissions = &self.register.admissions;
@@ -42,7 +58,8 @@ impl Cell {
             let may_be_removed = life > 0
                 && self.is_silent(now, host)
                 && !self.register.decisions.has_ever_lost(host);
-            if is_saved && !may_be_removed && self.register.admissions.has(self.me) {
+            let must_wait = may_be_removed || life == 0 && self.misses_its_key_group();
+            if is_saved && !must_wait && self.register.admissions.has(self.me) {
                 self.register.admissions.witnessed.insert((host, life, self.me));
             }
             if self.awaited_witnesses(host).is_empty() {

@@ -71,7 +71,9 @@ impl Host {
 
     /// Whether a key group may have been erased. That takes two disks, since every key is on two.
     fn may_have_been_erased(&self) -> bool {
-        self.cx.cell.hosts().filter(|(_, peer)| peer.status.may_lack_groups).count() >= 2
+        let cell = &self.cx.cell;
+        let in_doubt = cell.hosts().filter(|(_, peer)| peer.status.may_lack_groups);
+        in_doubt.filter(|&(host, _)| cell.may_have_held_groups(host)).count() >= 2
     }
 
     /// Whether replacing the key group takes an `init`. To seal it was an operator's word already.

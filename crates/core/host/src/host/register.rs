@@ -17,6 +17,7 @@ impl Host {
     /// Whether a message counts as coming from host `from`. It does not if its sender belongs to
     /// another cell, or if that host is known to have a later incarnation.
     pub(super) fn admits(&mut self, from: NodeId, sender: Sender, message: &PeerMessage) -> bool {
+        self.note_founding_shown(from, sender.founding);
         let register = &mut self.cx.cell.register;
         if register.is_foreign_to(sender.founding) {
             cov_mark::hit!(message_from_another_cell_dropped);
@@ -42,6 +43,10 @@ impl Host {
         register.incarnations.merge([(from, sender.incarnation)]);
         register.first_heard.entry(from).or_insert(sender.incarnation);
         register.decisions.on_heard(from);
+        // A blank host may have passed over the last copy, while it could not tell which cell to join.
+        if matches!(message, PeerMessage::Status(..)) && sender.founding < register.founding {
+            self.cx.out.peer(from, &PeerMessage::Register(Box::new(register.clone())));
+        }
         true
     }
 

@@ -5,7 +5,7 @@ use crate::context::Context;
 use crate::host::replicas::Replicas;
 use crate::ids::BatchNumber;
 use crate::raft::position::Position;
-use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
+use ironfield_protocol::{FoundingId, GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// One host: all its replicas, and what it knows about its cell.
@@ -50,6 +50,8 @@ pub struct Founding {
     pub(super) unanimous_since: Option<Time>,
     /// The batch that holds this host's proposal of a key group, if it made one in this run.
     pub(super) proposed_in: BatchNumber,
+    /// The founding that each host has named while this one was blank, and when it last did.
+    pub(super) shown: BTreeMap<NodeId, (Option<FoundingId>, Time)>,
 }
 
 /// When each periodic task is next due.

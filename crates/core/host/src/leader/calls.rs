@@ -8,6 +8,7 @@ use crate::group::state::{Hosted, Outcome};
 use crate::interface::InArchive;
 use crate::leader::state::{Leading, Led};
 use crate::leader::waiters::{Asker, Operation, Waiter, close};
+use crate::storage::refusals::Request;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::upstream::{FeedCloseReason, GROUP_HEARTBEAT_INTERVAL, ToEdge, ToHost};
@@ -230,6 +231,12 @@ impl Leading<'_> {
                 return;
             }
         };
+        if let Operation::Recording(id) = *operation
+            && self.state.find(id).is_ok()
+            && let Some(segment) = self.cx.segments.gone_segment(id, &self.cx.cell)
+        {
+            return self.cx.segments.refuse(segment, Request::Recording(call), &mut self.cx.out);
+        }
         let reply = match outcome {
             Outcome::Refused(refusal) => Err(refusal.clone()),
             Outcome::Answered(reply) => Ok(Some(reply.clone())),
@@ -261,9 +268,6 @@ impl Leading<'_> {
                 _ => return Ok(None),
             },
             Operation::Recording(id) => match find(id)? {
-                _ if self.cx.segments.has_lost_turns(id, &self.cx.cell) => {
-                    return Err(Refusal::TurnsLost);
-                }
                 _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::Unavailable),
                 hosted if hosted.is_over() => {
                     Reply::Recording(hosted.recording(self.status(hosted)))

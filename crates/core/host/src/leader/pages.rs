@@ -8,6 +8,7 @@ use crate::feeds::{Feed, PAGE_BYTES, Page};
 use crate::group::history::{self, Found, History};
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::Block;
+use crate::storage::refusals::Request;
 use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time, TurnNumber, frame};
 use std::time::Duration;
@@ -65,14 +66,15 @@ pub fn block_read(
         let bytes = block.turns.len() + block.reports.len() + size_of::<Block>();
         cx.blocks.insert((room, number), block, bytes);
     }
-    let is_gone = cx.segments.is_gone(SegmentId { group: room.group(), number }, &cx.cell);
+    let segment = SegmentId { group: room.group(), number };
+    let is_gone = cx.segments.is_gone(segment, &cx.cell);
     for page in cx.pending.take_readers(room, number) {
         match history {
             _ if cx.feeds.find(page.feed.edge, page.feed.id).is_none() => {}
             Some(history) => page.fill(history, cx),
             None if is_gone && page.turns.is_empty() => {
                 let Page { feed, from, .. } = page;
-                cx.out.edge(feed.edge, &ToEdge::TurnsLost { feed: feed.id, from });
+                cx.segments.refuse(segment, Request::Page { feed, from }, &mut cx.out);
             }
             None => page.send(cx),
         }

@@ -31,6 +31,15 @@ impl Survey {
             || copies.len() == 1 && damaged.values().any(|only| is_last_copy_short(only, last))
     }
 
+    /// Whether some disk shows that the group was founded, and none that it ever saved anything.
+    pub fn shows_only_a_founding(&self) -> bool {
+        let damaged = self.damaged();
+        self.best().is_none()
+            && self.known_commit() == Position::default()
+            && damaged.values().all(is_empty)
+            && damaged.values().any(|extent| extent.last >= Position::FOUNDING)
+    }
+
     /// The extents of the replicas whose disks have lost something that still matters. A voter that has not
     /// answered is among them, since it may have come any distance.
     pub fn damaged(&self) -> BTreeMap<NodeId, Extent> {
@@ -94,12 +103,13 @@ fn may_be_short(best: Option<BestLog>, damaged: &BTreeMap<NodeId, Extent>) -> bo
     let in_doubt = damaged.iter().filter(|&(&host, extent)| {
         extent.open_ended && best.is_none_or(|best| best.members.contains(host))
     });
-    // The entry after it only opens the first leader's term, and so holds nothing.
-    let is_empty = |extent: &Extent| {
-        best.is_none() && extent.last.index <= last.index + 1 && extent.commit <= last.index
-    };
-    damaged.values().any(|extent| extent.last > last && !is_empty(extent))
+    damaged.values().any(|extent| extent.last > last && !(best.is_none() && is_empty(extent)))
         || in_doubt.count() >= COPIES_TO_COMMIT
+}
+
+/// The entry after a group's founding only opens the first leader's term, and so holds nothing.
+fn is_empty(extent: &Extent) -> bool {
+    extent.last.index <= Position::FOUNDING.index + 1 && extent.commit <= Position::FOUNDING.index
 }
 
 /// Whether the only copy of a log may lack a committed entry. A group that has committed anything

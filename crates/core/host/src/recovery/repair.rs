@@ -145,7 +145,11 @@ impl Repair {
             self.known_commit = survey.known_commit();
             return Verdict::AskAgain { at: cx.now };
         }
-        self.blocked = survey.may_lack_a_committed_entry();
+        // Should such a group have had matches after all, no disk has their turns, and their ids keep them from being denied.
+        let is_abandoned = survey.shows_only_a_founding()
+            && cx.cell.stands_by(findings.group)
+            && cx.cell.last_leader(findings.group).is_none();
+        self.blocked = survey.may_lack_a_committed_entry() && !is_abandoned;
         if !self.blocked {
             Verdict::Proceed
         } else {

@@ -9,6 +9,7 @@ use crate::group::history::History;
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::{Block, Job, SegmentFile};
 use crate::outbox::Outbox;
+use crate::storage::refusals::Request;
 use crate::wire::{Lack, PeerMessage};
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,8 @@ const ROUNDS_UNTIL_LOST: u32 = 3;
 /// A segment of which damaged copies exist is asked for at the usual pace for this many rounds, since
 /// their holders may yet put it together.
 const ROUNDS_OF_MENDING: u32 = 12;
+/// Requests beyond this many that wait to be refused are told to ask again.
+const REFUSALS_MAX: usize = 1024;
 const RETRY_LOST_AFTER: Duration = Duration::from_secs(10);
 
 /// A segment that this host needs and does not have whole.
@@ -65,6 +68,12 @@ struct Missing {
     has_pieces: bool,
     /// How often [`Segments::cut_out_damage`] has been called since the last round.
     cuts: u8,
+    /// Whether a holder has been asked in this round.
+    has_asked: bool,
+    /// How many rounds have ended.
+    rounds: u64,
+    /// How many must have ended before the latest refusal can be given.
+    rounds_wanted: u64,
 }
 
 impl Missing {
@@ -118,6 +127,7 @@ impl Missing {
         self.timeout = FETCH_TIMEOUT_MAX.min(2 * self.timeout);
         self.probed.clear();
         self.cuts = 0;
+        self.has_asked = false;
     }
 }
 
@@ -156,6 +166,8 @@ pub struct Segments {
     fetches: BTreeMap<SegmentId, Fetch>,
     stores: BTreeMap<SegmentId, Stores>,
     exports: usize,
+    /// The requests that are to be refused once that many rounds of asking for their segment have ended.
+    refusals: Vec<(SegmentId, u64, Request)>,
 }
 
 fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
@@ -167,8 +179,18 @@ fn all_of(group: GroupId) -> RangeInclusive<SegmentId> {
 
 impl Segments {
     pub fn new(present: BTreeSet<SegmentId>) -> Segments {
-        let (damaged, missing, given_up, to_verify, fetches, stores) = Default::default();
-        Segments { present, damaged, missing, given_up, to_verify, fetches, stores, exports: 0 }
+        let (damaged, missing, given_up, to_verify, fetches, stores, refusals) = Default::default();
+        Segments {
+            present,
+            damaged,
+            missing,
+            given_up,
+            to_verify,
+            fetches,
+            stores,
+            exports: 0,
+            refusals,
+        }
     }
 
     pub fn missing(&self) -> usize {
@@ -199,8 +221,37 @@ impl Segments {
 
     /// Whether this room has turns that cannot be read in a segment which [is gone](Self::is_gone).
     pub fn has_lost_turns(&self, room: MatchId, cell: &Cell) -> bool {
+        self.gone_segment(room, cell).is_some()
+    }
+
+    /// The first such segment.
+    pub fn gone_segment(&self, room: MatchId, cell: &Cell) -> Option<SegmentId> {
         let mut missing = self.missing.range(all_of(room.group()));
-        missing.any(|(&id, it)| it.unreadable.contains(&room) && self.is_gone(id, cell))
+        let gone =
+            missing.find(|&(&id, it)| it.unreadable.contains(&room) && self.is_gone(id, cell));
+        gone.map(|(&id, _)| id)
+    }
+
+    /// Asks the holders of a segment that is gone once more, and then answers `request`.
+    pub fn refuse(&mut self, id: SegmentId, request: Request, out: &mut Outbox) {
+        match self.missing.get_mut(&id).filter(|_| self.refusals.len() < REFUSALS_MAX) {
+            Some(missing) => {
+                missing.rounds_wanted = missing.rounds + 1 + u64::from(missing.has_asked);
+                self.refusals.push((id, missing.rounds_wanted, request));
+            }
+            None => request.answer(false, out),
+        }
+    }
+
+    fn give_refusals(&mut self, cell: &Cell, out: &mut Outbox) {
+        for (id, rounds, request) in std::mem::take(&mut self.refusals) {
+            match self.is_gone(id, cell) {
+                true if self.missing[&id].rounds < rounds => {
+                    self.refusals.push((id, rounds, request))
+                }
+                is_gone => request.answer(is_gone, out),
+            }
+        }
     }
 
     pub fn groups(&self) -> BTreeSet<GroupId> {
@@ -425,9 +476,11 @@ impl Segments {
         let fetches_max = if self.damaged.is_empty() { FETCHES_MAX } else { REPAIRS_MAX };
         for (&id, missing) in &mut self.missing {
             if self.fetches.len() >= fetches_max {
-                return;
+                break;
             }
-            if self.fetches.contains_key(&id) || missing.retry_at.is_some_and(|at| now < at) {
+            let is_early = missing.retry_at.is_some_and(|at| now < at);
+            if self.fetches.contains_key(&id) || is_early && missing.rounds >= missing.rounds_wanted
+            {
                 continue;
             }
             missing.untried.retain(|&host| host != cell.me && cell.may_be_alive(now, host));
@@ -435,13 +488,16 @@ impl Segments {
             if let Some(from) = missing.untried.pop() {
                 out.peer(from, &PeerMessage::WantSegment { id, term: term_of(id.group) });
                 self.fetches.insert(id, Fetch::Asked { from, until: now + missing.timeout });
+                missing.has_asked = true;
             } else {
                 if missing.may_have.iter().any(|&host| !cell.may_be_alive(now, host)) {
                     cov_mark::hit!(segment_awaited_from_an_absent_host);
                 }
+                missing.rounds += 1;
                 missing.begin_next_round(now, cell);
             }
         }
+        self.give_refusals(cell, out);
     }
 
     /// Answers a peer that asks for a segment. `lack` says why the segment is not here, unless this

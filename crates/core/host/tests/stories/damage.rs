@@ -218,9 +218,8 @@ fn a_founding_that_only_a_damaged_disk_had_is_given_up() {
     assert_a_lost_founding_is_given_up(3);
 }
 
-/// No log names the members, so the new host's blank disk counts as a second copy that may have been wiped.
+/// No log names the members, so the new host's blank disk could be taken for a second copy that has been wiped.
 #[test]
-#[should_panic(expected = "an empty group needed an order")]
 fn a_founding_that_only_a_damaged_disk_had_is_given_up_beside_a_new_host() {
     assert_a_lost_founding_is_given_up(4);
 }

@@ -220,7 +220,6 @@ fn a_key_group_that_only_a_wiped_disk_had_is_replaced() {
 
 /// The new host's blank disk counts as a second one that may have been wiped.
 #[test]
-#[should_panic(expected = "a key group that never had a key needed an order")]
 fn a_key_group_that_only_a_wiped_disk_had_is_replaced_beside_a_new_host() {
     assert_an_unused_key_group_is_replaced(4);
 }

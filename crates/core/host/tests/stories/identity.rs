@@ -195,6 +195,24 @@ fn a_directory_of_another_cell_is_not_listened_to() {
 }
 
 #[test]
+fn a_wiped_host_does_not_join_the_cell_of_a_foreign_directory_that_speaks_first() {
+    let mut staging = Cell::configured(5, |config| config.seed += 1000);
+    staging.play();
+    let (mut cell, [wiped, foreign]) = (Cell::new(5), [4, 5].map(NodeId));
+    cell.play();
+    cell.cut_off.extend([1, 2, 3].map(NodeId));
+    cell.disks.insert(foreign, staging.disks[&foreign].clone());
+    cell.disks.insert(wiped, Disk::default());
+    cell.start(wiped);
+    cell.start(foreign);
+    cell.run_ms(1500);
+    cell.cut_off.clear();
+    cell.run_ms(5000);
+    let heard = cell.overview(NodeId(1)).hosts.into_iter().filter(|it| it.heard).map(|it| it.id.0);
+    assert_eq!(Vec::from_iter(heard), [1, 2, 3, 4]);
+}
+
+#[test]
 fn a_group_with_two_copies_goes_on_with_its_third_host_when_its_leader_dies() {
     let (mut cell, absent) = (Cell::new(3), NodeId(3));
     cell.cut_off.insert(absent);

@@ -85,9 +85,7 @@ fn a_joiner_who_needs_a_lost_segment_is_told_so() {
     assert_eq!(cell.lost_pages, [0]);
 }
 
-/// A known bug: see `journal/bugs/a-returned-segment-was-called-lost.md`.
 #[test]
-#[should_panic(expected = "the joiner is sent away")]
 fn a_joiner_is_not_sent_away_once_a_host_has_restarted_with_the_segment() {
     let (mut cell, id, [leader, follower, _]) = match_with_a_lost_segment();
     let stand_in = cell.disks[&leader].segments.values().next().unwrap().clone();
@@ -96,6 +94,16 @@ fn a_joiner_is_not_sent_away_once_a_host_has_restarted_with_the_segment() {
     cell.run_ms(500);
     fetch_the_first_turn(&mut cell, leader, id);
     assert!(cell.lost_pages.is_empty(), "the joiner is sent away");
+}
+
+#[test]
+fn no_replay_is_refused_once_a_host_has_restarted_with_the_segment() {
+    let (mut cell, id, [leader, follower, _]) = match_with_a_lost_segment();
+    assert_eq!(cell.call(leader, Call::Recording(id)), Err(Refusal::TurnsLost));
+    let stand_in = cell.disks[&leader].segments.values().next().unwrap().clone();
+    cell.disks.get_mut(&follower).unwrap().segments.insert(first_segment(id), stand_in);
+    cell.restart(follower);
+    assert_ne!(cell.call(leader, Call::Recording(id)), Err(Refusal::TurnsLost));
 }
 
 #[test]
