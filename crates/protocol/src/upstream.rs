@@ -185,6 +185,9 @@ pub enum ToHost<'a> {
     Login { needs: Needs<2>, feed: FeedId, seat: Seat, login: InputSeq },
     /// A `Leave` that was decided on after this many turns. It may be answered by `LeaveRefused`.
     DatedLeave { needs: Needs<2>, feed: FeedId, seat: Seat, played: TurnNumber },
+    /// A client of this feed is reading too slowly to keep up. It may go on playing what it has read for minutes
+    /// after its connection has ended, and come back for the rest. This is repeated while its socket stays full.
+    SlowReader { needs: Needs<2>, feed: FeedId },
 }
 
 /// A message from a host to an edge.

@@ -109,6 +109,8 @@ pub struct Feed {
     pub lateness: Duration,
     /// If its newest turn is being held for the next, when that turn should have reached this edge.
     pub held_since: Option<Time>,
+    /// When the leader may next be told of a slow reader.
+    pub next_slow_reader: Time,
 
     pub players: PerSeat<Option<ConnId>>,
     /// The standbys that are active.
@@ -150,6 +152,7 @@ impl Feed {
             running: false,
             lateness: Duration::ZERO,
             held_since: None,
+            next_slow_reader: Time::ZERO,
             players: PerSeat::default(),
             standbys: PerSeat::default(),
             pass_generations: Default::default(),

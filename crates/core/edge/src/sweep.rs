@@ -13,7 +13,8 @@ use crate::scheduler::{Class, TURN_WAIT_MAX, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
 use ironfield_protocol::client::CloseReason;
-use ironfield_protocol::upstream::ELECTION_TIMEOUT;
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::upstream::{ELECTION_TIMEOUT, ToHost};
 use std::time::Duration;
 
 /// How often each connection and feed is visited. The driver does its own periodic work as often.
@@ -35,6 +36,10 @@ pub const PING_MISSED_AFTER: Duration = Duration::from_secs(8);
 
 /// How long a client's socket may stay full before the client is disconnected.
 const BLOCKED_FOR_MAX: Duration = Duration::from_secs(30);
+
+/// A client whose socket has been full for this long is a slow reader. Its leader is told before the client is
+/// disconnected, since this edge may not last that long.
+const SLOW_READER_AFTER: Duration = Duration::from_secs(5);
 
 /// How long the edge may keep a client waiting without any progress, whatever the cause, before it
 /// sends the client to another edge. Clients time only silence, and `Alive` hides such a wait from
@@ -220,11 +225,24 @@ impl Edge {
             Some(since) if now - since >= BLOCKED_FOR_MAX => {
                 return Err((CloseReason::TimedOut, "the client stopped reading"));
             }
+            Some(since) if now - since >= SLOW_READER_AFTER => {
+                self.tell_of_slow_reader(now, client.feed)
+            }
             Some(_) => {}
             None => self.schedule(now, id),
         }
         self.move_off_slow_path(now, id);
         self.check_progress(now, id)
+    }
+
+    fn tell_of_slow_reader(&mut self, now: Time, key: FeedKey) {
+        let feed = &mut self.feeds[key];
+        let Some(route) = feed.route().filter(|_| now >= feed.next_slow_reader) else { return };
+        feed.next_slow_reader = now + SLOW_READER_AFTER;
+        let upstream = self.upstream(route);
+        if let Some(needs) = Needs::met_by(upstream.format) {
+            upstream.send(&ToHost::SlowReader { needs, feed: route.id });
+        }
     }
 
     /// Attends to a player whose burst of reports is being held back or left unread.

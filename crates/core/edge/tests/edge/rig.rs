@@ -358,6 +358,7 @@ impl Rig {
             ToHost::Outcome { .. } | ToHost::Heartbeat | ToHost::Late => return,
             ToHost::Forward { .. }
             | ToHost::Had { .. }
+            | ToHost::SlowReader { .. }
             | ToHost::Relay { .. }
             | ToHost::CheckGroup { .. } => return,
         };

@@ -429,3 +429,19 @@ fn only_those_who_ask_for_advice_hear_of_congestion_and_of_edges_that_are_down()
     };
     assert_eq!([asking, silent].map(advice), [vec![(true, 2), (false, 2), (false, 1)], vec![]]);
 }
+
+#[test]
+fn the_leader_is_told_of_a_client_whose_socket_stays_full() {
+    let mut rig = Rig::new();
+    let viewer = rig.spectator(Start::Turn(0));
+    let told = |rig: &Rig| rig.hosts[0].count(|it| matches!(it, ToHost::SlowReader { .. }));
+    rig.play(100);
+    rig.edge.blocked(rig.now, ironfield_core_edge::ConnId(viewer));
+    rig.play(40);
+    assert_eq!(told(&rig), 0);
+    rig.play(20);
+    assert_eq!(told(&rig), 1);
+    rig.elect(1);
+    rig.play(60);
+    assert_eq!(rig.hosts[1].count(|it| matches!(it, ToHost::SlowReader { .. })), 1);
+}

@@ -82,6 +82,8 @@ pub enum Command<'a> {
     PlayOn(Needs<2>, MatchId),
     /// Cuts a held room off.
     CutOff(Needs<2>, MatchId, CutOffReason),
+    /// Keeps a match on its replicas for as long after its end as any may stay.
+    AwaitSlowReader(Needs<2>, MatchId),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

@@ -100,6 +100,7 @@ impl Host {
                 | ToHost::Close { feed }
                 | ToHost::Confirm { feed }
                 | ToHost::Had { feed, .. }
+                | ToHost::SlowReader { feed, .. }
                 | ToHost::Attach { feed, .. }
                 | ToHost::Detach { feed, .. }
                 | ToHost::Fetch { feed, .. }

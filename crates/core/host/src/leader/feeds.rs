@@ -1,7 +1,7 @@
 //! The leader's side of feeds: opening and closing them, and acting on what edges send through them.
 
 use crate::feeds::{Feed, Page, feeds_max};
-use crate::group::command::Slot;
+use crate::group::command::{Command, Slot};
 use crate::ids::EdgeId;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
@@ -144,6 +144,12 @@ impl Leading<'_> {
                 }
             }
             ToHost::Had { turns, .. } => self.leader.hear_edge(hosted, turns),
+            ToHost::SlowReader { .. } => {
+                let needs = Needs::met_by(self.cx.formats.in_use);
+                if let Some(needs) = needs.filter(|_| !hosted.has_slow_reader) {
+                    self.consensus.propose(&Command::AwaitSlowReader(needs, hosted.id), self.cx);
+                }
+            }
             ToHost::Confirm { .. } => {
                 self.tell_once_confirmed(feed, slot, ToEdge::Confirmed { feed: id });
             }

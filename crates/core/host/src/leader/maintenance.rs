@@ -145,7 +145,9 @@ impl Leading<'_> {
         let pages_apart_max = self.cx.config.linger.saturating_mul(LINGERS_BETWEEN_PAGES_MAX);
         let is_read = led.paged_at.is_some_and(|at| now - at < pages_apart_max);
         // The players of a match that was cut off do not know that it is over, and may come at any time.
-        if is_read && led.subscribers.feeds().next().is_some() || hosted.cut_off.is_some() {
+        // Nor does a slow reader, which may be playing what it has read with no connection.
+        let is_awaited = hosted.cut_off.is_some() || hosted.has_slow_reader;
+        if is_read && led.subscribers.feeds().next().is_some() || is_awaited {
             led.watched_at = now;
         }
         let (retirement, watched_at) = (led.retirement, led.watched_at);

@@ -2,6 +2,7 @@
 
 use crate::cell::Cell;
 use ironfield_core_host::{Call, Input};
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{MatchId, NodeId};
 
@@ -72,15 +73,22 @@ fn a_client_cannot_keep_an_ended_match_on_a_host_that_is_half_full() {
     assert!(cell.closed.contains(&READER));
 }
 
-/// A known bug: see `journal/bugs/a-slow-reader-was-cut-off-after-the-end.md`.
 #[test]
-#[should_panic(expected = "the match is gone")]
 fn an_ended_match_waits_for_a_client_that_is_still_playing_its_buffer() {
-    let (mut cell, [leader, ..]) = ended_with_a_reader();
+    let (mut cell, hosts @ [leader, ..]) = ended_with_a_reader();
+    let rooms_led =
+        |cell: &mut Cell| hosts.map(|host| cell.stats(host).rooms_led).iter().sum::<u64>();
     // Its edge hangs up, since its socket has stayed full.
+    let needs = Needs::met_by(Format::NEWEST).unwrap();
+    cell.tell(leader, &ToHost::SlowReader { needs, feed: READER });
     cell.tell(leader, &ToHost::Close { feed: READER });
     cell.run_ms(4000);
     assert_eq!(cell.stats(leader).rooms_led, 1, "the match is gone");
+    cell.call(leader, Call::Drain(true)).unwrap();
+    cell.run_ms(20_000);
+    assert_eq!(rooms_led(&mut cell), 1, "the next leader has not waited");
+    cell.run_ms(45_000);
+    assert_eq!(rooms_led(&mut cell), 0);
 }
 
 #[test]
