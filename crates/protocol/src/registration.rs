@@ -63,7 +63,7 @@ pub enum RegistrationError {
     #[error("`players` must have one id for each of the {0} seats")]
     PlayerCount(u8),
     /// A player's id is empty or too long.
-    #[error("a player's id must have 1 to {PLAYER_ID_BYTES_MAX} bytes")]
+    #[error("a player's id, in `players` or `player`, must have 1 to {PLAYER_ID_BYTES_MAX} bytes")]
     PlayerId,
     /// The named time is below the given least value, or over a day.
     #[error("`{0}` must be from {1} to {TIMEOUT_S_MAX}")]

@@ -95,7 +95,7 @@ unsafe fn read_bytes<'a>(bytes: *const u8, len: usize) -> &'a [u8] {
 }
 
 fn read_pass(json: Option<&[u8]>) -> Result<Pass, String> {
-    serde_json::from_slice(json.unwrap_or_default())
+    ironfield_json::from_slice(json.unwrap_or_default())
         .map_err(|error| format!("the pass is not valid: {error}"))
 }
 

@@ -74,7 +74,7 @@ impl Node {
         let lifetime = lifetime(request.ticket_ttl_s)?;
         if request.spectators > SPECTATORS_PER_REQUEST_MAX {
             let most = SPECTATORS_PER_REQUEST_MAX;
-            return Err(Error::bad_request(format_args!("ask for {most} spectators at most")));
+            return Err(Error::bad_request(format_args!("ask for {most} `spectators` at most")));
         }
         if request.seat.is_none() && request.spectators == 0 {
             return Err(Error::bad_request("ask for a `seat`, for `spectators`, or for both"));
@@ -86,7 +86,9 @@ impl Node {
         }
         if request.seat.is_some_and(|seat| seat.0 >= status.spec.seats) {
             let seats = status.spec.seats;
-            return Err(Error::bad_request(format_args!("the match has {seats} seats, from 0")));
+            return Err(Error::bad_request(format_args!(
+                "`seat`: the match has {seats} seats, from 0"
+            )));
         }
         if request.seat.and_then(|seat| seat_result(&status, seat)).is_some_and(|it| it.removed) {
             return Err(Error::conflict("an official has removed that seat from the match"));

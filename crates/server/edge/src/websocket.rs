@@ -9,7 +9,15 @@ use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
 use tungstenite::{Error, Message};
 
 /// The longest upgrade request that is accepted. It leaves space for a browser's cookies.
-const REQUEST_BYTES_MAX: usize = 8 * 1024;
+const REQUEST_BYTES_MAX: usize = 16 * 1024;
+
+/// A longer one is still read to its end, or this far. Closing a socket with unread bytes resets it, and the refusal
+/// could then be lost.
+const REFUSED_BYTES_MAX: usize = 2 * REQUEST_BYTES_MAX;
+
+/// The library takes only so many headers, so it is shown only those that it needs.
+const HANDSHAKE_HEADERS: [&str; 5] =
+    ["host:", "connection:", "upgrade:", "sec-websocket-version:", "sec-websocket-key:"];
 
 /// The longest message that is accepted. It holds a few chunks of a snapshot, or a full window of
 /// inputs.
@@ -52,22 +60,31 @@ impl WebSocket {
     fn upgrade(&mut self, bytes: &[u8], answers: &mut Vec<u8>) -> io::Result<()> {
         let WebSocket::Upgrading { request } = self else { return Ok(()) };
         request.extend_from_slice(bytes);
-        if request.len() > REQUEST_BYTES_MAX {
-            return Err(io::Error::other("the request is too long"));
-        }
         // A client must wait for the answer, so nothing can follow its request.
-        if !request.ends_with(b"\r\n\r\n") {
+        let is_whole = request.ends_with(b"\r\n\r\n") || request.ends_with(b"\n\n");
+        if !request[0].is_ascii_uppercase() {
+            return refuse("400 Bad Request", "this is not HTTP; does the port have TLS?", answers);
+        } else if !is_whole && request.len() <= REFUSED_BYTES_MAX {
             return Ok(());
+        } else if request.len() > REQUEST_BYTES_MAX {
+            let why = format!("the request, with its cookies, is over {REQUEST_BYTES_MAX} bytes");
+            return refuse("431 Request Header Fields Too Large", &why, answers);
         }
+        let request = &without_other_headers(request);
         let config = WebSocketConfig::default()
             .read_buffer_size(1024)
             .max_frame_size(Some(MESSAGE_BYTES_MAX))
             .max_message_size(Some(MESSAGE_BYTES_MAX));
         let pipe = Pipe { input: request, output: answers };
-        if tungstenite::accept_with_config(pipe, Some(config)).is_err() {
-            answers
-                .extend_from_slice(b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\n\r\n");
-            return Err(io::Error::other("not a WebSocket request"));
+        if let Some(why) =
+            tungstenite::accept_with_config(pipe, Some(config)).err().map(|it| it.to_string())
+        {
+            let head = "426 Upgrade Required\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13";
+            return refuse(
+                head,
+                &format!("this port takes only WebSocket requests. {why}"),
+                answers,
+            );
         }
         let context = Box::new(WebSocketContext::new(Role::Server, Some(config)));
         *self = WebSocket::Open(context);
@@ -88,6 +105,25 @@ impl WebSocket {
             }
         }
     }
+}
+
+fn without_other_headers(request: &[u8]) -> Vec<u8> {
+    let is_needed = |line: &&[u8]| {
+        let has_name = |name: &&str| {
+            line.get(..name.len()).is_some_and(|it| it.eq_ignore_ascii_case(name.as_bytes()))
+        };
+        line.trim_ascii().is_empty() || HANDSHAKE_HEADERS.iter().any(has_name)
+    };
+    let mut lines = request.split_inclusive(|&byte| byte == b'\n');
+    lines.next().into_iter().chain(lines.filter(is_needed)).flatten().copied().collect()
+}
+
+/// Answers with a status, and perhaps headers after it, and ends the connection.
+fn refuse(head: &str, why: &str, answers: &mut Vec<u8>) -> io::Result<()> {
+    let headers =
+        format!("Connection: close\r\nContent-Type: text/plain\r\nContent-Length: {}", why.len());
+    write!(answers, "HTTP/1.1 {head}\r\n{headers}\r\n\r\n{why}")?;
+    Err(io::Error::other(why.to_owned()))
 }
 
 /// Lets the library read and write memory, so that the socket has one owner.

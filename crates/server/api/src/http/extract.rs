@@ -48,13 +48,14 @@ pub async fn file(body: Body, bytes_max: usize, scratch: &Path, keep_free: u64) 
     within(FILE_TIMEOUT, streaming::spool(bounded(body, bytes_max), scratch, keep_free)).await
 }
 
-/// A body that is taken for JSON, whatever the content type says. An empty body stands for `{}`.
+/// A body that is taken for JSON, whatever the content type says. An empty body, or `null`, stands for `{}`.
 pub struct JsonText(Vec<u8>);
 
 impl JsonText {
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
-        let json = if self.0.is_empty() { b"{}" } else { &self.0[..] };
-        serde_json::from_slice(json).map_err(Error::bad_request)
+        let is_empty = matches!(self.0.trim_ascii(), b"" | b"null");
+        ironfield_json::from_slice(if is_empty { b"{}" } else { &self.0 })
+            .map_err(Error::bad_request)
     }
 }
 

@@ -18,6 +18,7 @@ mod forged_records;
 mod forgeries;
 mod health;
 mod identity;
+mod json;
 mod lab;
 mod large_replays;
 mod last_copies;

@@ -303,6 +303,38 @@ fn the_last_words_of_a_player_whose_socket_is_full_are_heard() {
 }
 
 #[test]
+fn a_browsers_headers_are_taken_up_to_the_limit_and_a_refusal_says_why() {
+    let site = site(|_| ());
+    let upgrade = "GET /1 HTTP/1.1\r\nHost: a\r\nConnection: keep-alive, Upgrade\r\nUpgrade: websocket\r\n\
+                   Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+    let with_cookie = |total: usize| {
+        format!("{upgrade}Cookie: \u{e9}{}\r\n\r\n", "x".repeat(total - upgrade.len() - 14))
+    };
+    for (request, status, words) in [
+        (with_cookie(16 << 10), 101, ""),
+        (format!("{upgrade}{}\r\n", "X-Proxy: 1\r\n".repeat(500)), 101, ""),
+        (with_cookie((16 << 10) + 1), 431, "16384 bytes"),
+        (with_cookie(70 << 10), 431, "16384 bytes"),
+        (
+            upgrade.replace("Upgrade: websocket\r\n", "") + "\r\n",
+            426,
+            "Upgrade: websocket\" header",
+        ),
+        ("\x16\x03\x01".into(), 400, "TLS"),
+    ] {
+        let mut tcp = TcpStream::connect(site.edge.addresses().websocket.unwrap()).unwrap();
+        tcp.write_all(request.as_bytes()).unwrap();
+        let mut answer = [0; 1024];
+        let answer =
+            tcp.read(&mut answer).map(|len| String::from_utf8_lossy(&answer[..len])).unwrap();
+        assert!(
+            answer.starts_with(&format!("HTTP/1.1 {status}")) && answer.contains(words),
+            "{answer}"
+        );
+    }
+}
+
+#[test]
 fn empty_websocket_messages_are_metered() {
     let site = site(|config| config.threads = 1);
     let peer = Peer::connect(site.edge.addresses().websocket.unwrap(), None, true);
