@@ -48,6 +48,7 @@ export interface MatchStatus {
     ended_unix_s: number | null;
     seats: SeatResult[];
   } | null;
+  held: boolean;
   cut_off: CutOff | null;
 }
 

@@ -46,6 +46,12 @@ export function MatchPage({ id }: { id: string }) {
         {isOver(room.phase) ? <EndedActions id={id} /> : <LiveActions match={match} />}
       </Heading>
       <Problem error={error} />
+      {match.held && (
+        <div class="notice warn">
+          Held: the hosts cannot prove their disks, as after a power cut. The match plays on by
+          itself once its players have confirmed its turns.
+        </div>
+      )}
       {match.cut_off && <CutOffNotice cutOff={match.cut_off} />}
       <div class="columns four">
         <Card>

@@ -439,15 +439,12 @@ impl Cell {
     }
 
     pub fn ask_for_relay(&mut self, host: NodeId, room: MatchId, from: usize) {
-        self.ask_for_relay_in_era(host, room, from, 0);
+        self.ask_for_relay_since(host, room, from, 0);
     }
 
-    pub fn ask_for_relay_in_era(&mut self, host: NodeId, room: MatchId, from: usize, era: u64) {
+    pub fn ask_for_relay_since(&mut self, host: NodeId, room: MatchId, from: usize, hold: u64) {
         let (mut body, from) = (Vec::new(), from as u32);
-        frame::put_value(
-            &mut body,
-            &ToHost::Relay { feed: FeedId(0), match_id: room, from, hold: era },
-        );
+        frame::put_value(&mut body, &ToHost::Relay { feed: FeedId(0), match_id: room, from, hold });
         self.give(host, Input::Edge { from: EDGE, frame: &body });
     }
 

@@ -428,7 +428,7 @@ fn no_follower_relays_a_held_room_or_to_an_edge_from_before_the_hold() {
     let end = story.cut_power();
     let relayed = |story: &mut Story, hold| {
         for host in HOSTS {
-            story.cell.ask_for_relay_in_era(host, story.id, story.cell.turns.len() - 1, hold);
+            story.cell.ask_for_relay_since(host, story.id, story.cell.turns.len() - 1, hold);
         }
         story.cell.run_ms(300);
         story.cell.relayed.len()

@@ -47,7 +47,7 @@ fn a_follower_keeps_back_a_turn_that_it_does_not_know_to_be_saved() {
 fn a_follower_relays_nothing_to_a_feed_of_another_era() {
     let mut cell = Cell::new(3);
     let (room, [_, follower, _]) = cell.play();
-    cell.ask_for_relay_in_era(follower, room, 0, 1);
+    cell.ask_for_relay_since(follower, room, 0, 1);
     cell.run_ms(500);
     assert_eq!(cell.relayed.len(), 0);
 }
