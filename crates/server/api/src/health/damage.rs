@@ -12,7 +12,7 @@ const NAMED_MAX: usize = 5;
 pub fn nothing_is_lost(evidence: &Evidence) -> Vec<String> {
     let mut problems = BTreeSet::new();
     for GroupStatus { id: group, stopped, .. } in evidence.groups() {
-        problems.extend(stopped.map(|matches| format!("Group {group} stands still: a part of its log may be damaged or gone on every disk that saved it. Bring back a disk that has it, or run `ironfield admin accept-damage {group}`, which cuts off its matches: {}.", counted(&matches))));
+        problems.extend(stopped.map(|matches| format!("Group {group} stands still: part of its log may be damaged or gone on every disk that saved it. Bring back a disk that has it, or run `ironfield admin accept-damage {group}`, which cuts off its matches: {}.", counted(&matches))));
     }
     for view in evidence.cores().flat_map(|(_, core)| &core.groups) {
         let group = view.id;

@@ -14,5 +14,6 @@ mod long_match;
 mod membership;
 mod placement;
 mod restarts;
+mod sealing;
 mod seats;
 mod stale;

@@ -2,7 +2,7 @@ use crate::lab::{BINARY, Lab, root, text, tool, until};
 use crate::openapi::Api;
 use crate::player::play;
 use ironfield_protocol::NodeId;
-use ironfield_protocol::api::{Cluster, MatchPage, Pass};
+use ironfield_protocol::api::{Cluster, FeedEvent, FeedPage, MatchPage, Pass};
 use serde_json::{Value, json};
 use std::fs;
 use std::process::Command;
@@ -65,7 +65,7 @@ fn a_group_that_waits_for_a_lost_disk_says_so_and_goes_on_when_told() {
 }
 
 #[test]
-fn a_match_goes_on_when_two_of_its_three_hosts_are_accepted_as_lost() {
+fn a_match_whose_other_two_hosts_are_lost_is_cut_off_and_the_feed_says_so() {
     let mut lab = Lab::new(false).with_cell("");
     let id = lab.api(1).create_running("k");
     until("all is well", || lab.run(1, "admin health").status.success().then_some(()));
@@ -79,12 +79,21 @@ fn a_match_goes_on_when_two_of_its_three_hosts_are_accepted_as_lost() {
     [2, 3].into_iter().for_each(|host| lab.kill(host));
     [2, 3].into_iter().for_each(|host| drop(lab.run_ok(1, &format!("admin accept-loss {host}"))));
 
+    lab.await_problem(4, &format!("accept-damage {}", id.group()));
+    lab.run_ok(4, "admin accept-damage --all --yes");
+
     let api = lab.api(4);
-    let is_remade =
-        |replicas: &[NodeId]| [1, 4, 5].iter().all(|&it| replicas.contains(&NodeId(it)));
-    api.status_once(id, |status| status.room.turns > turns + 20 && is_remade(&status.replicas));
-    // The idempotency keys were on the same three hosts.
-    assert_eq!(api.create_running("k"), id);
+    let status = api.status_once(id, |status| status.cut_off.is_some());
+    assert!(status.room.turns + 2 >= turns);
+    until("the feed tells of it", || {
+        let page = api.call("GET /v1/feed?cut_off=true");
+        let page: FeedPage = serde_json::from_slice(&page.body).ok()?;
+        let is_told =
+            |it: &FeedEvent| matches!(it, FeedEvent::CutOff { status, .. } if status.id == id);
+        page.events.iter().any(is_told).then_some(())
+    });
+    // The idempotency keys were on the same three hosts, and went with them.
+    assert_ne!(api.create_running("k"), id);
     until("it can be removed", || lab.run(4, "admin remove 2").status.success().then_some(()));
 }
 
