@@ -48,6 +48,7 @@ before the first release.
 | [recovery](recovery.md) | A restarted replica asks its peers before it trusts its disk. |
 | [safe-restart](safe-restart.md) | A proof kept in memory lets a host restart beside a dead one. |
 | [recorded-membership](recorded-membership.md) | Foundings, incarnations, invitations and tombstones replace what recovery used to infer. |
+| [seal](seal.md) | A group that may have lost a saved turn never closes another. |
 | [issued-ids](issued-ids.md) | A group's id shows that its cell issued it, so no silence can deny its matches. |
 | [hold](hold.md) | After a power cut, a room hears its players before it closes a turn. |
 | [repair](repair.md) | Damaged logs are reassembled from the pieces on all disks. |
