@@ -61,12 +61,9 @@ async def within(seconds, promise, text, *tasks):
 async def play(cell, backend, nemesis, scenario, seed):
     for node in cell.nodes:
         await cell.start(node)
-    for _ in range(150 * (scenario.cells > 1)):
-        if any("etcd lists no cell" in it for it in await nemesis.complaints(0)):
-            if (await cell.http(cell.hosts_of(0)[0], "POST", "/v1/cluster/init"))[0] == 200:
-                break
-        await sleep(0.2)
     assert not await nemesis.complaints(30), "the cell did not start"
+    if scenario.cells > 1:
+        assert (await cell.http(cell.hosts_of(0)[0], "POST", "/v1/cluster/init"))[0] == 200, "init was refused"
     rooms = [Room(backend, name, **settings) for name, settings in scenario.matches.items()]
     callees = cell.gateways if scenario.hosts_change else cell.hosts_of(0)
     ramp_s = start_load(cell, scenario.load, scenario.load_s, seed, callees, cell.keys) if scenario.load_s else 2

@@ -15,12 +15,12 @@ to be taken, its hosts stopped, and the cluster denied those matches.
 
 ## Fix
 
-We had called this impossible to mend, since [waiting](a-new-cell-read-etcd-too-early.md) only narrows it. But the operator knows. A cell now takes no match until etcd has listed it,
-and lists itself only beside another cell. The first is listed by `admin init` (`membership/src/listing.rs`). A cell whose hosts were seen to run without etcd needs no command,
-so the usual way to grow is unchanged.
+We had called this impossible to mend, since [waiting](a-new-cell-read-etcd-too-early.md) only narrows it. But the operator knows. A cell now takes no match until etcd has listed it.
+If it is listed beside no confirmed cell, its record is provisional, and a node that knows only such cells refuses a create that has a key and names no cell.
+`admin init` confirms the first cell (`membership/src/listing.rs`). One whose hosts were seen to run without etcd needs no command, so the usual way to grow is unchanged. The records of `d10dfc9b` count as confirmed.
 
-We first meant to list the cell at once, with a mark that refuses only keyed creates. That needs a new field, which an older node would drop, and it lets the cell take a number
-whose owner has yet to write itself back. Not listing needs no stored state at all.
+Our first version did not list such a cell at all, which needs no new field. But then a new cluster took no match of any kind, and failed `health`, for a danger that concerns only keys.
+We also thought of ending the wait after an hour, when old keys have expired. But old cells that are cut off from etcd go on taking new ones.
 
 One `init` does one thing. If it has to found the cell, it does not also call it the first, since it may have been given only for an absent host.
 

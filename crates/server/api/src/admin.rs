@@ -11,8 +11,8 @@ use crate::{Error, Node, Result, retirement};
 use ironfield_core_host::{Call, Overview, Refusal, Reply};
 use ironfield_protocol::api::{Cluster, NodeState};
 use ironfield_protocol::{CellId, GroupId, NodeId};
+use ironfield_server_membership::RunId;
 use ironfield_server_membership::gossip::Introduction;
-use ironfield_server_membership::{RunId, Unlisted};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::time::{Duration, Instant};
@@ -164,16 +164,14 @@ async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
 async fn init(node: &Node, as_of: u64) -> Result<()> {
     // A command that founds a cell does not also say that it is the first: it may only have lacked a host.
     let view = node.membership.view();
-    if view.me().founding.is_some()
-        && as_of == 0
-        && let Some(why) = view.unlisted()
-    {
-        return match why {
-            Unlisted::NoOtherCell => {
-                node.registry.list_as_first().await.map_err(Error::unavailable)
-            }
-            _ => Err(Error::unavailable(format_args!("the cell is founded, but {why}"))),
-        };
+    if view.me().founding.is_some() && as_of == 0 {
+        node.ensure_listed()?;
+        if view.me().has_registry && !view.knows_a_confirmed_cell() {
+            let mut draft =
+                node.registry.draft(node.info.cell).await.map_err(Error::unavailable)?;
+            draft.record.is_provisional = false;
+            return draft.save().await.map_err(Error::unavailable);
+        }
     }
     let Reply::Overview(overview) = AtCore(Call::Overview).handle(node).await?? else {
         return Err(crate::leader::unexpected());

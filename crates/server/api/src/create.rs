@@ -46,7 +46,7 @@ impl Node {
             key.map(|key| (Digest::of(key), fingerprint(&request, &registration, seed, &log)));
         match request.cell {
             Some(cell) => self.ensure_cell_exists(cell)?,
-            None if key.is_some() => self.ensure_cells_known()?,
+            None if key.is_some() => self.ensure_homes_of_keys_known()?,
             None => {}
         }
         request.spec.seed = seed.choose(request.spec.seed);

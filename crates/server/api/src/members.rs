@@ -48,6 +48,18 @@ impl Node {
         Err(Error::unavailable("this node has yet to hear from etcd or its hosts"))
     }
 
+    /// Fails while an idempotency key may be at a cell that etcd has lost.
+    pub(crate) fn ensure_homes_of_keys_known(&self) -> Result<()> {
+        self.ensure_cells_known()?;
+        match self.membership.view().knows_a_confirmed_cell() {
+            true => Ok(()),
+            false => Err(Error::unavailable(
+                "etcd lists only new cells, so an older one may hold this Idempotency-Key. In a new cluster, run \
+                 `ironfield admin init` once. If etcd has lost its data, wait for the older cells to write themselves back",
+            )),
+        }
+    }
+
     /// Fails while this node's cell must take no match, because etcd has never listed it.
     pub(crate) fn ensure_listed(&self) -> Result<()> {
         let Some(why) = self.membership.view().awaited_listing() else { return Ok(()) };

@@ -29,8 +29,8 @@ enum Command {
     /// away
     Health,
     /// Found a new cell without waiting for its absent hosts. Only for a cell that has never run:
-    /// with every host up, a cell founds itself. In a founded cell whose etcd lists no cell, say that
-    /// this is the cluster's first
+    /// with every host up, a cell founds itself. In a founded cell of a new cluster that uses etcd, say that
+    /// there are no older cells
     Init,
     /// Add a running node to the cell. One that names a member with --peer adds itself
     Add {

@@ -4,6 +4,7 @@
 use crate::entry::can_be_outbid;
 use crate::view::HOSTS_MIN;
 use crate::{Member, Ousted, View};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{CellId, Identity, NodeId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -24,6 +25,9 @@ pub struct CellRecord {
     /// The cell that retired it, which serves its replays and results from then on.
     #[serde(default)]
     pub heir: Option<CellId>,
+    /// It was listed beside no confirmed cell, and no operator has said that it is the cluster's first.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub is_provisional: bool,
 }
 
 /// How far a cell has come on its way to retirement.
@@ -52,7 +56,7 @@ pub struct Bequest {
 impl CellRecord {
     /// The order of the records of one cell. It is total, so all nodes come to agree.
     pub(crate) fn outranks(&self, other: &CellRecord) -> bool {
-        let rank = |it: &CellRecord| (it.retired, it.version, it.heir);
+        let rank = |it: &CellRecord| (it.retired, it.version, it.heir, !it.is_provisional);
         (rank(self), &self.stage, &self.contacts) > (rank(other), &other.stage, &other.contacts)
     }
 }
@@ -95,7 +99,8 @@ impl View {
         let is_fit = identity.founding.is_some() && contacts.len() >= HOSTS_MIN;
         let known = self.record(identity.cell).cloned().unwrap_or_default();
         let version = known.version.saturating_add(1);
-        is_fit.then_some(CellRecord { identity, contacts, version, ..known })
+        let is_provisional = !self.knows_a_confirmed_cell();
+        is_fit.then_some(CellRecord { identity, contacts, version, is_provisional, ..known })
     }
 
     /// Whether there are sure to be no other cells: this node has heard of none, and knows its own
@@ -110,7 +115,7 @@ impl View {
     /// This is false while there may be other cells and nothing has told this node of any.
     pub fn knows_cells(&self) -> bool {
         let has_read_registry = self.me().has_registry && !self.awaits_registry;
-        !self.records.is_empty() || self.has_run_alone && has_read_registry || self.is_only_cell()
+        !self.records.is_empty() || has_read_registry || self.is_only_cell()
     }
 
     pub fn record(&self, cell: CellId) -> Option<&CellRecord> {

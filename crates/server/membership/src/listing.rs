@@ -1,8 +1,9 @@
-//! Whether this node's cell has been listed in etcd, without which it takes no match.
+//! What a new cell must wait for before it takes matches.
 //!
-//! Until then its number may prove to be another cell's, and it may not know the cells that hold
-//! idempotency keys. An etcd that lists no cell may have lost its data. So a new cell lists itself only beside
-//! another, and a cluster's first is listed by an operator, unless it began without etcd.
+//! Until etcd has listed it, its number may prove to be another cell's, so it takes none. And an etcd that lists no
+//! other cell may have lost its data, and with it the cells that hold idempotency keys. So such a cell's record is
+//! *provisional*, and no key's home is chosen among provisional cells alone. An operator confirms a cluster's
+//! first cell, unless that began without etcd.
 
 use crate::view::HOSTS_MIN;
 use crate::{Entry, View};
@@ -12,10 +13,6 @@ use crate::{Entry, View};
 pub enum Unlisted {
     #[error("it has yet to read etcd")]
     Unread,
-    #[error(
-        "etcd lists no cell. If this is the cluster's first, run `ironfield admin init`. If etcd has lost its data, wait for the other cells to write themselves back"
-    )]
-    NoOtherCell,
     #[error("it has yet to be written to etcd, which takes three hosts and a free number")]
     Unwritten,
 }
@@ -27,8 +24,6 @@ impl View {
             None
         } else if self.awaits_registry {
             Some(Unlisted::Unread)
-        } else if !self.may_list_itself() {
-            Some(Unlisted::NoOtherCell)
         } else {
             Some(Unlisted::Unwritten)
         }
@@ -42,8 +37,11 @@ impl View {
         is_awaited.then(|| self.unlisted().unwrap_or(Unlisted::Unwritten))
     }
 
-    pub(crate) fn may_list_itself(&self) -> bool {
-        self.has_run_alone || !self.records.is_empty()
+    /// Whether the cells that this node knows are sure not to have begun beside an emptied etcd, unaware of older ones.
+    pub fn knows_a_confirmed_cell(&self) -> bool {
+        self.has_run_alone
+            || self.is_only_cell()
+            || self.records.values().any(|it| !it.is_provisional)
     }
 
     /// Notes whether the cell's other hosts are seen to run without etcd, and returns whether that is news.

@@ -106,16 +106,6 @@ impl Registry {
         Ok(Draft { registry: self, etcd, published, record })
     }
 
-    /// Lists this node's cell as its cluster's first, on an operator's word.
-    pub async fn list_as_first(&self) -> Result<()> {
-        let etcd = self.etcd.as_ref().context("this host has no `--etcd`")?;
-        let record = self.membership.view().own_record().context("the cell needs three hosts")?;
-        let mut published = Published::new((self.secrets)());
-        let is_written = self.write(etcd, &mut published, record).await?;
-        ensure!(is_written, "etcd has a record under the cell's number; see `admin health`");
-        Ok(())
-    }
-
     async fn follow_for_ever(self, etcd: Etcd) {
         let (mut pause, began) = (RETRY_MIN, Instant::now());
         metrics::gauge!("ironfield_registry_up").set(0);

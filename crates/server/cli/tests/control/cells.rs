@@ -29,8 +29,10 @@ pub fn await_cells(lab: &Lab, node: u32, count: usize) {
 
 /// Tells the cell of `node` that it is the cluster's first.
 pub fn init(lab: &Lab, node: u32) {
-    lab.await_problem(node, "etcd lists no cell");
-    until("it is listed", || lab.run(node, "admin init").status.success().then_some(()));
+    until("it is well", || {
+        lab.api(node).try_get::<Cluster>("/v1/cluster").filter(|it| it.problems.is_empty())
+    });
+    lab.run_ok(node, "admin init");
 }
 
 /// Node `n` is in cell `n / 10`. All hosts share one archive.
@@ -196,7 +198,6 @@ fn a_cell_is_reached_through_a_host_that_it_gained_after_its_founding() {
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
     let _etcd = start_etcd(&lab, "etcd", ports);
     [11, 21, 22, 23].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
-    init(&lab, 21);
     await_cells(&lab, 11, 2);
     join(&mut lab, 24, "host", ports[0]);
     lab.await_members(24, 4);
@@ -221,7 +222,6 @@ fn a_gateway_without_etcd_learns_of_other_cells_from_its_hosts_and_denies_none()
     assert_eq!(status(), 503, "before it has heard from a host");
     lab.start(11);
     [12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
-    init(&lab, 11);
     lab.await_members(14, 4);
     assert_eq!(status(), 503, "before the cell exists");
 
@@ -241,7 +241,6 @@ fn an_edge_serves_the_matches_of_two_cells_whose_hosts_have_the_same_ids() {
         lab.plan(slot, "host", &format!("--etcd http://{} --cell {cell} --id {id}", ports[0]));
         lab.start(slot);
     }
-    init(&lab, 11);
     [11, 21].into_iter().for_each(|id| await_cells(&lab, id, 2));
     let api = lab.api(11);
     let create = |cell: u16| {
@@ -267,7 +266,6 @@ fn a_cell_whose_number_is_in_use_is_refused() {
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
     let _etcd = start_etcd(&lab, "etcd", ports);
     [4, 5, 6].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
-    init(&lab, 4);
     // A node of another cell shows when cell 0 has been published.
     join(&mut lab, 10, "host", ports[0]);
     await_cells(&lab, 10, 2);
@@ -290,7 +288,6 @@ fn a_refused_request_for_passes_leaves_another_cell_its_room() {
         lab.plan(id, "host", &flags);
         lab.start(id);
     }
-    init(&lab, 11);
     for id in [11, 21] {
         lab.await_members(id, 3);
         await_cells(&lab, id, 2);
@@ -338,12 +335,11 @@ fn retry_at_a_new_cell_beside_an_empty_etcd(after_its_return: bool) {
     }
     until("the new cell has read etcd, and waits", || {
         assert!(retry(&lab, 21).is_none_or(|it| it.status == 503), "a second match was made");
-        let problems = lab.api(21).try_get::<Cluster>("/v1/cluster")?.problems;
-        let asks_for_init = problems.iter().any(|it| it.contains("etcd lists no cell"));
-        (if after_its_return { asks_for_init } else { waits_for_other_cells(&lab, 21) })
-            .then_some(())
+        let is_well = lab.api(21).try_get::<Cluster>("/v1/cluster")?.problems.is_empty();
+        (if after_its_return { is_well } else { waits_for_other_cells(&lab, 21) }).then_some(())
     });
-    retry(&lab, 21).unwrap().assert_refused(503, ProblemCode::Unavailable, "takes no match");
+    let words = if after_its_return { "admin init" } else { "takes no match" };
+    retry(&lab, 21).unwrap().assert_refused(503, ProblemCode::Unavailable, words);
     old.into_iter().for_each(|id| lab.signal(id, libc::SIGCONT));
     assert_eq!(lab.api(21).create("k", json!({})).status.id, first);
 }
@@ -378,8 +374,11 @@ fn a_cell_that_etcd_has_never_listed_takes_no_match_and_fails_health() {
     assert!(!lab.run(1, "admin init").status.success());
 
     let _etcd = start_etcd(&lab, "etcd", ports);
-    init(&lab, 2);
     lab.await_members(1, 3);
+    lab.api(1).try_send("POST /v1/matches", None, b"{}".into()).unwrap().bytes();
+    lab.api(1).create("named", json!({ "cell": 0 }));
+    retry(&lab, 1).unwrap().assert_refused(503, ProblemCode::Unavailable, "admin init");
+    init(&lab, 2);
     lab.api(1).create("k", json!({}));
 }
 
@@ -407,7 +406,6 @@ fn a_waiting_cell_takes_no_number_whose_record_is_the_second_to_be_written_back(
     let (etcd, by_hand) = (start_etcd(&lab, "etcd", ports), Intruder(ports[0]));
     let old = [4, 5, 6, 11, 12, 13];
     old.into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
-    init(&lab, 11);
     let records =
         ["cells/1", "cells/0"].map(|key| (key, until("it is there", || by_hand.get(key))));
     old.into_iter().for_each(|id| lab.kill(id));

@@ -2,7 +2,7 @@
 
 use crate::archive::HASTY;
 use crate::archive_faults::{archive_a_match, objects};
-use crate::cells::{await_cells, init, join, start_etcd};
+use crate::cells::{await_cells, join, start_etcd};
 use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, until};
 use crate::openapi::Api;
@@ -104,7 +104,6 @@ fn a_late_order_to_close_or_reopen_a_cell_undoes_no_later_one() {
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
     let _etcd = start_etcd(&lab, "etcd", ports);
     [11, 12, 13].into_iter().for_each(|id| join(&mut lab, id, "host", ports[0]));
-    init(&lab, 11);
     for id in [21, 22, 23] {
         let flags = format!("--etcd http://{} --cell 2 --archive archive", ports[0]);
         plan_behind_proxy(&mut lab, id, &flags, &network);

@@ -135,7 +135,7 @@ impl Published {
         let own = view.own_record().filter(|own| {
             let lacks_one =
                 |it: &CellRecord| own.contacts.iter().any(|url| !it.contacts.contains(url));
-            view.may_list_itself() && view.record(own.identity.cell).is_none_or(lacks_one)
+            view.record(own.identity.cell).is_none_or(lacks_one)
         });
         let is_due = |&known: &&CellRecord| match self.record(known.identity.cell) {
             None => true,
