@@ -33,7 +33,7 @@ fn differ(one: &[Entry], other: &[Entry]) -> bool {
 impl Spec {
     /// The entry with which a leader opens its term, if that is not a turn.
     pub(crate) fn opening_entry(&self, me: &Process) -> Option<Body> {
-        let (log, hold_from) = (&me.disk.log, me.disk.hold_from);
+        let (log, hold_from) = (&me.disk.log, me.disk.caveats.hold_from);
         let is_hold = |it: &Entry| matches!(it.body, Body::Hold { .. }) && it.term >= hold_from;
         if hold_from > 0 && !log.entries.iter().any(is_hold) {
             return Some(Body::Hold { known: log.commit as u8 });
@@ -68,11 +68,14 @@ impl Spec {
         Some(next)
     }
 
-    /// A seat tells the leader of a held room how many turns it has.
+    /// A seat tells the leader of a held room how many turns it has, and the link of the last.
     pub(crate) fn attach(&self, state: &State, id: Id, seat: u8) -> Option<State> {
         let (log, seat) = (held_log(state.get(id)?)?, usize::from(seat));
-        let (claim, end) = (state.seats[seat].len(), turns(&log.entries).len());
-        if claim > end && self.keeps(Rule::SeatThatIsAheadCutsOff) {
+        let (had, logged) = (&state.seats[seat], turns(&log.entries));
+        let (claim, end) = (had.len(), logged.len());
+        if claim > end && self.keeps(Rule::SeatThatIsAheadCutsOff)
+            || claim <= end && differ(had, &logged) && self.keeps(Rule::SeatNamesItsLink)
+        {
             return Some(decide(state, id, Body::CutOff));
         }
         let mut next = state.clone();

@@ -57,6 +57,7 @@ pub enum Rule {
     VoteCarriesTheHold,
     HoldCommitsNoTurnByItself,
     SeatThatIsAheadCutsOff,
+    SeatNamesItsLink,
     HoldAwaitsTheOtherSeats,
     OnlyASeatAtTheEndConfirms,
 }
@@ -185,7 +186,7 @@ impl Spec {
         let mut disks = state.processes.iter().map(|it| &it.disk);
         let Scenario { may_hold, may_cut_off, .. } = self.scenario;
         disks.any(|disk| {
-            !may_hold && disk.hold_from > 0
+            !may_hold && disk.caveats.hold_from > 0
                 || !may_cut_off && disk.log.entries.iter().any(|it| it.body == Body::CutOff)
         })
     }

@@ -67,8 +67,9 @@ impl Spec {
         next.edit(peer).observe(me.disk.term);
         next.edit(peer).disk.vote = Some(me.host);
         next.edit(id).role = Role::Candidate { votes };
-        if self.keeps(Rule::VoteCarriesTheHold) && self.admits(me, voter) {
-            next.edit(id).disk.hold_from = me.disk.hold_from.max(voter.disk.hold_from);
+        if self.keeps(Rule::VoteCarriesTheHold) {
+            next.edit(peer).hear(me.disk.caveats);
+            next.edit(id).hear(if self.admits(me, voter) { voter } else { me }.disk.caveats);
         }
         Some(next)
     }

@@ -3,9 +3,7 @@
 //! A register learns only what the rules promise that it does. The server's also learns from every
 //! frame and from broadcasts, but those may be lost.
 
-use crate::state::{
-    Disk, HOSTS, Id, Incarnation, Log, Process, Role, State, Tombstone, merge, node,
-};
+use crate::state::{Caveats, Disk, Id, Log, Process, Role, State, Tombstone, merge, node};
 use crate::{Rule, Spec, require};
 use ironfield_core_host::inspect::{self, Absence, Answer, Extent, Holding, Position, Survey};
 use ironfield_protocol::NodeId;
@@ -72,7 +70,8 @@ impl Spec {
         {
             matched[me.slot()] = 0;
         }
-        let answer = Disk { register: Default::default(), vote: None, ..other.disk.clone() };
+        let (register, is_active) = (Default::default(), other.is_active());
+        let answer = Disk { register, vote: None, is_active, ..other.disk.clone() };
         let (slot, mut register) = (other.slot(), other.register);
         if self.scenario.surveys_fence {
             register[slot] = register[slot].max(answer.incarnation);
@@ -112,9 +111,7 @@ impl Spec {
         require(source.disk.log.exists() && self.admits(me, source) && self.admits(source, me))?;
         require(source.host == me.host || answers[source.slot()].is_some())?;
         require(answers.iter().any(Option::is_some))?;
-        let mut went_on_without = me.disk.went_on_without;
-        answers.iter().flatten().for_each(|it| merge(&mut went_on_without, &it.went_on_without));
-        let mut survey = self.survey(me, answers, went_on_without);
+        let mut survey = self.survey(me, answers);
         let best = survey.best()?;
         let is_lost = |host: &NodeId| me.disk.verdicts.is_lost(host.0 as usize);
         let absence =
@@ -128,10 +125,16 @@ impl Spec {
         require(needed.iter().all(is_lost))?;
         require(best.members.contains(node(me.host)))?;
         require(best.holder == node(source.host) && source.disk.log.last() >= best.last)?;
-        let (last, is_vouched_for) = (best.last, survey.is_vouched_for(best));
-        needed.retain(|&host| best.members.contains(host));
-        for &host in needed.iter().filter(|_| self.keeps(Rule::LostVoterIsInDoubt)) {
-            survey.answers.insert(host, in_doubt());
+        let (last, mut caveats) = (best.last, survey.caveats_after());
+        let mut term = source.disk.term.max(survey.highest_term() as u8);
+        if !self.keeps(Rule::UnprovenGroupHolds) {
+            caveats = survey.caveats();
+        }
+        if self.keeps(Rule::HoldTakesANewTerm) {
+            term = term.max(caveats.hold_from as u8);
+        }
+        if !self.keeps(Rule::LostVoterIsInDoubt) {
+            survey.answers.extend(needed.into_iter().map(|host| (host, Answer::default())));
         }
         let is_excused = !self.keeps(Rule::GroupThatMayHaveLostATurnStops)
             || survey.known_commit() > last && !self.keeps(Rule::TombstoneOutdatesALog);
@@ -139,39 +142,18 @@ impl Spec {
 
         let keeps_its_own = me.disk.log.exists() && !self.keeps(Rule::BestLogIsCopied);
         let log = if keeps_its_own { &me.disk.log } else { &source.disk.log };
-        let mut term = source.disk.term.max(survey.highest_term() as u8);
-        let heard = answers.iter().flatten().filter(|_| self.keeps(Rule::AnswerCarriesTheHold));
-        let mut hold_from = heard.map(|it| it.hold_from).fold(me.disk.hold_from, u8::max);
-        if !is_vouched_for && self.keeps(Rule::UnprovenGroupHolds) {
-            hold_from = term + 1;
-            term += u8::from(self.keeps(Rule::HoldTakesANewTerm));
-        }
-        needed.iter().for_each(|host| went_on_without[host.0 as usize] = term);
-
         let mut next = state.clone();
         let me = next.edit(id);
         self.take_part(me, log.clone(), term);
         me.disk.vote = Some(me.host).filter(|_| self.keeps(Rule::VoteIsSpent));
-        (me.disk.hold_from, me.disk.went_on_without) = (hold_from, went_on_without);
+        me.disk.caveats = Caveats::of(&caveats);
         Some(next)
     }
 
-    fn survey(
-        &self,
-        me: &Process,
-        answers: &[Option<Arc<Disk>>],
-        went_on_without: [u8; HOSTS],
-    ) -> Survey {
+    fn survey(&self, me: &Process, answers: &[Option<Arc<Disk>>]) -> Survey {
         let theirs = (0..).zip(answers).filter_map(|(host, it)| Some((host, it.as_deref()?)));
         let disks = theirs.chain([(me.host, &me.disk)]);
         let answer = |(host, disk): (Id, &Disk)| {
-            let slot = usize::from(host);
-            if disk.went_on_without[slot] < went_on_without[slot]
-                && self.keeps(Rule::LogThatWasGoneOnWithoutIsRefused)
-            {
-                let damage = self.keeps(Rule::RefusedLogIsInDoubt).then_some(Extent::UNKNOWN);
-                return (node(host), Answer { damage, ..in_doubt() });
-            }
             let mut holding = disk.log.exists().then(|| Holding {
                 term: disk.term.into(),
                 last: disk.log.last(),
@@ -179,7 +161,7 @@ impl Spec {
                 committed_voters: disk.log.members().voters,
                 lineage: Default::default(),
                 has_taken_part: disk.has_taken_part,
-                is_active: disk.has_taken_part && host != me.host,
+                is_active: disk.is_active,
             });
             for (member, invitation) in
                 holding.iter_mut().flat_map(|it| &mut it.members.invitations)
@@ -202,9 +184,24 @@ impl Spec {
                 });
             let incarnation = disk.incarnation.real();
             let damage = self.damage(disk);
-            (node(host), Answer { incarnation, holding, tombstone, damage, ..Answer::default() })
+            let is_heard = host == me.host || self.keeps(Rule::AnswerCarriesTheHold);
+            let caveats = if is_heard { disk.caveats.real() } else { Default::default() };
+            (
+                node(host),
+                Answer { incarnation, holding, tombstone, damage, caveats, ..Answer::default() },
+            )
         };
-        Survey { me: node(me.host), answers: disks.clone().map(answer).collect() }
+        let mut survey = Survey { me: node(me.host), answers: disks.clone().map(answer).collect() };
+        let caveats = survey.caveats();
+        for (&host, answer) in &mut survey.answers {
+            if answer.is_refused(host, &caveats) && !self.keeps(Rule::RefusedLogIsInDoubt) {
+                answer.holding = None;
+            }
+        }
+        if self.keeps(Rule::LogThatWasGoneOnWithoutIsRefused) {
+            survey.set_aside_refused_logs();
+        }
+        survey
     }
 
     fn damage(&self, disk: &Disk) -> Option<Extent> {
@@ -230,12 +227,6 @@ impl Spec {
         }
         me.save_register();
     }
-}
-
-/// Stands for the answer of a host that may have saved anything.
-fn in_doubt() -> Answer {
-    let incarnation = Incarnation { number: 0, random: i8::MAX }.real();
-    Answer { incarnation, damage: Some(Extent::UNKNOWN), ..Answer::default() }
 }
 
 /// Drops a replica, and leaves a tombstone.

@@ -257,6 +257,9 @@ fn of_holds() -> Vec<Scenario> {
         seated("backups-beside-an-unsaved-turn", &[unsaved, ahead, restored], &[0, 1])
             .elections(1)
             .seals(1),
+        seated("backups-within-an-unsaved-turn", &[unsaved, &deposed(1), restored], &[0, 1])
+            .turns(1)
+            .elections(1),
         seated("power-cut-with-seats", &[&decide(0, Turn, &[1]), at_the_end, &[PowerCut]], &[0])
             .never_cut_off()
             .turns(1)
@@ -358,12 +361,8 @@ pub fn limits() -> Vec<Scenario> {
     let old_disks = [swapped(0, Old), swapped(1, Old)];
     let smaller = Scenario::new("backups-of-a-smaller-cell", &[&moved(), &old_disks], &[0, 1, 2]);
     let (ahead, restored) = (&deposed(1)[..], &restored()[..]);
-    let others = [
-        seated("only-an-absent-seat-is-ahead", &[&[Deliver(0, 0)], ahead, restored], &[0]),
-        seated("backups-within-an-unsaved-turn", &[&[Propose(0, Turn)], ahead, restored], &[0, 1]),
-    ];
-    let smaller = Scenario { old_disks: 2, ..smaller }.alone().elections(2);
-    others.map(|it| it.turns(1).elections(1)).into_iter().chain([smaller]).collect()
+    let absent = seated("only-an-absent-seat-is-ahead", &[&[Deliver(0, 0)], ahead, restored], &[0]);
+    vec![absent.turns(1).elections(1), Scenario { old_disks: 2, ..smaller }.alone().elections(2)]
 }
 
 /// The scenarios that take minutes.
@@ -371,7 +370,22 @@ pub fn large() -> Vec<Scenario> {
     let (led, moved, new) = (&led()[..], &moved()[..], Scenario::new);
     let twins = [Twin(Empty, High), Twin(Old, Low)].map(|it| [Fault(0, it), Fault(1, it)]).concat();
     let four_voters = &[led, &invite(0, 2, 3), &decide(0, Promote(3), &[2, 3])].concat()[..];
+    let reboots = |id| [Fault(id, Reboot), swapped(id, Old)];
+    let deliveries = |id| [Deliver(id, 0)];
     vec![
+        seated("backups-at-any-time", &[], &[0])
+            .allow_any(2, reboots)
+            .allow_any(1, deliveries)
+            .turns(1)
+            .elections(2),
+        new("seals-beside-a-loss", &[led], &[0, 1, 2])
+            .alone()
+            .one_survey_at_a_time()
+            .allow(1, &[AcceptLoss(1, 0)])
+            .losses(1)
+            .seals(1)
+            .turns(1)
+            .elections(1),
         new("two-losses", &[led], &[0, 1, 2]).losses(2).turns(1).elections(1),
         new("two-copies-with-faults", &[&[Accept(0), Accept(1)]], &[0, 1, 2])
             .one_survey_at_a_time()

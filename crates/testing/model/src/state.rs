@@ -151,6 +151,26 @@ pub struct Tombstone {
     pub term: u8,
 }
 
+/// A small stand-in for [`inspect::Caveats`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Caveats {
+    pub hold_from: u8,
+    passed_over: [u8; HOSTS],
+}
+
+impl Caveats {
+    pub fn of(real: &inspect::Caveats) -> Caveats {
+        let passed_over = std::array::from_fn(|host| real.passed_over_in(node(host as Id)) as u8);
+        Caveats { hold_from: real.hold_from as u8, passed_over }
+    }
+
+    pub fn real(self) -> inspect::Caveats {
+        let hosts = (0..).zip(self.passed_over).filter(|it| it.1 > 0);
+        let passed_over = hosts.map(|(host, term)| (node(host), term.into())).collect();
+        inspect::Caveats { hold_from: self.hold_from.into(), passed_over }
+    }
+}
+
 /// What a host has saved. Every step saves what it writes before anybody hears of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
@@ -168,10 +188,9 @@ pub struct Disk {
     /// The hosts that this one knows to be on old disks. If it names itself, it has owned up.
     pub old_disks: [bool; HOSTS],
     pub verdicts: Verdicts,
-    /// A leader holds the match, unless its log has a hold of this term or a later one.
-    pub hold_from: u8,
-    /// For each host, the last term with which a replica went on without its answer.
-    pub went_on_without: [u8; HOSTS],
+    pub caveats: Caveats,
+    /// Set only in an answer, if the replica was taking part.
+    pub is_active: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -227,6 +246,13 @@ impl Process {
 
     pub fn save_register(&mut self) {
         self.disk.register = self.register;
+    }
+
+    /// Takes the caveats that come with a vote, or with a request for one.
+    pub fn hear(&mut self, caveats: Caveats) {
+        let mut merged = self.disk.caveats.real();
+        merged.merge(&caveats.real().except_of(node(self.host)));
+        self.disk.caveats = Caveats::of(&merged);
     }
 
     /// Becomes a follower if `term` is new to this process.

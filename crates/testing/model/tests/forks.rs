@@ -43,6 +43,7 @@ fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
         UnprovenGroupHolds | SeatThatIsAheadCutsOff | HoldAwaitsTheOtherSeats => "two-backups",
         HoldTakesANewTerm | AnswerCarriesTheHold | VoteCarriesTheHold => "two-backups",
         HoldCommitsNoTurnByItself => "backups-beside-an-unsaved-turn",
+        SeatNamesItsLink => "backups-within-an-unsaved-turn",
         OnlyASeatAtTheEndConfirms => "backups-and-a-straggler",
         DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",
         // No fork is known without these two. `journal/model-checking.md` says why.
