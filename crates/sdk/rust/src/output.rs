@@ -134,6 +134,11 @@ impl Output {
     }
 
     #[cfg(feature = "test-hooks")]
+    pub fn untaken_traces(&self) -> impl Iterator<Item = &Trace> {
+        self.traces.iter().map(|(_, trace)| trace)
+    }
+
+    #[cfg(feature = "test-hooks")]
     pub fn next_trace(&mut self) -> Option<(Time, Trace)> {
         if let Some(before) = &mut self.unloaded_at {
             *before = before.checked_sub(1)?;

@@ -6,7 +6,7 @@ use crate::datagram::{Datagram, Port, Transport};
 use crate::event_queue::{Event, ms};
 use crate::machine::machine_of;
 use crate::net::{Owner, Packet, Socket};
-use crate::oracle::ClientChecker;
+use crate::oracle::{ClientChecker, Oracle};
 use crate::quitters::Move;
 use crate::sim::World;
 use crate::snapshot_attacks::{Repacker, TARDY_BY};
@@ -54,6 +54,8 @@ pub enum Behaviour {
     Garbling,
     /// The bot gives up its seat.
     Leaving,
+    /// The bot is honest, but never returns from a power cut of all.
+    Deserting,
     /// The bot is honest, but for the moves in its match's script.
     Cued,
 }
@@ -102,7 +104,7 @@ impl Bot {
         generation: PassGeneration,
         world: &mut World,
     ) -> Bot {
-        let (plan, now) = (&world.scenario.matches[room], world.events.now);
+        let (plan, now) = (world.plans[room].clone(), world.events.now);
         let behaviour = pass.seat.map_or(Behaviour::Honest, |seat| plan.players[seat.index()]);
         let pause_at = plan.pause_at.filter(|_| pass.seat.is_some()).map(|at| Time::ZERO + at);
         let delay = world.draw_bot_delay();
@@ -135,6 +137,13 @@ impl Bot {
 
     pub fn seat(&self) -> Option<Seat> {
         self.pass.seat
+    }
+
+    /// Whether it is a player who would attach to a held room.
+    pub fn would_return(&self, oracle: &Oracle) -> bool {
+        let has_gone =
+            self.has_vanished || self.session.is_over() || self.checker.is_revoked(oracle);
+        self.seat().is_some() && !has_gone
     }
 
     /// Makes a move of its match's script, or returns `false` if it cannot yet.
@@ -257,8 +266,7 @@ impl Bot {
                 self.checker.played(turn.number(), game.hash(), &mut world.oracle);
                 self.game = Some(game);
                 if self.is(Behaviour::Slow, now) && now < Time::ZERO + world.scenario.heal_at {
-                    self.next_play =
-                        now + 2 * world.scenario.matches[self.checker.room].spec.period();
+                    self.next_play = now + 2 * world.plans[self.checker.room].spec.period();
                 }
             }
             (request, Some(game)) => {
@@ -278,7 +286,7 @@ impl Bot {
             Request::Hash { turn } => {
                 self.session.report(now, turn, game.hash());
                 if self.is(Behaviour::Equivocating, now) && world.events.one_in(8) {
-                    let every = world.scenario.matches[self.checker.room].spec.hash_every_turns;
+                    let every = world.plans[self.checker.room].spec.hash_every_turns;
                     let turn = world.events.rng.u32(..=turn) / every * every;
                     self.session.report(now, turn, world.events.rng.u64(..).into());
                 }
@@ -407,6 +415,8 @@ impl Bot {
         while let Some((at, trace)) = self.session.next_trace() {
             self.checker.saw(at, trace, &mut world.oracle);
         }
+        // The record waits for a snapshot to be loaded, but the inputs in it have left.
+        self.session.untaken_traces().for_each(|it| self.checker.note_input(it, &mut world.oracle));
         // A notice may speak of a turn, which the checker must be shown first.
         while !self.session.holds_traces()
             && let Some(notice) = self.session.next_notice()

@@ -34,12 +34,15 @@ impl<'a> Census<'a> {
         let key_groups = disks.iter().filter_map(|disk| disk.register.key_group.clone());
         let mut groups: BTreeMap<_, _> = key_groups.map(|it| (it.id, it.founders)).collect();
         groups.extend(logs.into_iter().map(|(&id, log)| (id, log.possible_members())));
-        groups.retain(|id, _| disks.iter().all(|disk| !disk.disbanded.contains(id)));
+        let is_over = |id, disk: &DiskState| {
+            disk.disbanded.contains(&id) || disk.register.sealed.contains(&id)
+        };
+        groups.retain(|&id, _| !disks.iter().any(|disk| is_over(id, disk)));
         Census { hosts, disks, groups }
     }
 
     /// Leaves out the logs of lost hosts, and so the groups of which only they have one. Such a log may be
-    /// of a higher era than the one that its group has gone on in.
+    /// of a later term than the one that its group has gone on from.
     pub fn write_off_lost_groups(&mut self) {
         let disks = self.disks.iter().zip(self.hosts).filter(|(_, host)| !host.is_lost());
         self.groups.retain(|id, members| {
@@ -123,7 +126,12 @@ impl<'a> Census<'a> {
     pub fn has_lost_turns(&self, room: MatchId) -> bool {
         let group = room.group();
         let members = self.memberships().filter(|it| it.0 == group).map(|it| it.1);
-        let members: Vec<_> = members.filter(|&it| !self.hosts[machine_of(it)].is_lost()).collect();
+        let mut members: Vec<_> = members.collect();
+        if members.is_empty() {
+            // A sealed group has no members, and any host may serve it.
+            members.extend((0..self.hosts.len()).map(node));
+        }
+        members.retain(|&it| !self.hosts[machine_of(it)].is_lost());
         let logs = members.iter().filter_map(|&host| self.log(group, host));
         let is_on = |host, number| self.hosts[machine_of(host)].disk.has_sound(room, number);
         logs.flat_map(|log| log.checkpoint.segments.keys())

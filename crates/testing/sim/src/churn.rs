@@ -8,6 +8,7 @@ use crate::fault::{Fault, Planned, Target};
 use crate::scenario::{FaultMode, LARGE_CELLS, Scenario};
 use crate::sim::Sim;
 use fastrand::Rng;
+use ironfield_protocol::format::Format;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -30,10 +31,11 @@ const RETURNS: [Fault; 12] = [
     Fault::Init,
 ];
 
-/// The files of a host of another cell, which has played a match.
+/// The files of a host of another cell, which has played a match. Every build can read them.
 pub static FOREIGN_FILES: LazyLock<Files> = LazyLock::new(|| {
     let (faults, skip, last_host_at) = Default::default();
-    let scenario = Scenario { faults, skip, last_host_at, ..Scenario::from_seed(u64::MAX) };
+    let mut scenario = Scenario { faults, skip, last_host_at, ..Scenario::from_seed(u64::MAX) };
+    scenario.config.format_max = Format::FIRST;
     Sim::new(&scenario).files_at_heal(0)
 });
 

@@ -105,6 +105,8 @@ pub struct Disk {
     /// The batches that are written and wait for a sync.
     unsynced: VecDeque<(BatchNumber, Bytes, Bytes)>,
     backups: Vec<Files>,
+    /// The copy that was made of all disks at one moment.
+    pub common_backup: Option<Files>,
     /// The restart marker. It is in the machine's memory, so no backup has it.
     pub marker: Option<Marker>,
     /// The files and the marker that the host left behind when it moved to another machine.

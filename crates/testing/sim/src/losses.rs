@@ -2,22 +2,22 @@
 //!
 //! In most scenarios one disk is harmed at a time, so nothing is ever lost. A group may then stop
 //! only if corruption has destroyed the sole copy of an entry, since the hosts cannot tell that from
-//! the second of two. The operator gives the order, and every promise must hold all the same.
+//! the second of two. The operator gives the command, and the group's matches are cut off.
 //!
-//! Other scenarios harm any number of disks. No turn may change in them until an order is given.
+//! Other scenarios harm any number of disks, and their operator gives up whatever the hosts ask for.
+//! No command excuses a turn that changes.
 
+use crate::backups::Rollback;
 use crate::census::Census;
 use crate::disk::{Damage, Files};
 use crate::event_queue::ms;
 use crate::fault::Fault;
 use crate::machine::{Machine, node};
-use crate::matchmaker::{Matchmaker, MatchmakerState};
 use crate::net::MachineState;
-use crate::sim::{Sim, World};
+use crate::sim::Sim;
 use crate::tally;
-use ironfield_core_host::inspect::{Ages, Incarnation, Past, sender_age};
 use ironfield_core_host::{Call, Stored, contents};
-use ironfield_protocol::{FoundingId, GroupId, NodeId, Time};
+use ironfield_protocol::{FoundingId, GroupId, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -32,8 +32,9 @@ const END_AFTER: Duration = ms(10_000);
 const RUN_MIN: Duration = ms(20_000);
 const RUN_MAX: Duration = ms(150_000);
 
-/// A host writes what it has heard within a second, and its disk may then be slow.
-const AGES_SAVED_WITHIN: Duration = ms(2000);
+/// A room that no seat confirms is held for ten minutes. From this long after the faults they are skipped.
+const SKIP_AFTER: Duration = ms(50_000);
+const SKIP_MAX: Duration = Duration::from_secs(660);
 
 /// How much harm a scenario may do at once. Each includes those before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,6 +68,8 @@ pub struct Losses {
     pub sole_copies: BTreeSet<GroupId>,
     /// The disks that have started with nothing to show that they are old, since the cell was whole.
     pub hidden: Vec<Rollback>,
+    /// Set once a host has started on a disk from before its cell used format 2.
+    pub has_restored_format_1: bool,
     /// Set once the cell's founding is on no disk but those of `written_off`. The cell is then founded
     /// anew, and knows no earlier key.
     pub is_cell_erased: bool,
@@ -75,42 +78,6 @@ pub struct Losses {
     /// Set once `init` has been given. It gives up keys, and no turn.
     pub are_keys_given_up: bool,
     next_orders: Time,
-}
-
-/// A disk that lacks what its host had saved.
-pub struct Rollback {
-    pub machine: usize,
-    pub past: Past,
-    /// What the host had saved.
-    pub saved: Past,
-    /// The disk's own record of having forgotten, which changes once the host is told that it is old.
-    pub owned_up: Incarnation,
-}
-
-/// What one process has heard of the other hosts' ages. The simulator keeps this apart from the
-/// register, so that a host which forgets what it heard excuses nothing.
-pub struct Witness {
-    heard: Ages,
-    /// What it had heard by that time.
-    earlier: (Time, Ages),
-}
-
-impl Witness {
-    pub fn new(now: Time, files: &Files) -> Witness {
-        Witness { heard: files.heard.clone(), earlier: (now, files.heard.clone()) }
-    }
-
-    pub fn on_frame(&mut self, from: NodeId, frame: &[u8]) {
-        if let Some((incarnation, age)) = sender_age(frame) {
-            self.heard.note(from, incarnation, age);
-        }
-    }
-
-    pub fn on_synced(&mut self, now: Time, files: &mut Files) {
-        if now - self.earlier.0 >= AGES_SAVED_WITHIN {
-            files.heard = std::mem::replace(&mut self.earlier, (now, self.heard.clone())).1;
-        }
-    }
 }
 
 fn entries(files: &Files) -> BTreeSet<Stored> {
@@ -153,7 +120,7 @@ impl Sim<'_> {
         }
     }
 
-    fn note_erasure(&mut self) {
+    pub fn note_erasure(&mut self) {
         let losses = &mut self.world.operator.losses;
         let is_out = |it: &Machine| {
             it.disk.files.founding.is_none() || losses.written_off.contains(&it.index)
@@ -163,8 +130,11 @@ impl Sim<'_> {
         losses.is_cell_erased |= is_erased;
     }
 
-    /// Notes the hosts that this call writes off, if it is such an order.
-    pub fn note_order(&mut self, call: &Call) {
+    /// Notes the group or the hosts that this call gives up, if it is such a command.
+    pub fn note_command(&mut self, call: &Call) {
+        if let Call::AcceptDamage(group) = call {
+            self.world.oracle.causes.given_up.insert(*group);
+        }
         let is_named = |machine: &&Machine| match call {
             Call::AcceptLoss(host) => *host == node(machine.index),
             Call::Init => machine.is_lost(),
@@ -172,12 +142,14 @@ impl Sim<'_> {
         };
         let named: Vec<_> = self.machines.iter().filter(is_named).map(|it| it.index).collect();
         if !named.is_empty() {
+            self.world.oracle.causes.unproven.extend(&named);
+            self.world.builds.written_off.extend(&named);
             self.world.operator.losses.written_off.extend(named);
             self.note_erasure();
         }
     }
 
-    /// Gives the order for each group that has stopped because a sole copy was destroyed.
+    /// Gives the command for each group that has stopped because a sole copy was destroyed.
     pub fn accept_lost_sole_copies(&mut self) {
         let operator = &self.world.operator;
         self.accept_damage(&operator.groups_with_a_loss() & &operator.losses.sole_copies);
@@ -192,7 +164,8 @@ impl Sim<'_> {
         }
     }
 
-    /// Gives every order that the hosts ask for, once the faults are over. The cell must become whole.
+    /// Gives every command that the hosts ask for, once the faults are over. The cell must become whole,
+    /// and every match must end, be cut off and resumed, or be reported as lost.
     pub fn accept_whatever_is_lost(&mut self, problem: Option<String>) {
         let (now, hosts) = (self.world.events.now, self.world.scenario.hosts);
         if now > self.heal_at + ORDERS_AFTER {
@@ -215,30 +188,23 @@ impl Sim<'_> {
         }
         if now > self.heal_at + END_AFTER {
             for (matchmaker, official) in self.matchmakers.iter_mut().zip(&self.officials) {
-                if official.is_done() || self.world.oracle.has_accepted_a_loss {
+                if official.is_done() {
                     matchmaker.end_at = matchmaker.end_at.min(now);
                 }
             }
         }
-        // A loss may have undone an end that a matchmaker has seen, so the runbook has those matches ended.
-        let has_seen_the_end = |it: &&Matchmaker| {
-            matches!(it.state, MatchmakerState::Replay(_) | MatchmakerState::Done)
-        };
-        for id in self
-            .matchmakers
-            .iter()
-            .filter(has_seen_the_end)
-            .filter_map(|it| it.id)
-            .collect::<Vec<_>>()
-        {
-            if problem.is_some() && self.world.oracle.has_accepted_a_loss {
-                self.call_at_every_host(Call::End(id));
-            }
+        if now > self.heal_at + RUN_MIN {
+            self.matchmakers.iter_mut().for_each(|it| it.follow_up(&mut self.world));
         }
-        self.finished = problem.is_none() && now > self.heal_at + RUN_MIN;
-        if let Some(problem) = problem.filter(|_| now > self.heal_at + RUN_MAX) {
+        let undone = problem.or_else(|| self.unfinished_match());
+        let may_be_held = !self.world.oracle.causes.rolled_back.is_empty();
+        if may_be_held && now > self.heal_at + SKIP_AFTER && self.world.skipped < SKIP_MAX {
+            self.skip_time(ms(10_000));
+        }
+        self.finished = undone.is_none() && now > self.heal_at + RUN_MIN;
+        if let Some(undone) = undone.filter(|_| now > self.heal_at + RUN_MAX) {
             let states: Vec<_> = self.matchmakers.iter().map(|it| it.state).collect();
-            self.world.oracle.fail("whole", format!("{problem}; the matches are in {states:?}"));
+            self.world.oracle.fail("whole", format!("{undone}; the matches are in {states:?}"));
         }
     }
 
@@ -253,27 +219,10 @@ impl Sim<'_> {
             let machine = &mut self.machines[at];
             if !machine.is_lost() && machine.disk.files.founding.is_some_and(|it| Some(it) != usual)
             {
-                self.world.oracle.has_accepted_a_loss = true;
                 machine.stop(MachineState::NoProcess, &mut self.world);
                 machine.disk.files = Files::default();
                 machine.start(&mut self.world);
             }
         }
     }
-}
-
-/// Whether some disk is old, and no running host can know. The hosts then see what they would
-/// after a power cut, so the guarantees excuse a turn that changes.
-pub fn has_an_unwitnessed_rollback(machines: &[Machine], world: &World) -> bool {
-    let running = machines.iter().filter(|it| it.is_running_host(world));
-    let witnesses: Vec<_> =
-        running.filter_map(|it| Some((it.index, &it.host.as_ref()?.witness.heard))).collect();
-    world.operator.losses.hidden.iter().any(|Rollback { machine, past, saved, .. }| {
-        let forgotten = past.forgotten(saved, Default::default());
-        let mut heard = witnesses.iter().filter(|it| world.net.reaches(it.0, *machine));
-        !forgotten.is_empty()
-            && !heard.any(|(_, ages)| {
-                forgotten.iter().any(|&it| ages.of(node(*machine)).age_of(it) > past.age_of(it))
-            })
-    })
 }

@@ -1,12 +1,17 @@
 //! Duels whose players quit, come back, finish and lie on cue, between their official's orders.
 
 use crate::bot::Behaviour;
+use crate::datagram::Transport;
 use crate::event_queue::ms;
 use crate::official::OfficialStep;
 use crate::scenario::Scenario;
-use crate::sim::Sim;
+use crate::sim::{Sim, World};
 use fastrand::Rng;
 use ironfield_protocol::Seat;
+use std::time::Duration;
+
+/// An edge learns that a game has closed its UDP socket only from this long a silence.
+const UDP_SILENCE: Duration = Duration::from_secs(15);
 
 /// Something that a player does at a step of its match's script.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +28,14 @@ pub enum Move {
     Guess,
 }
 
+impl World<'_> {
+    /// The least time from when a player closes its game until its seat may be dropped.
+    pub(crate) fn time_to_drop(&self, room: usize) -> Duration {
+        let is_udp = self.scenario.transport != Transport::Stream;
+        Duration::from_secs(self.plans[room].spec.drop_after_s.into()) + UDP_SILENCE * is_udp.into()
+    }
+}
+
 impl Sim<'_> {
     /// Has a seat's player make a move, and returns whether the step is over.
     pub(crate) fn cue(&mut self, room: usize, seat: Seat, chosen: Move) -> bool {
@@ -35,7 +48,7 @@ impl Sim<'_> {
             return false;
         }
         if chosen == Move::Leave {
-            orders.on_leave(seat, self.world.scenario.matches[room].spec.seats);
+            orders.on_leave(seat, self.world.plans[room].spec.seats);
         }
         let mut bots = self.bots.iter_mut();
         let bot = bots.rfind(|bot| bot.checker.room == room && bot.seat() == Some(seat));

@@ -78,7 +78,7 @@ impl Sim<'_> {
         let hits_a_host = hosts.get(at).is_some_and(|machine| !machine.is_lost());
         let need = &mut self.world.operator.need;
         let is_final = fault == Destroy || (lasts == Planned::FOR_EVER && fault.disables());
-        let ends_a_proof = matches!(fault, PowerCutOfAll | Outage)
+        let ends_a_proof = matches!(fault, PowerCutOfAll | Outage | RestoreAll { .. })
             || hits_a_host
                 && (fault.harms_disk()
                     || matches!(fault, PowerLoss | Reboot | MoveAway | MoveBack));

@@ -7,7 +7,10 @@ use std::fmt;
 pub const CALLS_FOR_AN_OPERATOR: &str = "calls for an operator";
 pub const CALLS_FOR_INIT: &str = "calls for init";
 pub const GROUPS_STOPPED: &str = "groups that stopped for accept-damage";
-pub const UNWITNESSED: &str = "runs that ended at a rollback with no witness";
+pub const HOLDS: &str = "holds";
+pub const GROUPS_ROLLED_BACK: &str = "groups that went on from unnoticed backups";
+pub const UNNOTICEABLE: &str = "runs that ended at backups that no player could notice";
+pub const RESUMED: &str = "matches resumed under a new id";
 pub const OLD_BUILDS_REFUSED: &str = "old builds refused";
 pub const FORMATS_ACTIVATED: &str = "formats activated";
 pub const LOSS_REPORTED: &str = "runs that ended with a loss reported";
@@ -17,9 +20,12 @@ pub const LATE_IN_A_FAILOVER: &str = "ms late at most, in a failover";
 pub const LATE_IN_A_RETURN: &str = "ms late at most, in a failover and a return";
 
 /// The keys that are recorded only when something unusual happens, and so are zero if they are missing.
-const ZERO_UNLESS_RECORDED: [&str; 11] = [
+const ZERO_UNLESS_RECORDED: [&str; 14] = [
     GROUPS_STOPPED,
-    UNWITNESSED,
+    HOLDS,
+    GROUPS_ROLLED_BACK,
+    UNNOTICEABLE,
+    RESUMED,
     CALLS_FOR_INIT,
     CALLS_FOR_AN_OPERATOR,
     OLD_BUILDS_REFUSED,

@@ -14,6 +14,7 @@ use crate::sim::Sim;
 use crate::tally;
 use fastrand::Rng;
 use ironfield_protocol::format::{Format, Unreadable};
+use std::collections::BTreeSet;
 
 /// What has been seen of the machines' builds, from outside their cores.
 pub struct Builds {
@@ -28,6 +29,10 @@ pub struct Builds {
     in_use: Format,
     /// The format that each host found on its disk at its last start, as adopted already.
     restored: [Format; MACHINES_MAX],
+    /// Whether each machine has ever had a frame from each other one.
+    has_heard: [[bool; MACHINES_MAX]; MACHINES_MAX],
+    /// The hosts whose loss has been accepted, which hold no format back.
+    pub written_off: BTreeSet<usize>,
 }
 
 impl Builds {
@@ -41,6 +46,8 @@ impl Builds {
             adopted,
             in_use: Format::FIRST,
             restored: adopted,
+            has_heard: Default::default(),
+            written_off: BTreeSet::new(),
         }
     }
 
@@ -62,6 +69,17 @@ impl Builds {
         self.restored[machine] = adopted;
     }
 
+    pub fn on_frames(&mut self, from: usize, to: usize) {
+        self.has_heard[to][from] = true;
+    }
+
+    /// Whether this machine, and every host that it must wait for, has reached `format` in `formats`.
+    fn have_all_reached(&self, machine: usize, formats: &[Format], format: Format) -> bool {
+        let is_awaited =
+            |&at: &usize| self.has_heard[machine][at] && !self.written_off.contains(&at);
+        (0..MACHINES_MAX).filter(is_awaited).chain([machine]).all(|at| formats[at] >= format)
+    }
+
     pub fn of(&self, machine: usize) -> Format {
         self.running[machine]
     }
@@ -71,28 +89,22 @@ impl Builds {
         self.of(one).min(self.of(other))
     }
 
-    /// Checks that a host adopts a format, which rules out a rollback, only once the `hosts` that
-    /// it knows have all been upgraded. A host that restarts records again what it had adopted,
-    /// which was checked at that time and holds even if an old host has joined since.
-    pub fn on_adopted(
-        &mut self,
-        machine: usize,
-        format: Format,
-        hosts: usize,
-        oracle: &mut Oracle,
-    ) {
+    /// Checks that a host adopts a format, which rules out a rollback, only once the hosts that it has
+    /// heard have all been upgraded. A host that restarts records again what it had adopted, which was
+    /// checked at that time and holds even if an old host has joined since.
+    pub fn on_adopted(&mut self, machine: usize, format: Format, oracle: &mut Oracle) {
         let is_repeat = format <= self.restored[machine].min(self.adopted[machine]);
         let is_due = is_repeat
             || format <= self.in_use
-            || self.ever_run[..hosts].iter().all(|&it| it >= format);
+            || self.have_all_reached(machine, &self.ever_run, format);
         oracle.expect("formats", is_due, || format!("format {format} was adopted too soon"));
         self.adopted[machine] = self.adopted[machine].max(format);
     }
 
     /// Checks that a format is first used only once all those hosts have adopted it.
-    pub fn on_used(&mut self, format: Format, hosts: usize, oracle: &mut Oracle) {
+    pub fn on_used(&mut self, machine: usize, format: Format, oracle: &mut Oracle) {
         if format > self.in_use {
-            let is_due = self.adopted[..hosts].iter().all(|&it| it >= format);
+            let is_due = self.have_all_reached(machine, &self.adopted, format);
             oracle.expect("formats", is_due, || format!("format {format} was used too soon"));
             oracle.tally.add(tally::FORMATS_ACTIVATED, 1);
             self.in_use = format;

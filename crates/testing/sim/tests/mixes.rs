@@ -13,16 +13,17 @@ fn play(mix: &str, seeds: impl IntoIterator<Item = u64>) -> Tally {
 }
 
 #[test]
-fn no_turn_changes_without_an_order_however_many_disks_forget() {
+fn no_turn_changes_however_many_disks_forget() {
     let total = play("plain,forget", 0..30);
     assert!(total.get("groups that stopped for accept-damage") > 0);
-    assert!(total.get("runs that ended at a rollback with no witness") <= 1);
+    assert!(total.get("matches resumed under a new id") > 0);
+    assert_eq!(total.get("runs that ended at backups that no player could notice"), 0);
 }
 
 #[test]
 fn an_old_disk_beside_a_damaged_one_loses_no_committed_entry() {
     let total = play("restarts,corrupt", [6_000_233, 8_000_708, 8_000_836]);
-    assert_eq!(total.get("runs that ended at a rollback with no witness"), 0);
+    assert_eq!(total.get("groups that went on from unnoticed backups"), 0);
 }
 
 #[test]

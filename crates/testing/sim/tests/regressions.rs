@@ -367,7 +367,7 @@ fn a_match_that_its_last_seat_in_play_has_left_need_not_resume() {
 
 /// The witness is cut off early. In some steps it could tell that the first backup is old, but not the second.
 #[test]
-fn a_second_restore_that_goes_beyond_every_witness_is_the_known_limit() {
+fn a_second_restore_that_goes_beyond_every_witness_changes_no_turn() {
     let [wiped, restored, witness] = [0, 1, 2].map(Target::Machine);
     let total = sweep(3, 30, |cell, _| {
         cell.harm = Harm::Anything;
@@ -378,5 +378,6 @@ fn a_second_restore_that_goes_beyond_every_witness_is_the_known_limit() {
             fault(9500, Fault::Damage(Damage::Rollback), restored, 100),
         ];
     });
-    assert!(total.get("runs that ended at a rollback with no witness") > 0);
+    assert!(total.get("groups that went on from unnoticed backups") > 0);
+    assert_eq!(total.get("runs that ended at backups that no player could notice"), 0);
 }

@@ -14,6 +14,11 @@ impl Session {
         self.out.next_trace()
     }
 
+    /// The entries that have not been taken, those that are held back among them.
+    pub fn untaken_traces(&self) -> impl Iterator<Item = &Trace> {
+        self.out.untaken_traces()
+    }
+
     /// Whether the record is being held back until the game has loaded a snapshot.
     pub fn holds_traces(&self) -> bool {
         self.out.holds_traces()

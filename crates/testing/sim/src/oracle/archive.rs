@@ -6,28 +6,33 @@ use super::Oracle;
 use bytes::Bytes;
 use ironfield_core_archive::{Batch, Content, Name, Storage};
 use ironfield_core_host::Host;
-use ironfield_protocol::MatchId;
 use ironfield_protocol::api::FeedEvent;
+use ironfield_protocol::{MatchId, MatchResult, TurnNumber};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Part {
     Replay,
     Status,
-    /// The match's result, in any batch of the results feed.
-    Result,
+    /// The match's result or cut-off, in any batch of the results feed.
+    Event,
 }
+
+/// A match as it has ended, or with the number of turns at which it was cut off.
+type Version = (MatchId, Option<TurnNumber>);
 
 /// The machines that have written each part of each match, and the batches that are taken.
 #[derive(Default)]
 pub struct Archived {
-    holders: BTreeMap<(MatchId, Part), BTreeSet<usize>>,
+    holders: BTreeMap<(Version, Part), BTreeSet<usize>>,
     batches: BTreeMap<Name, Bytes>,
+    results: BTreeMap<MatchId, Option<MatchResult>>,
+    without_replay: BTreeSet<MatchId>,
 }
 
 impl Archived {
-    fn is_safe(&self, id: MatchId, part: Part, storage: Storage) -> bool {
-        let machines = self.holders.get(&(id, part)).map_or(0, BTreeSet::len);
+    fn is_safe(&self, version: Version, part: Part, storage: Storage) -> bool {
+        let machines = self.holders.get(&(version, part)).map_or(0, BTreeSet::len);
         machines >= if storage == Storage::Bucket { 1 } else { 2 }
     }
 }
@@ -41,45 +46,73 @@ impl Oracle {
         storage: Storage,
     ) {
         let (Content::File(bytes) | Content::Json(bytes)) = content;
-        let (part, ids) = match name {
-            Name::Replay(id) => (Part::Replay, vec![id]),
-            Name::Status(id) => (Part::Status, vec![id]),
-            Name::Prefix(..) | Name::CutOffStatus(..) => return,
+        let (part, versions) = match name {
+            Name::Replay(id) | Name::Prefix(_, id, _) => {
+                (Part::Replay, vec![(id, name.turns_kept())])
+            }
+            Name::Status(id) | Name::CutOffStatus(_, id, _) => {
+                (Part::Status, vec![(id, name.turns_kept())])
+            }
             Name::Batch { .. } | Name::InheritedBatch { .. } => {
-                (Part::Result, self.results_in(name, bytes))
+                (Part::Event, self.events_in(name, bytes))
             }
         };
-        for id in ids {
-            self.archived.holders.entry((id, part)).or_default().insert(machine);
+        for version @ (id, kept) in versions {
+            self.archived.holders.entry((version, part)).or_default().insert(machine);
             let Some(room) = self.room_of(id) else { continue };
-            if part == Part::Replay {
-                self.on_replay(room, bytes);
+            let has_replay = !self.archived.without_replay.contains(&id);
+            if part == Part::Replay && has_replay {
+                self.on_replay(room, bytes, kept);
             }
-            let is_safe = |part| self.archived.is_safe(id, part, storage);
+            let is_safe = |part| self.archived.is_safe(version, part, storage);
             let is_fetchable = is_safe(Part::Replay) && is_safe(Part::Status);
-            self.models[room].archived = is_fetchable && is_safe(Part::Result);
-            let early = || format!("the feed has the result of match {room} before its replay");
-            self.expect("feed", part != Part::Result || is_fetchable, early);
+            if is_fetchable && is_safe(Part::Event) {
+                let model = &mut self.models[room];
+                model.is_archived |= kept.is_none() || !has_replay;
+                model.kept = model.kept.max(kept.filter(|_| has_replay));
+            }
+            let early = || format!("the feed tells of match {room} before its replay is safe");
+            self.expect("feed", part != Part::Event || is_fetchable, early);
         }
     }
 
-    /// Returns the matches whose results are in this batch, and checks that its name is not reused.
+    /// Returns the results and cut-offs in this batch, and checks that its name is not reused.
     /// A reader's cursor moves past a batch, so another batch under the same name would be missed.
-    fn results_in(&mut self, name: Name, json: &Bytes) -> Vec<MatchId> {
+    fn events_in(&mut self, name: Name, json: &Bytes) -> Vec<Version> {
         let is_same = self.archived.batches.entry(name).or_insert_with(|| json.clone()) == json;
         self.expect("feed", is_same, || format!("{name:?} was written with two contents"));
         let batch: Batch = serde_json::from_slice(json).expect("a batch is JSON");
-        let result = |event| match event {
-            FeedEvent::Result { status } => Some(status.id),
-            FeedEvent::Divergence { .. } | FeedEvent::CutOff { .. } => None,
+        let version = |event| match event {
+            FeedEvent::Result { status } => {
+                let first = self.archived.results.entry(status.id).or_insert(status.result.clone());
+                let is_the_one = *first == status.result && status.cut_off.is_none();
+                self.expect("result", is_the_one, || {
+                    format!("match {} has two results", status.id)
+                });
+                Some((status.id, None))
+            }
+            FeedEvent::CutOff { status } => {
+                let cut_off = status.cut_off.expect("the event says where the match was cut off");
+                self.room_of(status.id).into_iter().for_each(|it| self.on_cut_off(it, &cut_off));
+                Some((status.id, Some(cut_off.turns)))
+            }
+            FeedEvent::Divergence { .. } => None,
         };
-        batch.events.into_iter().filter_map(result).collect()
+        batch.events.into_iter().chain(batch.cut_offs).filter_map(version).collect()
+    }
+
+    /// Checks that a match is archived without its replay only on an operator's command.
+    pub fn on_turns_given_up(&mut self, id: MatchId) {
+        self.archived.without_replay.insert(id);
+        let is_accepted = self.causes.given_up.contains(&id.group());
+        self.expect("P18", is_accepted, || "a match was given up though nobody accepted a loss");
     }
 
     /// Checks what an archiver tells its host's core about a match.
     pub fn on_archive_verdict(&mut self, id: MatchId, is_safe: bool) {
         self.tally.add("archive jobs failed", u64::from(!is_safe));
-        if let Some(room) = self.room_of(id).filter(|&room| is_safe && !self.models[room].archived)
+        if let Some(room) =
+            self.room_of(id).filter(|&room| is_safe && !self.models[room].is_stored())
         {
             self.fail("P18", format!("match {room} was called safe with too few copies"));
         }
@@ -88,15 +121,17 @@ impl Oracle {
     /// Checks that the host's core has released only matches that are safe in the archive.
     pub(super) fn check_releases(&mut self, host: &Host) {
         let is_lost = |id| host.has_released(id);
-        let lost =
-            self.models.iter().position(|model| !model.archived && model.id.is_some_and(is_lost));
+        let lost = self
+            .models
+            .iter()
+            .position(|model| !model.is_stored() && model.id.is_some_and(is_lost));
         if let Some(room) = lost {
             self.fail("P18", format!("match {room} was released before it was safe"));
         }
     }
 
     pub fn is_archived(&self, id: MatchId) -> bool {
-        self.room_of(id).is_some_and(|room| self.models[room].archived)
+        self.room_of(id).is_some_and(|room| self.models[room].is_stored())
     }
 
     fn room_of(&self, id: MatchId) -> Option<usize> {

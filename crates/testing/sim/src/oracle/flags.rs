@@ -14,7 +14,7 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
     let mut by_turn = BTreeMap::<_, Vec<_>>::new();
     model.reports.iter().for_each(|report| by_turn.entry(report.turn).or_default().push(report));
     let differ = |reports: &Vec<&Report>| reports.iter().any(|r| r.hash != reports[0].hash);
-    for (n, _) in &model.flags {
+    for (n, _) in model.flags.iter().filter(|(_, told)| *told >= model.fresh) {
         let grounds = by_turn.get(n).is_some_and(differ);
         require("P17", grounds, || format!("turn {n} was flagged, but no reports for it differ"))?;
     }

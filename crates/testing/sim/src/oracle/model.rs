@@ -19,6 +19,7 @@ const TIMER_SLACK: Duration = Duration::from_millis(5);
 struct SavedTurn {
     bytes: Vec<u8>,
     closed: Time,
+    link: Link,
     hash: StateHash,
 }
 
@@ -35,6 +36,7 @@ pub struct Report {
     pub seat: Seat,
     pub turn: TurnNumber,
     pub hash: StateHash,
+    pub sent_at: Time,
     /// The session that sent it, and the highest input number that it had sent by then.
     pub session: u32,
     pub after_seq: Option<InputSeq>,
@@ -42,13 +44,19 @@ pub struct Report {
 
 pub struct MatchModel {
     pub id: Option<MatchId>,
-    pub archived: bool,
+    /// Whether its result is safe in the archive.
+    pub is_archived: bool,
+    /// The most turns that a cut-off which is safe there has kept.
+    pub kept: Option<TurnNumber>,
+    /// Whether any server has said that it is cut off.
+    pub is_cut_off: bool,
+    /// If a second history has been seen, this turn or an earlier one is the first that differs.
+    pub changed_by: Option<TurnNumber>,
     pub orders: Orders,
     pub spec: MatchSpec,
     /// The number of the first turn that was not in a recorded log.
     pub fresh: TurnNumber,
     turns: Vec<SavedTurn>,
-    link: Link,
     game: Game,
     complete: bool,
     /// The earliest that the next turn may close.
@@ -79,12 +87,14 @@ impl MatchModel {
     pub fn new(spec: &MatchSpec, recorded: &[Vec<u8>]) -> MatchModel {
         let mut model = MatchModel {
             id: None,
-            archived: false,
+            is_archived: false,
+            kept: None,
+            is_cut_off: false,
+            changed_by: None,
             orders: Orders::default(),
             spec: spec.clone(),
             fresh: recorded.len() as TurnNumber,
             turns: Vec::new(),
-            link: Link::genesis(spec),
             game: Game::new(spec),
             complete: false,
             next_slot: Time::ZERO,
@@ -111,6 +121,18 @@ impl MatchModel {
         self.turns.len() as TurnNumber
     }
 
+    /// Whether its replicas may release it.
+    pub fn is_stored(&self) -> bool {
+        self.is_archived || self.kept.is_some()
+    }
+
+    /// Those of the first turns from which a new match can play on.
+    pub fn turns_to_resume(&self, kept: TurnNumber) -> Vec<Vec<u8>> {
+        let is_ending = |turn: Turn| turn.events().any(|it| matches!(it, Event::Ending { .. }));
+        let turns = self.turns[..kept as usize].iter().map(|saved| saved.bytes.clone());
+        turns.take_while(|bytes| !Turn::parse(bytes).is_ok_and(is_ending)).collect()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.complete
     }
@@ -135,11 +157,18 @@ impl MatchModel {
         let malformed = |_| Violation { promise: "P2", what: "a turn is malformed".into() };
         let turn = Turn::parse(bytes).map_err(malformed)?;
         let n = turn.number();
-        if let Some(saved) = self.turns.get(n as usize) {
-            return require("P2", saved.bytes == bytes, || format!("turn {n} changed")).map(|()| n);
+        if self.turns.get(n as usize).is_some_and(|saved| saved.bytes == bytes) {
+            return Ok(n);
         }
-        require("P3", n == self.turns() && !self.complete, || format!("turn {n} is out of place"))?;
-        require("P2", turn.follows(self.link), || format!("turn {n} is from another chain"))?;
+        let is_next = n == self.turns() && !self.complete;
+        require("P3", n < self.turns() || is_next, || format!("turn {n} is out of place"))?;
+        let before = n.checked_sub(1).map(|before| &self.turns[before as usize]);
+        let follows = turn.follows(before.map_or(Link::genesis(&self.spec), |saved| saved.link));
+        if !is_next || !follows {
+            self.changed_by = Some(n.saturating_sub((!follows).into()));
+            let how = if follows { "changed" } else { "is from another chain" };
+            return Err(Violation { promise: "P2", what: format!("turn {n} {how}") });
+        }
 
         let saved =
             disks.saved_since(bytes, self.turns.last().map_or(Time::ZERO, |saved| saved.closed));
@@ -196,8 +225,8 @@ impl MatchModel {
             }
         }
         self.game.step(&turn);
-        self.link = turn.link();
-        self.turns.push(SavedTurn { bytes: turn.bytes().to_vec(), closed, hash: self.game.hash() });
+        let (link, hash) = (turn.link(), self.game.hash());
+        self.turns.push(SavedTurn { bytes: turn.bytes().to_vec(), closed, link, hash });
     }
 
     /// Returns a turn by which the room must have had this report. It is the first turn with an
@@ -210,11 +239,11 @@ impl MatchModel {
 
     /// Checks the inputs that sessions gave up on. Every simulated input is valid, so none may be
     /// given up before the last turn has closed. Nor may a later input of that seat have been
-    /// saved.
+    /// saved. A cut-off loses any input that its client has not seen in a turn.
     pub fn check_losses(&self) -> Verdict {
         self.lost.iter().try_for_each(|&(at, seat, seq)| {
             let passed_over = self.newest_seq.get(&seat) >= Some(&seq);
-            let fair = at >= self.closed(self.turns() - 1) && !passed_over;
+            let fair = self.is_cut_off || at >= self.closed(self.turns() - 1) && !passed_over;
             require("P7", fair, || format!("input {seq} of {seat:?} was lost at {at:?}"))
         })
     }

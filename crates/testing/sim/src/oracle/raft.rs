@@ -18,19 +18,16 @@ use std::collections::{BTreeMap, BTreeSet};
 /// Everything that has been seen of every group.
 #[derive(Default)]
 pub struct Raft {
-    /// An operator who accepts a loss begins a new era, which owes nothing to the one before.
-    eras: BTreeMap<(GroupId, u64), Era>,
+    histories: BTreeMap<GroupId, History>,
     /// Every group that was founded as the cell's key group.
     pub key_groups: BTreeSet<GroupId>,
-    /// The hosts that any running replica of each group has begun with as members.
-    pub members: BTreeSet<(GroupId, NodeId)>,
     /// The hosts that have had two processes. The superseded one goes on voting and acknowledging, to
     /// peers that must ignore it, so for these hosts only the outcomes are checked.
     pub twins: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
-struct Era {
+struct History {
     leaders: BTreeMap<u64, NodeId>,
     /// Whom each host voted for in each term.
     votes: BTreeMap<(NodeId, u64), NodeId>,
@@ -46,8 +43,8 @@ struct Era {
 pub struct Checked(BTreeMap<GroupId, u64>);
 
 impl Raft {
-    fn era(&mut self, group: GroupId, _term: u64) -> &mut Era {
-        self.eras.entry((group, 0)).or_default()
+    fn history(&mut self, group: GroupId) -> &mut History {
+        self.histories.entry(group).or_default()
     }
 
     pub fn on_sent(
@@ -60,9 +57,9 @@ impl Raft {
         let term = message.term;
         match (message.kind, message.reject) {
             _ if self.twins.contains(&from) => Ok(()),
-            (Kind::Vote, None) => self.era(group, term).on_vote(from, term, to),
+            (Kind::Vote, None) => self.history(group).on_vote(from, term, to),
             (Kind::Appended, None) => {
-                let newest = self.era(group, term).acknowledged.entry(from).or_default();
+                let newest = self.history(group).acknowledged.entry(from).or_default();
                 *newest = Position { term, index: message.at.index }.max(*newest);
                 Ok(())
             }
@@ -82,22 +79,19 @@ impl Raft {
         if known_commit.is_none() && log.checkpoint.key_group {
             self.key_groups.insert(group);
         }
-        if known_commit.is_none() {
-            self.members.extend(log.possible_members().all().map(|member| (group, member)));
-        }
         let has_twin = self.twins.contains(&host);
-        let era = self.era(group, log.hard_state.term);
+        let history = self.history(group);
         if known_commit.is_none() && !has_twin {
-            era.check_memory(host, log)?;
+            history.check_memory(host, log)?;
         }
         if leads {
-            era.check_leader(host, log)?;
+            history.check_leader(host, log)?;
         }
-        era.check_commits(host, log, known_commit.unwrap_or(0))
+        history.check_commits(host, log, known_commit.unwrap_or(0))
     }
 }
 
-impl Era {
+impl History {
     fn on_vote(&mut self, voter: NodeId, term: u64, candidate: NodeId) -> Verdict {
         let first = *self.votes.entry((voter, term)).or_insert(candidate);
         require("raft", first == candidate, || {

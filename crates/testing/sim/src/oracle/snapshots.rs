@@ -28,6 +28,7 @@ pub struct Served {
     pub digest: Digest,
     /// When the client began to ask for a snapshot.
     pub asked_at: Time,
+    pub received_at: Time,
 }
 
 impl Served {
@@ -90,9 +91,11 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
         let heard = reports.filter(|report| model.heard_by(report).is_some_and(in_time));
         let mut hashes = vouches(model, turn, digest).map(|it| it.claim.hash);
         let forged_hash = hashes.find(|&hash| model.hash(turn) != Some(hash));
-        // A seat that vouches for a forgery and reports another hash also speaks against it.
+        // A seat that vouches for a forgery and reports another hash also speaks against it. If it does
+        // so only once the snapshot has arrived, that must be withdrawn, which the client's check sees to.
         let against = heard.filter(|report| {
-            !backers.contains(report.seat) || forged_hash.is_some_and(|hash| hash != report.hash)
+            let recants = forged_hash.is_some_and(|hash| hash != report.hash);
+            !backers.contains(report.seat) || recants && report.sent_at <= served.received_at
         });
         let rivals: SeatSet = against.map(|report| report.seat).collect();
         let rivals = rivals | (model.electorates[&turn] - backers);

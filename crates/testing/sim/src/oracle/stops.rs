@@ -1,0 +1,79 @@
+//! Checks that no match is held or cut off without need, and that a cut-off keeps only true turns.
+
+use super::{Oracle, require};
+use crate::scenario::FaultMode;
+use crate::tally;
+use ironfield_core_host::inspect::{ActiveReplica, Incarnation};
+use ironfield_protocol::{CutOff, CutOffReason, GroupId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What has happened that may stop a group.
+#[derive(Default)]
+pub struct Causes {
+    /// The hosts that have begun an incarnation or been called lost, since the cell was last whole.
+    pub unproven: BTreeSet<usize>,
+    incarnations: BTreeMap<usize, Incarnation>,
+    /// The term of each group's latest hold.
+    holds: BTreeMap<GroupId, u64>,
+    /// The groups that an operator has named in `accept-damage`.
+    pub given_up: BTreeSet<GroupId>,
+    /// The groups that have gone on from backups which no host could tell from current disks.
+    pub rolled_back: BTreeSet<GroupId>,
+}
+
+impl Causes {
+    pub fn on_incarnation(&mut self, machine: usize, incarnation: Incarnation) {
+        if self.incarnations.insert(machine, incarnation) != Some(incarnation) {
+            self.unproven.insert(machine);
+        }
+    }
+
+    pub fn has_held(&self, group: GroupId) -> bool {
+        self.holds.contains_key(&group)
+    }
+}
+
+impl Oracle {
+    /// Checks that a hold is called for only while two hosts cannot prove their disks. So no single
+    /// fault, rolling reboot or replacement causes one.
+    pub(super) fn check_hold(&mut self, &ActiveReplica { group, hold_from, .. }: &ActiveReplica) {
+        if hold_from > self.causes.holds.get(&group).copied().unwrap_or(0) {
+            self.causes.holds.insert(group, hold_from);
+            self.tally.add(tally::HOLDS, 1);
+            let unproven = self.causes.unproven.clone();
+            let is_due = unproven.len() > 1 && self.fault_mode == FaultMode::Overlapping;
+            self.expect("hold", is_due, || format!("group {group} holds for {unproven:?} alone"));
+        }
+    }
+
+    /// Whether this match's group may have lost something that it had saved.
+    pub fn may_have_forgotten(&self, room: usize) -> bool {
+        self.is_rolled_back(room) || self.is_given_up(room)
+    }
+
+    pub fn is_rolled_back(&self, room: usize) -> bool {
+        self.models[room].id.is_some_and(|id| self.causes.rolled_back.contains(&id.group()))
+    }
+
+    pub fn is_given_up(&self, room: usize) -> bool {
+        self.models[room].id.is_some_and(|id| self.causes.given_up.contains(&id.group()))
+    }
+
+    /// Whether a key group has been given up or rolled back, so that a retry may make a second match.
+    pub fn may_have_forgotten_keys(&self) -> bool {
+        let Causes { given_up, rolled_back, .. } = &self.causes;
+        given_up.union(rolled_back).any(|group| self.raft.key_groups.contains(group))
+    }
+
+    /// Checks the reason that a status gives. After a true power cut there is none.
+    pub(super) fn on_cut_off(&mut self, room: usize, cut_off: &CutOff) {
+        let is_due = match cut_off.reason {
+            CutOffReason::Sealed => self.is_given_up(room),
+            CutOffReason::Ahead | CutOffReason::Unconfirmed => self.is_rolled_back(room),
+        };
+        self.models[room].is_cut_off = true;
+        self.judge(require("cut-off", is_due, || {
+            format!("match {room} has a needless {cut_off:?}")
+        }));
+    }
+}
