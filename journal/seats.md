@@ -56,3 +56,19 @@ A bucket of bytes for the whole match was considered in place of a lower default
 
 `disconnect_pause_s` is still for each seat, so a large match can wait that long for each. `agreed` still needs every seat in play.
 Both say what they always said, and `adjudicate` settles the rest.
+
+## Turns that span datagrams
+
+160 seats that each send an input in each turn make a turn of 2.1 KB. On a path of 80 ms that loses 1%, the first real run broke P10 (keeps the rate)
+78 times, with stalls of 400 ms. Only the last packet of a burst had a duplicate, so any other waited for a retransmission, and each such loss shrank the window.
+
+| On the simulated path, a turn's delay | 2.1 KB: p99 | 4 KB: p99 |
+|---|---|---|
+| Duplicate the last packet | 151 ms | not measured |
+| Duplicate the burst, if the window has room | under 70 ms | 827 ms |
+| **Duplicate the burst, unless the round trip shows a queue** | 58 ms | 60 ms |
+
+The second failed because one cut of the window stops the duplicates, which brings more cuts. Parity packets would cost a third of
+the bytes, but need a new packet type in every client.
+
+The load tester's history also grew with the square of the seats: 568 MB for two matches. One player now lists a large match's inputs, and the rest give the turn's digest.

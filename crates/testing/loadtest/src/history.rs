@@ -67,7 +67,8 @@ pub enum ClientLine {
     Turn {
         n: TurnNumber,
         digest: String,
-        inputs: Vec<InputId>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        inputs: Option<Vec<InputId>>,
     },
     Hash {
         n: TurnNumber,
@@ -120,6 +121,8 @@ pub struct ClientRecorder {
     room: String,
     client: String,
     batch: Vec<u8>,
+    /// Whether each turn's line lists its inputs. Its digest covers them in any case.
+    pub lists_inputs: bool,
 }
 
 impl History {
@@ -164,7 +167,13 @@ impl History {
     }
 
     pub fn recorder(&self, key: MatchKey, client: String) -> ClientRecorder {
-        ClientRecorder { history: self.clone(), room: key.to_string(), client, batch: Vec::new() }
+        ClientRecorder {
+            history: self.clone(),
+            room: key.to_string(),
+            client,
+            batch: Vec::new(),
+            lists_inputs: true,
+        }
     }
 }
 
@@ -184,7 +193,8 @@ impl ClientRecorder {
 
     /// Records a turn, and any divergence flags in it.
     pub fn turn(&mut self, time: Time, turn: &Turn) {
-        let inputs = turn.inputs().map(|it| input_id(it.seat, it.seq, it.payload)).collect();
+        let inputs = turn.inputs().map(|it| input_id(it.seat, it.seq, it.payload));
+        let inputs = self.lists_inputs.then(|| inputs.collect());
         let digest = short(Digest::of(turn.bytes()), 12);
         self.write(time, ClientLine::Turn { n: turn.number(), digest, inputs });
         for event in turn.events() {

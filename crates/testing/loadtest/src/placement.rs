@@ -2,6 +2,7 @@
 //! history. Like the plan, it is deterministic, so every shard works out the same answers.
 
 use crate::plan::{self, MatchKey, Plan, RandomStream, Spectator};
+use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 use ironfield_protocol::{NodeId, Seat};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -14,6 +15,9 @@ const SPECTATORS_IN_CELL_MAX: u32 = 100;
 /// The most cells from which matches are sampled, so that a large run's history comes from a few
 /// dozen machines and not from all.
 const CELLS_SAMPLED_MAX: usize = 4;
+
+/// The turns that all the players of a full small match are sent in a second, at the usual rate.
+const SMALL_MATCH_TURNS_PER_S: usize = 80;
 
 /// How a run's shards are arranged.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,10 +197,17 @@ impl Placement {
             .chain(plan::by_audience(spectators).into_iter().filter(fit).take(layout.sample / 5))
             .chain(any.chain(shuffled.iter().take(1000).find(surging)).copied())
             .chain(shuffled.iter().copied());
-        let mut sample = BTreeSet::new();
+        // A population's large matches are recorded only until they have as many lines as a whole
+        // sample of full small ones would.
+        let (mut sample, mut turns_per_s) = (BTreeSet::new(), vec![0; plan.slots.len()]);
         for slot in candidates {
-            if sample.len() < layout.sample {
-                sample.insert(slot);
+            let (seats, population) = (plan.seats(slot), plan.population_of(slot));
+            let is_large = seats > SMALL_MATCH_SEATS;
+            let has_room =
+                !is_large || turns_per_s[population] < layout.sample * SMALL_MATCH_TURNS_PER_S;
+            if sample.len() < layout.sample && has_room && sample.insert(slot) && is_large {
+                let turn_hz = plan.workload.matches[population].turn_hz;
+                turns_per_s[population] += usize::from(seats) * usize::from(turn_hz);
             }
         }
         sample

@@ -34,6 +34,11 @@ impl RoundTrip {
         self.smoothed = (self.smoothed * 7 + sample) / 8;
     }
 
+    /// Whether packets are waiting on the way, by more than jitter would explain.
+    pub fn shows_a_queue(&self) -> bool {
+        self.smoothed > self.least + (self.least / 4).max(GRANULARITY)
+    }
+
     /// How long to wait for an immediate acknowledgement before probing.
     pub fn timeout(&self) -> Duration {
         self.smoothed + (self.variation * 4).max(GRANULARITY)

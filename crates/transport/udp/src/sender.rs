@@ -8,7 +8,7 @@ use crate::congestion::{RoundTrip, Window};
 use crate::packet_size::PacketSize;
 use crate::receiver::{BUFFER_KEPT, RANGES_MAX};
 use crate::redundancy::{Redundancy, Repeat};
-use crate::wire::{Ack, OVERHEAD_MAX};
+use crate::wire::{Ack, OVERHEAD_MAX, PACKET_MAX};
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
 use std::collections::VecDeque;
@@ -22,6 +22,10 @@ const REPEAT_MAX: u64 = 512;
 /// How long after a packet its duplicate is sent. The gap makes it less likely that one burst of
 /// loss takes both.
 const DUPLICATE_AFTER: Duration = Duration::from_millis(12);
+
+/// The longest burst of which every packet is duplicated, and not only the last. That covers a turn of a
+/// large match, and leaves out a download.
+const DUPLICATED_BURST_MAX: u64 = 4 * PACKET_MAX as u64;
 
 /// The wait between probes doubles until it reaches this.
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(2);
@@ -86,6 +90,10 @@ pub struct Sender {
     limit: u64,
     /// Where the newest packet's new bytes began.
     newest_start: u64,
+    /// Where the part of the present burst begins that has yet to be duplicated.
+    burst_start: u64,
+    /// Whether the newest packet with new bytes left none waiting.
+    had_ended_burst: bool,
     flights: VecDeque<Flight>,
     /// The sum of the costs of `flights`.
     in_flight: usize,
@@ -115,6 +123,8 @@ impl Sender {
             sent: 0,
             limit: capacity as u64,
             newest_start: 0,
+            burst_start: 0,
+            had_ended_burst: true,
             flights: VecDeque::new(),
             in_flight: 0,
             lost: VecDeque::new(),
@@ -279,6 +289,9 @@ impl Sender {
                 self.plan_new_bytes(now, bytes, room, redundancy)
             }
         } else if self.duplicate_at <= now {
+            if let Some(bytes) = self.earlier_part_of_burst(room) {
+                return Some(Plan::again(bytes, hurry));
+            }
             self.duplicate_at = Time::NEVER;
             let start = self.newest_start.max(self.acked).max(self.sent.saturating_sub(room));
             let start = match redundancy.repeat {
@@ -315,6 +328,10 @@ impl Sender {
         redundancy: Redundancy,
     ) -> Plan {
         let ends_burst = self.lost.is_empty() && self.sent == self.written();
+        if self.duplicate_at == Time::NEVER && self.had_ended_burst {
+            self.burst_start = new.start;
+        }
+        self.had_ended_burst = ends_burst;
         self.duplicate_at =
             if redundancy.duplicate && ends_burst { now + DUPLICATE_AFTER } else { Time::NEVER };
         let previous_start = std::mem::replace(&mut self.newest_start, new.start);
@@ -326,6 +343,19 @@ impl Sender {
         let start = wanted.max(self.tail(room).start).min(new.start);
         let urgent = !ends_burst || self.sent - self.acked > REPEAT_MAX;
         Plan { bytes: start..new.end, urgent, has_new_bytes: true }
+    }
+
+    /// Takes the next bytes to duplicate from before a burst's last packet. A burst that a repeat covers
+    /// has none. Nor has any on a path that is full, where they would only cause more loss.
+    fn earlier_part_of_burst(&mut self, room: u64) -> Option<Range<u64>> {
+        let start = self.burst_start.max(self.acked);
+        let len = self.sent - start;
+        let is_worth_it = (REPEAT_MAX + 1..=DUPLICATED_BURST_MAX).contains(&len)
+            && !self.round_trip.shows_a_queue();
+        (is_worth_it && start < self.newest_start).then(|| {
+            self.burst_start = self.newest_start.min(start + room);
+            start..self.burst_start
+        })
     }
 
     /// How many packets would be unacknowledged once packet `number` is sent.

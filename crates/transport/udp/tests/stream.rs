@@ -268,3 +268,41 @@ fn a_client_that_is_owed_many_packets_gets_one_in_each_period_from_a_server_with
         assert_eq!(prompt.count(), 1, "in period {period}");
     }
 }
+
+/// Sends 30 turns of `len` bytes a second for 100 s, and returns how long each took to arrive.
+fn delays_of_turns(wire: &mut Wire, len: usize) -> Vec<std::time::Duration> {
+    let (mut sent, mut delays) = (Vec::new(), Vec::new());
+    for millisecond in 0..100_000 {
+        if millisecond % 33 == 0 {
+            wire.edge.unsent.extend(vec![0; len]);
+            wire.player.unsent.extend([0; 12]);
+            sent.push(wire.now);
+        }
+        wire.wait(ms(1));
+        let arrived = &sent[delays.len()..wire.player.received.len() / len];
+        delays.extend(arrived.iter().map(|&at| wire.now - at));
+    }
+    delays
+}
+
+#[test]
+fn turns_that_span_packets_stay_quick_on_a_lossy_path() {
+    for len in [2100, 4000] {
+        let session = |seed| delays_of_turns(&mut connected(Path::internet(0.01), seed), len);
+        // The first loss is what shows that the path needs duplicates.
+        let mut delays: Vec<_> = (0..10).flat_map(|seed| session(seed).split_off(300)).collect();
+        let [p99, longest] = [0.99, 1.0].map(|share| quantile(&mut delays, share));
+        assert!(p99 <= ms(70) && longest <= ms(290), "{p99:?} and {longest:?} for {len} bytes");
+    }
+}
+
+#[test]
+fn duplicates_of_long_turns_do_not_choke_a_path_that_has_no_room_for_them() {
+    for seed in 0..5 {
+        // It carries 100 packets a second, and the turns take 60.
+        let path = Path { per_packet: ms(10), ..Path::internet(0.01) };
+        let mut delays = delays_of_turns(&mut connected(path, seed), 2100);
+        let median = quantile(&mut delays, 0.5);
+        assert!(delays.len() > 3000 && median <= ms(150), "{} turns, {median:?}", delays.len());
+    }
+}

@@ -96,7 +96,7 @@ fn bad_requests_are_refused_in_words_and_leave_nothing_behind() {
     let mut api = lab.api(2);
     let id = api.create_running("sound");
     let creates = [
-        (json!({ "spec": { "seats": 9 } }), "`seats` is 9"),
+        (json!({ "spec": { "seats": 251 } }), "`seats` is 251"),
         (json!({ "spec": { "seets": 2 } }), "unknown field `seets`"),
         (json!({ "label": "x".repeat(200) }), "`label`"),
         (json!({ "ticket_ttl_s": 0 }), "`ticket_ttl_s`"),

@@ -5,7 +5,7 @@ use crate::context::{BotSpec, ShardContext};
 use crate::history::{ClientLine, ClientRecorder, input_id, short};
 use crate::workload::Misbehaviour::{self, *};
 use ironfield_client::{Session, Trace};
-use ironfield_protocol::{Digest, Time};
+use ironfield_protocol::{Digest, Seat, Time};
 
 pub fn join(now: Time, bot_spec: &BotSpec, context: &ShardContext) -> ClientRecorder {
     let (match_plan, seat) = (&bot_spec.match_plan, bot_spec.pass.seat);
@@ -22,6 +22,8 @@ pub fn join(now: Time, bot_spec: &BotSpec, context: &ShardContext) -> ClientReco
     let slow = delayed || has(&[Slow, Deaf, Flaky, Silent]);
     let cheat = has(&[Flood, Garbage, Desync, BadSnapshot, ForgedSnapshot]);
     let mut recorder = context.history.recorder(match_plan.key, name);
+    // Otherwise a large match's history would grow with the square of its seats.
+    recorder.lists_inputs = !match_plan.spec.is_large() || seat == Some(Seat(0));
     recorder.write(
         bot_spec.visit.map_or(now, |it| it.asked_at),
         ClientLine::Join { role, seat, slow, cheat, lag: context.assignment.added_delay_ms },
