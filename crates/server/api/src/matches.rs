@@ -8,7 +8,7 @@ use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use futures_util::future::{join_all, try_join};
 use ironfield_core_host::{Call, LABEL_BYTES_MAX, Refusal, Reply};
-use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase};
+use ironfield_protocol::api::{MatchPage, MatchQuery, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::{CellId, CutOff, MatchId, NodeInfo};
 use ironfield_server_archive::{Part, read_json};
 use serde::{Deserialize, Serialize};
@@ -57,14 +57,31 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
     let archive = &node.host()?.archive;
     let lookup = async {
         let otherwise = match AtLeader(call).handle(node).await {
-            Ok(Ok(reply)) => return status_in(reply),
+            Ok(Ok(reply)) => return unless_outranked(node, status_in(reply)?).await,
             Ok(Err(refusal)) => gone(refusal),
             Err(error) => error,
         };
-        let json = node.find_archived(id, Part::Status, otherwise).await?;
-        read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
+        archived_status(node, id, otherwise).await
     };
     without_a_stale_denial(lookup, || archive.has_checked_founding()).await
+}
+
+async fn archived_status(node: &Node, id: MatchId, otherwise: Error) -> Result<MatchStatus> {
+    let json = node.find_archived(id, Part::Status, otherwise).await?;
+    read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
+}
+
+/// The status that a leader gave, unless that is of a cut-off and the archive has a better one. A leader on a
+/// backup may have cut off a match that had ended, or had been cut off with more turns.
+pub async fn unless_outranked(node: &Node, status: MatchStatus) -> Result<MatchStatus> {
+    let Some(CutOff { turns, .. }) = status.cut_off else { return Ok(status) };
+    match archived_status(node, status.id, Error::not_found("it is not archived")).await {
+        Ok(other) if other.cut_off.as_ref().is_none_or(|it| it.turns > turns) => Ok(other),
+        Err(error) if error.code() != ProblemCode::NotFound => Err(Error::unavailable(
+            "the match was cut off, but part of the archive is out of reach, and may have its result",
+        )),
+        _ => Ok(status),
+    }
 }
 
 /// Runs a lookup that asks the cell and then the archive. If the host checks its founding meanwhile, the
@@ -201,7 +218,6 @@ impl Rpc for List {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use ironfield_protocol::api::ProblemCode;
     use std::cell::Cell;
 
     #[tokio::test]

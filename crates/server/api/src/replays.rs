@@ -1,7 +1,7 @@
 //! Finds the replay of a match that is over: in the archive, or still on the match's replicas.
 
 use crate::leader::{AtLeader, status_in, unexpected};
-use crate::matches::{Inspect, gone};
+use crate::matches::{Inspect, gone, unless_outranked};
 use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
@@ -140,7 +140,9 @@ async fn from_replicas(node: &Node, id: MatchId) -> Result<Option<Blob>> {
     if !status.room.phase.is_over() {
         return Err(Refusal::NotEnded.into());
     }
-    let leader = status.leader.and_then(|leader| node.own_host(leader)).ok_or_else(unexpected)?;
+    let leader = unless_outranked(node, status).await?.leader;
+    let leader = leader.ok_or_else(|| gone(Refusal::Archived))?;
+    let leader = node.own_host(leader).ok_or_else(unexpected)?;
     node.transfer(&leader, Assemble(id), None).await
 }
 

@@ -9,6 +9,15 @@ use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::{CutOff, NodeId};
 
 impl Hosted {
+    /// The phase that the match's status shows.
+    pub fn phase(&self) -> Phase {
+        match self.room.phase() {
+            _ if self.cut_off.is_some() => Phase::CutOff,
+            Phase::Ended if self.held.is_some() => Phase::Ending,
+            phase => phase,
+        }
+    }
+
     /// The match's status, as this host reports it.
     pub fn status(&self, replicas: &[NodeId], cx: &Context) -> MatchStatus {
         let mut status = MatchStatus {
@@ -24,9 +33,9 @@ impl Hosted {
             held: self.held.is_some(),
             cut_off: None,
         };
+        status.room.phase = self.phase();
         if status.held && self.room.is_ended() {
             // Its last turns may be a deposed leader's, so it has no result yet.
-            status.room.phase = Phase::Ending;
             status.room.final_hashes.clear();
             status.result.iter_mut().for_each(|result| result.agreement = None);
         }
@@ -47,7 +56,7 @@ impl Hosted {
 /// Makes a status that of a match which was cut off, and takes out what only the later turns said.
 fn cut(status: &mut MatchStatus, cut_off: CutOff) {
     let (room, turns) = (&mut status.room, cut_off.turns);
-    (room.phase, room.turns, room.paused_by, room.end_reason) = (Phase::CutOff, turns, None, None);
+    (room.turns, room.paused_by, room.end_reason) = (turns, None, None);
     room.final_hashes.clear();
     room.snapshots.retain(|&turn| turn < turns);
     room.divergences.retain(|divergence| divergence.turn < turns);

@@ -103,7 +103,7 @@ impl Host {
         let may_be_id = search.bytes().all(|byte| byte.is_ascii_hexdigit());
         let mut ids: Vec<_> = rooms
             .filter(|hosted| Some(hosted.id) > after)
-            .filter(|hosted| phase.is_none_or(|phase| hosted.room.phase() == phase))
+            .filter(|hosted| phase.is_none_or(|phase| hosted.phase() == phase))
             .filter(|hosted| {
                 hosted.label.contains(search)
                     || hosted.room.players().any(|id| id.contains(search))

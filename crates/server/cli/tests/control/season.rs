@@ -4,6 +4,8 @@
 #[path = "../../../../sdk/rust/examples/referee.rs"]
 mod referee;
 
+mod cut_offs;
+
 use crate::lab::{Lab, until};
 use crate::openapi::Api;
 use ironfield_client::{Client, Failure, Game, Notice, Options, Request};
