@@ -55,6 +55,7 @@ before the first release.
 | [formats](formats.md) | One format number versions all that servers store and send. |
 | [archive](archive.md) | A match leaves its replicas only once the archive holds it safely. |
 | [write-once](write-once.md) | Archived objects are never replaced, an accepted loss revives no match, and unreadable is not absent. |
+| [cut-offs](cut-offs.md) | A cut-off is stored beside a result, and ranked when it is read. |
 | [archive-repair](archive-repair.md) | Archive folders compare their contents and repair each other. |
 | [streaming-replays](streaming-replays.md) | Replays move through temporary files, in bounded memory. |
 

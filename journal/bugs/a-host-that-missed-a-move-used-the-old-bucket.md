@@ -1,6 +1,6 @@
 # A host that missed a move of the archive took the old bucket for the cell's
 
-**State:** fixed, but for a host that stays cut off. **Found by:** an independent tester of the runbook.
+**State:** fixed. A host that stays cut off now [needs a quorum](../cut-offs.md#quorum). **Found by:** an independent tester of the runbook.
 
 ## How it showed
 

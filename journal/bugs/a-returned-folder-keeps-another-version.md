@@ -1,6 +1,6 @@
 # A host that returns after its accepted loss serves another version of a replay
 
-**State:** fixed in part. **Found by:** an independent tester of the runbook, by reading.
+**State:** gone, with the fix below, since [no match ends twice](../cut-offs.md). **Found by:** an independent tester of the runbook, by reading.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 use crate::{
     Blob, Checksum, Difference, Inquiry, Lookup, Name, News, Probe, ProbeAnswer, Result, Summary,
-    Versions, Whereabouts,
+    Whereabouts,
 };
 use ironfield_core_archive::Keeper;
 use ironfield_protocol::{CellId, MatchId, NodeId};
@@ -48,11 +48,6 @@ pub trait Cell: Sync {
         false
     }
 
-    /// Those of these matches, which are sorted, that this host leads and that have not ended.
-    fn live_among(&self, _ids: Vec<MatchId>) -> impl Future<Output = Vec<MatchId>> + Send {
-        std::future::ready(Vec::new())
-    }
-
     /// The retired cells whose objects this one has taken over.
     fn inherited(&self) -> Vec<CellId> {
         Vec::new()
@@ -78,13 +73,6 @@ pub trait Cell: Sync {
         host: NodeId,
         summary: &Summary,
     ) -> impl Future<Output = Result<Difference>> + Send;
-
-    /// [`Archive::versions`](crate::Archive::versions).
-    fn versions(
-        &self,
-        host: NodeId,
-        ids: Vec<MatchId>,
-    ) -> impl Future<Output = Result<Versions>> + Send;
 
     /// [`Store::cut_offs`](crate::Store::cut_offs).
     fn cut_offs(&self, host: NodeId, id: MatchId)

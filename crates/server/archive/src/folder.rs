@@ -1,7 +1,5 @@
 //! An archive folder on a file system. Every method may block.
 
-mod versions;
-
 use crate::layout::{self, CUT_OFFS, FEED, Partition, REPLAYS};
 use crate::stamp::Stamp;
 use crate::store::{FOLDERS, FOREIGN_FOLDER};

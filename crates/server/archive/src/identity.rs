@@ -21,7 +21,7 @@ mod verdict;
 pub use acceptance::OldDisk;
 pub use backups::Comparers;
 pub use news::News;
-pub use roster::{Stage, Tenure};
+pub use roster::{Stage, Versions};
 pub use verdict::Whereabouts;
 
 use crate::folder::Folder;
@@ -214,10 +214,6 @@ impl Identity {
         self.state().roster.stage(me)
     }
 
-    pub fn tenure(&self, host: NodeId) -> Tenure {
-        self.state().roster.tenure(host)
-    }
-
     /// Whether this host has yet to hear of a folder of `host` that may have last copies. If so, it asks at once.
     pub fn lacks_folder_of(&self, host: NodeId) -> bool {
         let is_lacking = self.state().roster.lacks_folder_of(host);
@@ -282,6 +278,12 @@ impl Archive {
     /// Whether this host has told its cell of any earlier founding that the archive shows.
     pub fn has_checked_founding(&self) -> bool {
         self.identity.state().has_checked_founding
+    }
+
+    /// What to tell a host of format 1 that asks for this folder's versions of some matches.
+    pub fn versions(&self) -> Versions {
+        let is_in_use = self.store.reach_own().is_ok();
+        self.identity.state().roster.versions(self.store.host, is_in_use)
     }
 
     /// Whether a loss or a move may have left `host` with the only copy of an object.
@@ -472,9 +474,6 @@ impl Archive {
             state.failures.on_verdict();
             verdict
         };
-        if let Some(id) = empty_folder {
-            self.note_empty(cell, id).await;
-        }
         if verdict == Verdict::Right && self.may_have_last_copies(cell.me()) {
             self.monitor.begin_round();
         }

@@ -10,7 +10,6 @@
 //! cells/<cell>/marks/<cluster>                 in a folder: whose it is
 //! cells/<cell>/foundings/<number>              one for each time that the cell was founded
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
-//! superseded/<cell>/<number>/                  in a folder: a version of a match that gave way to another
 //! ```
 
 use crate::Name;
@@ -22,7 +21,6 @@ pub const REPLAYS: &str = "replays";
 pub const CUT_OFFS: &str = "cut-off";
 pub const FEED: &str = "feed";
 pub const CELLS: &str = "cells";
-pub const SUPERSEDED: &str = "superseded";
 
 /// A stream's batches are in subfolders of this many, so that reading its tail lists little of it.
 pub const BATCHES_PER_SHELF: u64 = 256;

@@ -14,8 +14,7 @@
 //! every object once after a move.
 //!
 //! An object is written once: only a damaged copy is ever replaced. `matches` makes a match that is
-//! offered twice agree with what is stored, and `versions` has a folder give way if its match was archived
-//! again while it was taken for lost.
+//! offered twice agree with what is stored, and `cut_offs` ranks the prefixes of one that was cut off.
 //!
 //! Hosts may also share one folder. They then find that every copy is already there.
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
@@ -45,14 +44,13 @@ mod search;
 mod stamp;
 mod store;
 pub mod streaming;
-mod versions;
 mod watchdog;
 
 pub use bookmarks::{Bookmark, Positions};
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
 pub use cut_offs::Part;
-pub use identity::{Comparers, Home, Inquiry, News, OldDisk, Whereabouts};
+pub use identity::{Comparers, Home, Inquiry, News, OldDisk, Versions, Whereabouts};
 pub use inventory::{Difference, Summary};
 pub use ironfield_core_archive::{Batch, COPIES_NEEDED, Keeper, Name, with_failure_domains};
 pub use ironfield_server_storage::Blob;
@@ -60,7 +58,6 @@ pub use lookup::Lookup;
 pub use monitor::{Epoch, Probe, ProbeAnswer, Reliance, Testimony};
 pub use pacer::Pacer;
 pub use store::{Location, Store};
-pub use versions::Versions;
 
 use anyhow::Result;
 use std::time::Duration;

@@ -13,7 +13,7 @@ mod reliance;
 pub use reliance::{Reliance, Testimony};
 
 use crate::folder::Folder;
-use crate::identity::{Stage, Tenure};
+use crate::identity::Stage;
 use crate::layout::Partition;
 use crate::store::Standing;
 use crate::{Archive, Cell, Name, Result};
@@ -92,8 +92,6 @@ struct State {
     checked: View,
     /// The stage at which that check began. An operator may copy objects in by hand before an order.
     checked_at: Stage,
-    /// The tenure in which that check was to reconcile the folder, if it was.
-    checked_in: Option<Tenure>,
     /// The retired cells whose objects are among those.
     inherited: Vec<CellId>,
     /// Whether this host's folder has been seen to hold anything.
@@ -207,7 +205,6 @@ impl Default for Monitor {
             peers: BTreeMap::new(),
             checked: View::new(),
             checked_at: Stage::default(),
-            checked_in: None,
             inherited: Vec::new(),
             has_objects: false,
             reliances: BTreeMap::new(),
@@ -461,13 +458,13 @@ impl Archive {
         self.clock.set(clocks.into_values().collect());
     }
 
-    /// Runs anti-entropy over every partition if the view, the stage or the tenure has changed, or else over the short ones.
+    /// Runs anti-entropy over every partition if the view or the stage has changed, or else over the short ones.
     async fn check_copies(&self, cell: &impl Cell, stage: Stage) -> Result<()> {
         if self.store.is_folder() && *self.store.standing() == Standing::Doubted {
             return Ok(());
         }
         let inherited = cell.inherited();
-        let (view, mut is_new_view, mut partitions) = {
+        let (view, is_new_view, mut partitions) = {
             let mut state = self.monitor.state();
             if state.inherited != inherited {
                 (state.checked, state.inherited) = (View::new(), inherited.clone());
@@ -486,11 +483,6 @@ impl Archive {
             // Nothing is sent from a folder whose loss may have been accepted unawares.
             self.hear_news(cell).await;
         }
-        let volume = self.store.in_folder(Folder::volume).await?;
-        let tenure = self.unreconciled_tenure(cell).await?;
-        is_new_view |= tenure.is_some() && tenure != self.monitor.state().checked_in;
-        let mut reconciled = tenure.filter(|_| is_new_view);
-        let lost = if tenure.is_some() { cell.lost().await } else { Vec::new() };
         if is_new_view {
             partitions.extend(self.store.partitions(inherited).await?);
         }
@@ -501,31 +493,15 @@ impl Archive {
         fastrand::shuffle(&mut partitions);
         for partition in partitions {
             let noted = self.monitor.state().short.get(&partition).copied();
-            if tenure.is_some() {
-                self.reconcile(cell, &keepers, &lost, partition).await?;
-            }
             self.restore_copies(cell, &keepers, partition).await?;
-            // A match may have been archived again before this folder's version had reached the others.
-            if tenure.is_some() && !self.reconcile(cell, &keepers, &lost, partition).await? {
-                reconciled = None;
-            }
             // An object that was stored short of a copy meanwhile may have been missed.
             let mut state = self.monitor.state();
             if state.short.get(&partition).copied() == noted {
                 state.short.remove(&partition);
             }
         }
-        if let Some(tenure) = reconciled {
-            let note = move |folder: &Folder| match folder.volume()? == volume {
-                true => folder.note_reconciled(tenure),
-                false => Ok(()),
-            };
-            // If the disk is full, its matches go on being compared as they are read.
-            self.store.in_folder(note).await.ok();
-        }
         let mut state = self.monitor.state();
         (state.checked, state.checked_at) = (view, stage);
-        state.checked_in = tenure;
         Ok(())
     }
 

@@ -14,12 +14,8 @@ impl Archive {
         }
         // A batch only repeats what the feed has said.
         let is_recorded = name.match_id().is_none() || self.hear_news(cell).await;
-        // A file that is set aside after it was opened must not pass for a reconciled folder's.
-        let is_right = matches!(self.is_superseded(cell, cell.me(), name).await, Ok(false));
         Ok(match self.store.get(name).await? {
-            Lookup::Found(_) if !(is_recorded && self.monitor.is_recorded() && is_right) => {
-                Lookup::Unreadable
-            }
+            Lookup::Found(_) if !(is_recorded && self.monitor.is_recorded()) => Lookup::Unreadable,
             other => other,
         })
     }
@@ -43,7 +39,6 @@ impl Archive {
             }
             if let Ok(Lookup::Found(_)) = answer
                 && self.identity.has_saved_folder_of(host)
-                && let Ok(false) = self.is_superseded(cell, host, name).await
                 && let Some(blob) = fetch(cell, host, name, false).await
             {
                 return Lookup::Found(blob);
@@ -64,7 +59,6 @@ impl Archive {
     /// Finds the version of an object that most hosts have, of this one and `others`. Hosts can
     /// differ only after a write that was cut short, and the version that was announced is then the
     /// one with more copies. In a tie another host's wins, because a write begins on its own host.
-    /// A version that has been superseded does not count.
     pub(crate) async fn find_prevailing(
         &self,
         cell: &impl Cell,
@@ -72,13 +66,8 @@ impl Archive {
         name: Name,
     ) -> Lookup<Blob> {
         let hosts = [&[cell.me()], others].concat();
-        let ask = async |&host| match cell.checksum_of(host, name).await? {
-            Lookup::Found(_) if self.is_superseded(cell, host, name).await? => Ok(Lookup::Absent),
-            other => anyhow::Ok(other),
-        };
+        let ask = async |&host| cell.checksum_of(host, name).await.unwrap_or(Lookup::Unreadable);
         let answers = join_all(hosts.iter().map(ask)).await;
-        let answers: Vec<_> =
-            answers.into_iter().map(|it| it.unwrap_or(Lookup::Unreadable)).collect();
         let holders = hosts.iter().zip(&answers).filter(|(_, it)| matches!(it, Lookup::Found(_)));
         match holders.max_by_key(|(_, its)| answers.iter().filter(|other| other == its).count()) {
             Some((&host, _)) => {

@@ -7,9 +7,7 @@ mod writes;
 use crate::bookmarks::BOOKMARKS;
 use crate::bucket::Bucket;
 use crate::folder::Folder;
-use crate::identity::Tenure;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition, REPLAYS};
-use crate::versions::objects;
 use crate::watchdog::Watchdog;
 use crate::{
     Blob, Checksum, Difference, Home, Lookup, Name, Result, Summary, blocking, checksum, streaming,
@@ -315,22 +313,6 @@ impl Store {
             names.retain(|name| !damaged.contains(name));
         }
         Ok(names)
-    }
-
-    /// The tenure in which the folder was last reconciled, and the fingerprints of these matches' objects in it.
-    pub(crate) async fn fingerprints(
-        &self,
-        ids: Vec<MatchId>,
-    ) -> Result<(Option<Tenure>, Vec<[Option<u64>; 2]>)> {
-        self.reach()?;
-        self.in_folder(move |folder| {
-            let of_match = |id| {
-                let [replay, status] = objects(id).map(|name| folder.fingerprint(name));
-                Ok([replay?, status?])
-            };
-            Ok((folder.reconciled()?, ids.into_iter().map(of_match).collect::<io::Result<_>>()?))
-        })
-        .await
     }
 
     /// How this host's folder differs from the one that `summary` describes.

@@ -6,8 +6,7 @@ use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use futures_util::future::try_join_all;
-use ironfield_core_host::{Call, Listing, Reply};
-use ironfield_protocol::api::Phase;
+use ironfield_core_host::Call;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
@@ -16,9 +15,6 @@ use ironfield_server_archive::{
 };
 use ironfield_server_membership::machines::apart_in_a_trial;
 use serde::{Deserialize, Serialize};
-
-/// It is few, because the replica thread makes each page between two turns.
-const LIVE_PAGE: usize = 16;
 
 impl Cell for Node {
     fn me(&self) -> NodeId {
@@ -71,22 +67,6 @@ impl Cell for Node {
         self.host.as_ref().is_some_and(|host| host.core.has_owned_up())
     }
 
-    async fn live_among(&self, ids: Vec<MatchId>) -> Vec<MatchId> {
-        let (Some(host), Some(first)) = (&self.host, ids.first()) else { return Vec::new() };
-        let before = MatchId(u128::from_be_bytes(first.0).saturating_sub(1).to_be_bytes());
-        let (mut live, mut after) = (Vec::new(), Some(before));
-        while after.is_some() && after.as_ref() < ids.last() {
-            let list = Call::List { after, search: String::new(), phase: None, limit: LIVE_PAGE };
-            let Ok(Reply::Matches(Listing { matches, .. })) = host.core.call(list).await else {
-                break;
-            };
-            after = matches.last().map(|it| it.id);
-            let unended = matches.iter().filter(|it| it.room.phase != Phase::Ended);
-            live.extend(unended.map(|it| it.id).filter(|id| ids.contains(id)));
-        }
-        live
-    }
-
     fn inherited(&self) -> Vec<CellId> {
         self.membership.view().inherited_cells()
     }
@@ -109,10 +89,6 @@ impl Cell for Node {
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
         Ok(self.call(&self.keeper(host)?, &Compare(summary.clone())).await?)
-    }
-
-    async fn versions(&self, host: NodeId, ids: Vec<MatchId>) -> anyhow::Result<Versions> {
-        Ok(self.call(&self.keeper(host)?, &VersionsOf(ids)).await?)
     }
 
     async fn cut_offs(&self, host: NodeId, id: MatchId) -> anyhow::Result<Vec<Name>> {
@@ -220,6 +196,7 @@ impl Rpc for Compare {
     }
 }
 
+/// Only a host of format 1 makes this call.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct VersionsOf(Vec<MatchId>);
 
@@ -228,7 +205,7 @@ impl Rpc for VersionsOf {
     type Response = Versions;
 
     async fn handle(self, node: &Node) -> Result<Versions> {
-        node.host()?.archive.versions(node, self.0).await.map_err(failed)
+        Ok(node.host()?.archive.versions())
     }
 }
 

@@ -11,7 +11,7 @@
 //! unless another host may be on a backup. The loss then counts as that one's too.
 
 use ironfield_core_archive::{Keeper, with_failure_domains};
-use ironfield_protocol::NodeId;
+use ironfield_protocol::{MatchId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -44,31 +44,21 @@ pub struct Stage {
     losses: u64,
 }
 
-/// A time in which a host's folder is a part of the cell's archive. A move ends it, and so does the end of the
-/// host's life, since the cell may then go on without what the folder has.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Tenure {
-    moves: u64,
-    /// How many losses had been accepted since the move, which shows the later of two hosts' tenures.
-    losses: u64,
-    life: Life,
+/// The answer to a call of format 1, in which a match could end twice. During an upgrade, an older host
+/// reads from a folder that has seen a loss or a move only once it is told that this has no stale version.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Versions {
+    reconciled: Option<Tenure>,
+    is_in_use: bool,
+    fingerprints: Vec<[Option<u64>; 2]>,
+    live: Vec<MatchId>,
 }
 
-impl Tenure {
-    /// Whether the cell has never gone on without a folder, so that no match can have two versions.
-    pub fn is_untouched(self) -> bool {
-        self == Tenure::default()
-    }
-
-    /// Whether an order has given up the folder that has this `note`, and no move has come since.
-    pub fn follows_loss_of(self, note: Option<Tenure>) -> bool {
-        note.is_some_and(|it| it.moves == self.moves && it.life != self.life)
-    }
-
-    /// Whether a folder with this `note` has been reconciled in this tenure. One with none may be another host's.
-    pub fn covers(self, note: Option<Tenure>) -> bool {
-        note.map_or(self.is_untouched(), |it| (self.moves, self.life) == (it.moves, it.life))
-    }
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Tenure {
+    moves: u64,
+    losses: u64,
+    life: Life,
 }
 
 /// A host begins a new life when it is removed, or when the loss of its folders is accepted.
@@ -149,8 +139,13 @@ impl Roster {
         Stage { moves: self.moves, losses: of_others.count() as u64 }
     }
 
-    pub fn tenure(&self, host: NodeId) -> Tenure {
-        Tenure { moves: self.moves, losses: self.losses.len() as u64, life: self.of(host).0 }
+    pub fn versions(&self, host: NodeId, is_in_use: bool) -> Versions {
+        let (moves, losses, life) = (self.moves, self.losses.len() as u64, self.of(host).0);
+        Versions {
+            reconciled: Some(Tenure { moves, losses, life }),
+            is_in_use,
+            ..Versions::default()
+        }
     }
 
     /// Notes that other hosts had all of this one's objects at that stage. Returns whether that is news.

@@ -25,10 +25,10 @@ pub struct Cell {
     pub root: PathBuf,
     archives: [Archive; 3],
     pub silent: Mutex<BTreeSet<usize>>,
-    /// The hosts whose machines are off, and whose loss is accepted. A call about versions would hang.
+    /// The hosts on one side of a partition.
+    pub apart: Mutex<BTreeSet<usize>>,
+    /// The hosts whose machines are off, and whose loss is accepted.
     pub off: Mutex<BTreeSet<usize>>,
-    /// Whether host 0 leads the match, which has not ended.
-    pub is_live: AtomicBool,
     /// The hosts whose disks a witness has shown to be old.
     pub old: Mutex<BTreeSet<usize>>,
     /// Whether probes hang, with neither an answer nor an error.
@@ -128,8 +128,8 @@ impl Cell {
             root: root.into(),
             archives,
             silent: Mutex::default(),
+            apart: Mutex::default(),
             off: Mutex::default(),
-            is_live: false.into(),
             old: Mutex::default(),
             drops_probes: false.into(),
         };
@@ -148,14 +148,17 @@ impl Cell {
     pub fn host(&self, index: usize) -> Host<'_> {
         Host { cell: self, index }
     }
-
-    fn reach(&self, host: NodeId) -> Result<&Archive> {
-        ensure!(!self.silent.lock().unwrap().contains(&(host.0 as usize)), "it is silent");
-        Ok(&self.archives[host.0 as usize])
-    }
 }
 
 impl Host<'_> {
+    fn reach(&self, host: NodeId) -> Result<&Archive> {
+        let index = host.0 as usize;
+        ensure!(!self.cell.silent.lock().unwrap().contains(&index), "it is silent");
+        let apart = self.cell.apart.lock().unwrap();
+        ensure!(apart.contains(&index) == apart.contains(&self.index), "it is cut off");
+        Ok(&self.cell.archives[index])
+    }
+
     pub fn archive(&self) -> &Archive {
         &self.cell.archives[self.index]
     }
@@ -199,11 +202,6 @@ impl ironfield_server_archive::Cell for Host<'_> {
         self.cell.off.lock().unwrap().iter().map(|&index| NodeId(index as u32)).collect()
     }
 
-    async fn live_among(&self, mut ids: Vec<MatchId>) -> Vec<MatchId> {
-        ids.retain(|&id| id == ID && self.index == 0 && self.cell.is_live.load(Relaxed));
-        ids
-    }
-
     fn has_old_disk(&self) -> bool {
         self.cell.old.lock().unwrap().contains(&self.index)
     }
@@ -222,43 +220,38 @@ impl ironfield_server_archive::Cell for Host<'_> {
         if self.cell.drops_probes.load(Relaxed) {
             std::future::pending::<()>().await;
         }
-        Ok(self.cell.reach(host)?.answer_probe(probe))
+        Ok(self.reach(host)?.answer_probe(probe))
     }
 
     async fn whereabouts(&self, host: NodeId, inquiry: Inquiry) -> Result<Whereabouts> {
-        Ok(self.cell.reach(host)?.whereabouts(inquiry).await)
+        Ok(self.reach(host)?.whereabouts(inquiry).await)
     }
 
     async fn news(&self, host: NodeId) -> Result<News> {
-        Ok(self.cell.reach(host)?.news_for(self.me()))
+        Ok(self.reach(host)?.news_for(self.me()))
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {
-        self.cell.reach(host)?.store().compare(summary.clone()).await
-    }
-
-    async fn versions(&self, host: NodeId, ids: Vec<MatchId>) -> Result<Versions> {
-        assert!(!self.cell.off.lock().unwrap().contains(&(host.0 as usize)), "the call hangs");
-        self.cell.reach(host)?.versions(&self.cell.host(host.0 as usize), ids).await
+        self.reach(host)?.store().compare(summary.clone()).await
     }
 
     async fn cut_offs(&self, host: NodeId, id: MatchId) -> Result<Vec<Name>> {
-        self.cell.reach(host)?.store().cut_offs(id).await
+        self.reach(host)?.store().cut_offs(id).await
     }
 
     async fn checksum_of(&self, host: NodeId, name: Name) -> Result<Lookup<Checksum>> {
-        self.cell.reach(host)?.store().checksum_of(name).await
+        self.reach(host)?.store().checksum_of(name).await
     }
 
     async fn get(&self, host: NodeId, name: Name, _: bool) -> Result<Option<Blob>> {
-        Ok(self.cell.reach(host)?.store().get(name).await?.found())
+        Ok(self.reach(host)?.store().get(name).await?.found())
     }
 
     async fn repair(&self, host: NodeId, name: Name, blob: Blob, date: u64) -> Result<()> {
-        self.cell.reach(host)?.take_repair(name, blob, date).await
+        self.reach(host)?.take_repair(name, blob, date).await
     }
 
     async fn put(&self, host: NodeId, name: Name, blob: Blob, date: u64) -> Result<()> {
-        self.cell.reach(host)?.store().put(name, blob, date).await
+        self.reach(host)?.store().put(name, blob, date).await
     }
 }

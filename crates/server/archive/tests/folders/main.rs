@@ -9,5 +9,4 @@ mod damage;
 mod platter;
 mod returns;
 mod syncs;
-mod versions;
 mod write_once;

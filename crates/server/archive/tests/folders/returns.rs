@@ -57,12 +57,13 @@ async fn a_batch_that_is_copied_back_into_one_folder_is_copied_on_before_health_
     .await;
 }
 
-/// Hosts 1 and 2 are accepted as lost while they run. Host 1 then reads a replay, and cannot reach `silent`.
-async fn assert_a_lost_host_serves_nothing(silent: &[usize]) {
+/// Hosts 1 and 2 are accepted as lost while they run. Host 1 then reads a replay, and cannot reach `silent` or `apart`.
+async fn assert_a_lost_host_serves_nothing(silent: &[usize], apart: &[usize]) {
     in_a_cell(async |cell| {
         let (other, lost) = (cell.host(0), cell.host(1));
         lost.add(3).await.unwrap();
         cell.silent.lock().unwrap().extend(silent);
+        cell.apart.lock().unwrap().extend(apart);
         tokio::time::sleep(SILENT_AFTER).await;
         other.archive().write_off(&[NodeId(1), NodeId(2)], &[], 1).await.unwrap();
         let served = lost.archive().get_own(&lost, Name::Replay(ID)).await.unwrap().found();
@@ -74,12 +75,29 @@ async fn assert_a_lost_host_serves_nothing(silent: &[usize]) {
 
 #[tokio::test]
 async fn a_running_host_serves_nothing_until_it_has_heard_of_its_accepted_loss() {
-    assert_a_lost_host_serves_nothing(&[1, 2]).await;
+    assert_a_lost_host_serves_nothing(&[1, 2], &[]).await;
 }
 
-/// A known bug: see `journal/bugs/a-folder-that-returned-was-not-missed.md`.
+/// A known issue. The two hear each other, and cannot tell this from the death of the third.
 #[tokio::test]
 #[should_panic(expected = "it serves what would not be missed")]
 async fn a_lost_host_that_is_still_cut_off_serves_nothing() {
-    assert_a_lost_host_serves_nothing(&[0, 1, 2]).await;
+    assert_a_lost_host_serves_nothing(&[], &[0]).await;
+}
+
+#[tokio::test]
+async fn a_folder_that_returns_from_its_loss_mends_the_damaged_copies_of_the_others() {
+    in_a_cell(async |cell| {
+        let hosts = [0, 1, 2].map(|index| cell.host(index));
+        hosts[0].add(5).await.unwrap();
+        hosts[..2].iter().for_each(|it| std::fs::write(it.file("replay"), b"rot").unwrap());
+        hosts[0].archive().write_off(&[NodeId(2)], &[], 1).await.unwrap();
+        for host in &hosts {
+            let find = async || host.archive().find(host, Name::Replay(ID)).await.found();
+            until("it is served", async || find().await.is_some()).await;
+            assert_eq!(find().await.as_ref().map(bytes), Some(bytes(&version(5).1)));
+        }
+        until("all is well", async || cell.is_well()).await;
+    })
+    .await;
 }

@@ -1,9 +1,10 @@
 //! Disks that earlier builds wrote, one set for each format. This build must carry on from them.
 
-use crate::lab::Lab;
+use crate::lab::{Lab, root};
 use crate::openapi::Api;
 use ironfield_client::{Client, Options, Request};
 use ironfield_layout_test::{folder, is_frozen};
+use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::{FeedEvent, FeedPage, MatchStatus, Passes};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
@@ -11,6 +12,7 @@ use ironfield_protocol::{Digest, MatchId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -32,14 +34,14 @@ struct Expected {
     officiated: MatchStatus,
 }
 
-fn tar(lab: &Lab, mode: &str, format: Format, members: impl Iterator<Item = String>) {
+fn tar(lab: &Lab, mode: &str, file: &Path, members: impl Iterator<Item = String>) {
     let mut tar = Command::new("tar");
-    tar.arg(mode).arg(folder(format).join(DISKS)).args(members).current_dir(lab.path(""));
+    tar.arg(mode).arg(file).args(members).current_dir(lab.path(""));
     assert!(tar.status().unwrap().success(), "scripts/record-formats makes the fixture");
 }
 
 pub fn unpack(lab: &Lab, format: Format) {
-    tar(lab, "-xzf", format, std::iter::empty());
+    tar(lab, "-xzf", &folder(format).join(DISKS), std::iter::empty());
 }
 
 fn replay(api: &Api, id: MatchId) -> Vec<u8> {
@@ -103,7 +105,12 @@ fn record() {
     let expected = Expected { archived, archived_replay, live, live_turns, officiated };
     fs::write(lab.path(EXPECTED), serde_json::to_vec_pretty(&expected).unwrap()).unwrap();
     let disks = (1..=3).flat_map(|id| [format!("data-{id}"), format!("data-{id}.archive")]);
-    tar(&lab, "-czf", Format::NEWEST, disks.chain([EXPECTED.into(), "keys/cluster.id".into()]));
+    tar(
+        &lab,
+        "-czf",
+        &folder(Format::NEWEST).join(DISKS),
+        disks.chain([EXPECTED.into(), "keys/cluster.id".into()]),
+    );
 }
 
 #[test]
@@ -132,4 +139,29 @@ fn a_cell_carries_on_from_the_disks_of_every_format() {
         let first: Vec<_> = replay.turns().take(LIVE_TURNS).map(|turn| turn.bytes()).collect();
         assert_eq!(Digest::of(&first.concat()), expected.live_turns);
     }
+}
+
+/// The fixture has the three archive folders of a cell of that commit, and what its API served of three matches.
+#[test]
+fn a_new_cell_opens_an_archive_from_before_the_first_release() {
+    let lab = Lab::new(true);
+    let fixture = root().join("crates/server/cli/tests/control/archive-523b1cd.tar.gz");
+    tar(&lab, "-xzf", &fixture, std::iter::empty());
+    // The first release could set a replay aside like this, for an operator to delete.
+    let aside = lab.path("data-1.archive/superseded/0/7");
+    disk::copy(&lab.path("served"), &aside).unwrap();
+    let lab = lab.with_cell(FLAGS);
+    let served = disk::files(&lab.path("served"));
+    let statuses = Vec::from_iter(served.iter().filter(|it| it.extension().unwrap() == "json"));
+    assert_eq!(statuses.len(), 3);
+    for (host, path) in (1..).zip(statuses) {
+        let status: MatchStatus = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        let api = lab.api(host);
+        assert_eq!(api.status_once(status.id, |_| true), status);
+        assert!(replay(&api, status.id) == fs::read(path.with_extension("replay")).unwrap());
+        crate::lab::until("the feed has the old result", || has_result(&api, status.id));
+    }
+    crate::archive_faults::archive_a_match(&lab, "new");
+    lab.await_members(1, 3);
+    assert_eq!(disk::files(&aside).len(), served.len());
 }

@@ -3,8 +3,11 @@
 use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, start_s3};
 use crate::archive_faults::{archive_a_match, folder, objects};
 use crate::lab::{Lab, until};
-use ironfield_protocol::MatchId;
+use crate::openapi::Api;
 use ironfield_protocol::api::{Cluster, FeedEvent, FeedPage, MatchPage, Phase};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
+use ironfield_protocol::{CutOffReason, MatchId};
+use std::collections::BTreeSet;
 use std::fs;
 
 #[test]
@@ -26,43 +29,55 @@ fn an_accepted_loss_revives_no_archived_match_even_while_the_archive_cannot_be_r
         until("it answers", || lab.api(host).try_get::<Cluster>("/v1/cluster"));
         lab.switch(host, "archive_down on");
     }
-    for line in ["admin accept-loss 1", "admin accept-loss 2"] {
-        until("the loss is accepted", || lab.run(3, line).status.success().then_some(()));
-    }
+    seal_without_hosts_1_and_2(&lab, &[id, live]);
     let api = lab.api(3);
     let listed = || api.try_get::<MatchPage>("/v1/matches").unwrap_or_default().matches;
-    until("health says that a group waits for the archive", || {
+    for route in [format!("GET /v1/matches/{id}"), format!("GET /v1/matches/{id}/replay")] {
+        assert_eq!(api.call(&route).status, 503);
         assert!(listed().iter().all(|status| status.id != id), "the archived match is live again");
-        let problems = api.try_get::<Cluster>("/v1/cluster")?.problems;
-        problems.iter().any(|it| it.contains("until the archive can be read")).then_some(())
-    });
+    }
 
     [3, 4].into_iter().for_each(|host| lab.switch(host, "archive_down off"));
     assert_eq!(api.status_once(id, |_| true), archived);
-    let turns = api.status_once(live, |_| true).room.turns;
-    api.status_once(live, |status| status.room.turns > turns);
-    until("health has no more to say of the archive", || {
-        let problems = api.try_get::<Cluster>("/v1/cluster")?.problems;
-        problems.iter().all(|it| !it.contains("until the archive can be read")).then_some(())
-    });
-    assert!(listed().iter().all(|status| status.id != id || status.room.phase == Phase::Ended));
+    assert_eq!(api.status_once(live, |_| true).room.phase, Phase::CutOff);
+    assert!(listed().iter().all(|status| status.id != id));
     assert_eq!(end(&api, id), archived);
     assert!(replay(&api, id) == whole);
-    end(&api, live);
-    for event in follow(&api, &mut String::new(), result_of(live)) {
-        assert!(!result_of(id)(&event) || event == FeedEvent::Result { status: archived.clone() });
+    let result = FeedEvent::Result { status: archived };
+    let events = until("the sealed replica has offered it too", || {
+        Some(events_of(&api, id)?).filter(|it| it.len() > 1)
+    });
+    assert!(events.iter().all(|event| *event == result), "{events:?}");
+}
+
+/// Accepts the loss of both, and seals the groups of these matches once they have stopped.
+fn seal_without_hosts_1_and_2(lab: &Lab, ids: &[MatchId]) {
+    let groups = BTreeSet::from_iter(ids.iter().map(|id| format!("accept-damage {}", id.group())));
+    for line in ["accept-loss 1".into(), "accept-loss 2".into()].into_iter().chain(groups) {
+        until(&line, || lab.run(3, &format!("admin {line}")).status.success().then_some(()));
     }
 }
 
-/// Hosts 1 and 2 archive a match, and are accepted as lost. Hosts 3, 4 and 5 play it on. Returns its first replay too.
-fn play_an_archived_match_again() -> (Lab, MatchId, Vec<u8>) {
+/// The results and the cut-offs of this match in the feed.
+fn events_of(api: &Api, id: MatchId) -> Option<Vec<FeedEvent>> {
+    let mut events = api.try_get::<FeedPage>("/v1/feed?cut_off=true")?.events;
+    events.retain(|event| {
+        matches!(event, FeedEvent::Result { status } | FeedEvent::CutOff { status } if status.id == id)
+    });
+    Some(events)
+}
+
+#[test]
+fn a_result_that_returns_with_its_lost_hosts_outranks_the_cut_off_and_is_the_only_one() {
     let mut lab = Lab::new(false).with_cell(HASTY);
-    let id = lab.api(1).create_running("twice");
+    let id = lab.api(1).create_running("once");
     // Host 3 is left with a log in which the match is live.
+    lab.api(1).status_once(id, |status| status.room.turns > 20);
     lab.await_members(3, 3);
     lab.kill(3);
     end(&lab.api(1), id);
-    let turns = lab.api(1).status_once(id, |status| status.replicas.is_empty()).room.turns;
+    let archived = lab.api(1).status_once(id, |status| status.replicas.is_empty());
+    let whole = replay(&lab.api(1), id);
     [1, 2].into_iter().for_each(|host| lab.kill(host));
 
     lab.start(3);
@@ -70,60 +85,27 @@ fn play_an_archived_match_again() -> (Lab, MatchId, Vec<u8>) {
         lab.plan(host, "host", &format!("{HASTY} {}", lab.as_peer(3)));
         lab.start(host);
     }
-    for line in ["admin accept-loss 1", "admin accept-loss 2"] {
-        until("the loss is accepted", || lab.run(3, line).status.success().then_some(()));
-    }
-    let first = fs::read(folder(&lab, 1).join(format!("replays/0/{}/{id}.replay", id.group())));
-    lab.api(3).status_once(id, |status| status.room.turns > turns);
-    (lab, id, first.unwrap())
-}
-
-#[test]
-fn a_host_that_returns_while_its_archived_match_is_played_again_does_not_undo_the_new_ending() {
-    let (mut lab, id, _) = play_an_archived_match_again();
-    let (api, file) = (lab.api(3), format!("replays/0/{}/{id}.replay", id.group()));
-    lab.start(1);
-    until("its version has been set aside", || {
-        let is_copied = (3..=5).any(|host| folder(&lab, host).join(&file).exists());
-        assert!(!is_copied, "the version that was given up has spread");
-        folder(&lab, 1).join("superseded").exists().then_some(())
-    });
-    let turns = end(&api, id).room.turns;
-    assert_eq!(api.status_once(id, |status| status.replicas.is_empty()).room.turns, turns);
-}
-
-#[test]
-fn a_host_that_returns_from_its_accepted_loss_serves_the_same_replay_as_the_others() {
-    let (mut lab, id, first) = play_an_archived_match_again();
+    seal_without_hosts_1_and_2(&lab, &[id]);
     let api = lab.api(3);
-    until("it ends", || {
-        api.try_send(&format!("POST /v1/matches/{id}/end"), None, vec![])
-            .filter(|it| it.status == 200)
-    });
-    api.status_once(id, |status| status.replicas.is_empty());
-
-    let (status, second) = (api.status_once(id, |_| true), replay(&api, id));
-    assert!(first != second);
-
-    // Both come back, so that their version has as many copies as a new one needs.
-    [1, 2].into_iter().for_each(|host| lab.start(host));
+    let cut = api.status_once(id, |_| true);
+    assert_eq!(cut.cut_off.as_ref().unwrap().reason, CutOffReason::Sealed);
     let route = format!("GET /v1/matches/{id}/replay");
-    let served = |host| lab.api(host).try_send(&route, None, vec![]).filter(|it| it.status == 200);
-    let assert_all_agree = || {
-        for host in 1..=5 {
-            let body = until("a replay", || served(host)).body;
-            assert!(body == second, "two hosts serve different replays");
-            assert_eq!(lab.api(host).status_once(id, |_| true), status);
-        }
-    };
-    assert_all_agree();
-    for host in [1, 2] {
-        until("its version has been set aside", || {
-            let aside = fs::read_dir(folder(&lab, host).join("superseded/0")).ok()?.next()?.ok()?;
-            (fs::read(aside.path().join(format!("{id}.replay"))).ok()? == first).then_some(())
-        });
+    let served = |api: &Api| api.try_send(&route, None, vec![]).filter(|it| it.status == 200);
+    let prefix = until("a replay", || served(&api)).body;
+    let [prefix, all] = [&prefix, &whole].map(|file| Replay::read(file, BODY_BYTES_MAX).unwrap());
+    let kept = all.turns().take(cut.room.turns as usize).map(|turn| turn.bytes());
+    assert!(!prefix.is_complete() && prefix.turns().map(|turn| turn.bytes()).eq(kept));
+    let cut_off = FeedEvent::CutOff { status: cut };
+    until("the feed has it", || events_of(&api, id).filter(|it| it.contains(&cut_off)));
+
+    [1, 2].into_iter().for_each(|host| lab.start(host));
+    for api in (1..=5).map(|host| lab.api(host)) {
+        assert_eq!(api.status_once(id, |status| status.cut_off.is_none()), archived);
+        assert!(until("a replay", || served(&api)).body == whole, "hosts serve different replays");
     }
-    assert_all_agree();
+    let result = FeedEvent::Result { status: archived };
+    let events = until("the feed has it", || events_of(&api, id).filter(|it| it.contains(&result)));
+    assert!(events.iter().all(|event| [&result, &cut_off].contains(&event)), "{events:?}");
 }
 
 /// Reads the feed while `hide` is in force, and then checks that the cursor has skipped nothing.
