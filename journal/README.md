@@ -80,6 +80,7 @@ before the first release.
 | [cold-clients](cold-clients.md) | A client leaves idle sockets alone, and bots are loaded into the cache in groups. |
 | [certificates](certificates.md) | A client says which authority it trusts, so a public certificate locks nobody out. |
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
+| [long-paths](long-paths.md) | A round trip of over 300 ms adds to every wait, and a shorter one changes none. |
 | [asides](asides.md) | New words of a player travel in a form that a released edge ignores. |
 | [standby](standby.md) | A player keeps a second connection, and asks there when a turn is late. |
 | [returning-host](returning-host.md) | A host that returns catches up under a budget, and no wait at an edge is endless. |

@@ -4,11 +4,14 @@
 // silence as failure, and then tries the pass's next edge. It races others only at the last moment,
 // since a crowd that has lost its edge makes every edge slow. It keeps the old connection until a new
 // one is welcomed, so a false alarm costs no turn.
+//
+// The times here are for a round trip of up to 300 ms. A longer one adds its `allowanceMs` to them.
 
 import { Connection, type Dial, type Listener } from "./connection.js";
 import { isTemporary, versionFor } from "./messages.js";
 import type { EdgeAddress, CloseReason, ServerMessage, Start } from "./messages.js";
 import { Failure, type Notify } from "./notice.js";
+import { pathAllowanceMs, shareAnAddress } from "./path.js";
 
 /** The least time for which an attempt runs alone before the next edge is tried as well. */
 const STAGGER_MS = 250;
@@ -50,6 +53,21 @@ const DISPLACED_STAGGER_MS = 1500;
  * slow path, and other edges are tried in the meantime.
  */
 const ATTEMPT_TIMEOUT_MS = 4000;
+/**
+ * One attempt at a time has longer to open, in case the path is just slow, and twice as long again
+ * once such a one has failed. The others notice a repaired network sooner than TCP's own retries do.
+ */
+const PATIENT_TIMEOUT_MS = 8000;
+/** A WebSocket takes up to this many round trips to open: TCP's, TLS's and its own. */
+const OPENING_ROUND_TRIPS = 3;
+/**
+ * Behind one proxy an attempt must make way for the next. Its time doubles with each that has, and
+ * after this many begins short again, since the edges may have been down and not far.
+ */
+const MAKE_WAY_DOUBLINGS = 6;
+/** How often a path that seems long is measured again. One lost packet makes a handshake seem so. */
+const PROBE_EVERY_MS = 5000;
+export const PROBE_TOKEN = 2;
 /** How long a standby may leave its `hello` unanswered before the game is told of an interruption. */
 const PROMOTION_MS = 900;
 const BACKOFF_MS_MIN = 50;
@@ -88,7 +106,7 @@ const SLOW_FOR_MS = 10_000;
 /** How long a client tries to follow a `move`, if its old connection still brings turns. */
 const LEAVING_FOR_MS_MAX = 10_000;
 const SLACK_MS_MIN = 50;
-const SLACK_PART_MS_MAX = 300;
+const JITTER_SLACK_MS_MAX = 300;
 
 const NO_ADVICE = { isCongested: false, down: [] as number[] };
 
@@ -121,6 +139,10 @@ export interface EdgeConnection extends OpenConnection {
   respiteMs: number;
   /** When an attempt is given up. */
   expires: number;
+  /** Whether it is the one attempt that has longer to open. */
+  isPatient: boolean;
+  /** When the last `ping` that measures the path was sent, and whether it is still unanswered. */
+  probe: { at: number; isOpen: boolean } | null;
   /** Whether the edge has sent `move`, and the client is still trying to follow it. */
   leaving: boolean;
   /** Whether it was the standby, so that turns which were fetched may come before its welcome. */
@@ -132,6 +154,8 @@ export interface RouteOwner {
   dial: Dial;
   notify: Notify;
   hasStandby(): boolean;
+  /** Closes any connection of the owner's that would keep one to `url` from opening. */
+  makeWayFor(url: string): void;
   hello(): {
     ticket: string;
     start: Start;
@@ -174,6 +198,14 @@ export class Route {
   private reloadGraceUntil = performance.now() + RELOAD_GRACE_MS;
   private firstRejection: number | null = null;
   private silenceMs = 0;
+  /**
+   * The round trip of the last connection that was welcomed. The other edges are probably as far. An
+   * attempt counts only until there has been one, since it may only have met a busy edge.
+   */
+  private pathMs = 0;
+  private patientTimeoutMs = PATIENT_TIMEOUT_MS;
+  /** How many attempts have made way for another since one last opened. */
+  private madeWay = 0;
   /** Until when edges count as slow. */
   private slowUntil = -Infinity;
   /** Until when the client counts as having just fled to its standby from a silent edge. */
@@ -187,6 +219,11 @@ export class Route {
 
   get hasEdges(): boolean {
     return this.edges.length > 0;
+  }
+
+  /** What the path adds to each wait. */
+  get allowanceMs(): number {
+    return pathAllowanceMs(this.pathMs);
   }
 
   /** Whether no move to another edge is under way. */
@@ -225,6 +262,7 @@ export class Route {
     this.nextEdge = this.edges.findIndex((edge) => edge.node === conn.node) + 1;
     for (const edge of this.edges) edge.rejected = false;
     [this.current, this.silenceMs] = [conn, silenceMs];
+    this.pathMs = conn.roundTripMs ?? 0;
     [this.firstRejection, this.interrupted] = [null, false];
     [this.advice, this.hasTriedOne] = [NO_ADVICE, false];
     if (!this.expectsTurn) this.countFrom(performance.now());
@@ -269,7 +307,7 @@ export class Route {
     return (
       (wasCurrent && why === "malformed") ||
       this.edges.every((edge) => edge.rejected) ||
-      now >= this.firstRejection + REJECTION_GRACE_MS
+      now >= this.firstRejection + REJECTION_GRACE_MS + this.allowanceMs
     );
   }
 
@@ -281,8 +319,12 @@ export class Route {
 
   tick(): void {
     const now = performance.now();
-    for (const conn of this.attempts) if (now >= conn.expires) this.drop(conn, "no answer came");
+    for (const conn of this.attempts.filter(({ expires }) => now >= expires)) {
+      if (conn.isPatient) this.patientTimeoutMs = 2 * PATIENT_TIMEOUT_MS;
+      this.drop(conn, "no answer came");
+    }
     const { current } = this;
+    if (current && this.allowanceMs > 0) this.probe(current, now);
     const silent = current !== null && now >= this.silenceDeadline(current);
     if (silent) {
       if (!this.interrupted) this.lastError = new Error(`${current.url}: the edge went silent`);
@@ -305,7 +347,34 @@ export class Route {
     // in an outage every edge has its turn.
     const down = this.hasTriedOne && !this.isOutage(now) ? this.advice.down : [];
     const edge = ready.find(({ node }) => !down.includes(node)) ?? ready[0];
-    if (edge) this.dial(edge, now);
+    if (edge && this.clearWayFor(edge.url, now)) this.dial(edge, now);
+  }
+
+  /** Notes the answer to the `ping` that measures the path. */
+  probeAnswered(conn: EdgeConnection, now: number): void {
+    if (!conn.probe?.isOpen) return;
+    conn.probe.isOpen = false;
+    conn.roundTripMs = Math.min(conn.roundTripMs ?? Infinity, now - conn.probe.at);
+    this.pathMs = conn.roundTripMs;
+  }
+
+  private probe(conn: EdgeConnection, now: number): void {
+    if (conn.probe && (conn.probe.isOpen || now < conn.probe.at + PROBE_EVERY_MS)) return;
+    conn.probe = { at: now, isOpen: true };
+    conn.connection.send({ kind: "ping", token: PROBE_TOKEN });
+  }
+
+  /** Closes whatever would keep a connection to `url` from opening, unless it is too soon for that. */
+  private clearWayFor(url: string, now: number): boolean {
+    const inTheWay = this.attempts.find((conn) => !conn.start && shareAnAddress(conn.url, url));
+    if (inTheWay) {
+      const usualMs = STAGGER_MS + ATTEMPT_ROUND_TRIPS * this.pathMs;
+      if (now < inTheWay.dialed + usualMs * 2 ** (this.madeWay % MAKE_WAY_DOUBLINGS)) return false;
+      this.madeWay++;
+      this.drop(inTheWay, "no answer came");
+    }
+    this.owner.makeWayFor(url);
+    return true;
   }
 
   private dial(edge: Candidate, now: number): void {
@@ -313,24 +382,29 @@ export class Route {
     const listener = this.listener(() => conn);
     const connection = new Connection(this.owner.dial, url, listener);
     const conn: EdgeConnection = this.begin({ node, url, connection, roundTripMs: null }, now);
+    conn.isPatient = !this.attempts.some(({ isPatient }) => isPatient);
+    if (conn.isPatient) conn.expires = now + this.patientTimeoutMs + this.allowanceMs;
     this.nextEdge = this.edges.indexOf(edge) + 1;
   }
 
   /** Makes an attempt of a connection that has sent no `hello` yet. */
   private begin(open: OpenConnection, now: number): EdgeConnection {
-    const times = { dialed: now, helloSent: now, heard: now, expires: now + ATTEMPT_TIMEOUT_MS };
+    const expires = now + ATTEMPT_TIMEOUT_MS + this.allowanceMs;
+    const times = { dialed: now, helloSent: now, heard: now, expires };
     const conn = {
       ...open,
       ...times,
       start: null,
       respiteMs: 0,
+      isPatient: false,
+      probe: null,
       leaving: false,
       wasStandby: false,
     };
     this.attempts.push(conn);
     this.hasTriedOne = true;
     const staggerMs = this.isOutage(now) ? OUTAGE_MS / 2 : STAGGER_MS;
-    this.nextDial = Math.max(this.raceFrom, now + staggerMs);
+    this.nextDial = Math.max(this.raceFrom, now + staggerMs + this.allowanceMs);
     return conn;
   }
 
@@ -347,27 +421,34 @@ export class Route {
   /** Notes that an attempt's edge is alive, so that no other edge is dialled for a while. */
   private holdOff(now: number): void {
     const staggerMs = this.isOutage(now) ? OUTAGE_MS : ANSWERED_STAGGER_MS;
-    this.nextDial = Math.max(this.nextDial, now + staggerMs);
+    this.nextDial = Math.max(this.nextDial, now + staggerMs + this.allowanceMs);
   }
 
   /** `conn` is a function because a connection is given its listener before it is an attempt. */
   private listener(conn: () => EdgeConnection): Listener {
     return {
-      opened: () => {
-        this.sendHello(conn());
-        this.holdOff(performance.now());
-      },
+      opened: () => this.opened(conn(), performance.now()),
       heard: () => this.heard(conn()),
       message: (message) => this.owner.message(conn(), message),
       lost: (why) => this.drop(conn(), why),
     };
   }
 
+  private opened(conn: EdgeConnection, now: number): void {
+    if (this.silenceMs === 0) this.pathMs = (now - conn.dialed) / OPENING_ROUND_TRIPS;
+    [conn.isPatient, this.patientTimeoutMs, this.madeWay] = [false, PATIENT_TIMEOUT_MS, 0];
+    this.sendHello(conn);
+    this.holdOff(now);
+    // On a long path the others were begun too soon, and their `hello`s would only displace this one.
+    if (this.allowanceMs === 0) return;
+    for (const slower of this.attempts.filter(({ start }) => !start)) this.abandon(slower);
+  }
+
   private sendHello(conn: EdgeConnection): void {
     const { ticket, start, loaded, login, link } = this.owner.hello();
     conn.start = start;
     conn.helloSent = conn.heard = performance.now();
-    conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS;
+    conn.expires = conn.heard + ATTEMPT_TIMEOUT_MS + this.allowanceMs;
     const turn = start.kind === "snapshot" ? ANY_SNAPSHOT : loaded;
     // After the welcome `loaded` could be too late, since the rest of the match may come with that.
     conn.connection.send(
@@ -388,8 +469,8 @@ export class Route {
       this.slowUntil = now + SLOW_FOR_MS;
     [conn.heard, conn.respiteMs] = [now, 0];
     if (conn !== this.current) {
-      conn.expires = now + ATTEMPT_TIMEOUT_MS;
       conn.roundTripMs ??= now - conn.helloSent;
+      conn.expires = now + ATTEMPT_TIMEOUT_MS + this.allowanceMs;
       return this.holdOff(now);
     }
     // An edge with no leader would have said `bye` by now, so this is a pause whose start was not seen.
@@ -450,7 +531,8 @@ export class Route {
   private interrupt(): void {
     // A game is not told of an interruption while its standby is taking over.
     const now = performance.now();
-    if (this.attempts.some((conn) => conn.wasStandby && now < conn.heard + PROMOTION_MS)) return;
+    const promotionMs = PROMOTION_MS + this.allowanceMs;
+    if (this.attempts.some((conn) => conn.wasStandby && now < conn.heard + promotionMs)) return;
     if (!this.interrupted) this.owner.notify({ kind: "interrupted" });
     this.interrupted = true;
   }
@@ -462,8 +544,8 @@ export class Route {
 
   /** The time at which `conn` will have been silent for long enough to count as dead. */
   private silenceDeadline(conn: EdgeConnection): number {
-    const path = Math.min(conn.roundTripMs ?? 0, SLACK_PART_MS_MAX);
-    const jitter = Math.min(4 * this.jitterMs, SLACK_PART_MS_MAX);
+    const path = Math.min(conn.roundTripMs ?? 0, ATTEMPT_TIMEOUT_MS);
+    const jitter = Math.min(4 * this.jitterMs, JITTER_SLACK_MS_MAX);
     const patience = conn.respiteMs + this.downloadPatienceMs;
     const usual = conn.heard + this.silenceMs + patience + SLACK_MS_MIN + path + jitter;
     const canWait = this.owner.hasStandby() || conn.heard < this.fledUntil;

@@ -9,7 +9,7 @@ import type { ClientMessage, EdgeAddress, ServerMessage, Start, Welcome } from "
 import { Failure, type Notice } from "./notice.js";
 import { Outbox } from "./outbox.js";
 import { Malformed } from "./postcard.js";
-import { Route, type EdgeConnection } from "./route.js";
+import { PROBE_TOKEN, Route, type EdgeConnection } from "./route.js";
 import { periodMs, type MatchSpec } from "./spec.js";
 import { Standby } from "./standby.js";
 import { Stream } from "./stream.js";
@@ -102,6 +102,7 @@ export class Session {
     this.stream = new Stream(settings.fromSeed ? FROM_SEED : FROM_NEWEST);
     this.route = new Route({
       hasStandby: () => this.seat !== null && this.standby.ready !== null,
+      makeWayFor: (url) => this.standby.makeWayFor(url),
       dial: settings.dial,
       notify: (notice) => this.notify(notice),
       hello: () => ({
@@ -254,7 +255,7 @@ export class Session {
       const taken = standby.take(now);
       if (taken) route.promote(taken, now);
     }
-    if (route.isFreeToMove) standby.tick(now);
+    if (route.isFreeToMove) standby.tick(now, route.allowanceMs);
     if (!standby.ready || this.seat === null) return;
     const roundTripMs = route.current?.roundTripMs ?? 0;
     if (hedge.isDue(now, this.outbox.oldestUnhedgedSentAt + roundTripMs + periodMs(spec))) {
@@ -377,6 +378,7 @@ export class Session {
       case "upload_wanted":
         return this.uploads.wanted(message.turn);
       case "pong":
+        if (message.token === PROBE_TOKEN) this.route.probeAnswered(conn, now);
         if (message.token === CHUNK_TOKEN)
           this.uploads.answered(now, conn.roundTripMs ?? 0, this.jitter.meanMs);
         return;

@@ -9,6 +9,7 @@
 
 import { Connection, type Dial } from "./connection.js";
 import { versionFor, type EdgeAddress, type ServerMessage } from "./messages.js";
+import { shareAnAddress } from "./path.js";
 import { EDGES_MAX, type OpenConnection } from "./route.js";
 
 /**
@@ -26,7 +27,10 @@ const DIAL_DOUBLINGS_MAX = 2;
  * It is dead or overloaded, and either way a crowd's handshakes would only do harm.
  */
 const LEAVE_ALONE_MS = [15_000, 35_000] as const;
-/** How long an edge has to accept a standby, or to answer its `ping`. */
+/**
+ * How long an edge has to accept a standby, or to answer its `ping`. A long path adds to it, and it
+ * doubles along with the wait above.
+ */
 const ANSWER_TIMEOUT_MS = 3000;
 /** An edge closes a standby that is silent for three times this. */
 const PING_EVERY_MS = 5000;
@@ -121,12 +125,22 @@ export class Standby {
     [this.nextDial, this.returnHomeAt] = [Infinity, Infinity];
   }
 
-  tick(now: number): void {
+  /** Gives up an attempt that would keep a connection to `url` from opening. */
+  makeWayFor(url: string): void {
+    const { attempt } = this;
+    if (!attempt || attempt.isOpen || !shareAnAddress(attempt.url, url)) return;
+    attempt.connection.close();
+    [this.attempt, this.nextDial] = [null, performance.now() + between(...DIAL_AFTER_MS)];
+  }
+
+  /** `allowanceMs` is what the path adds to each wait. */
+  tick(now: number, allowanceMs: number): void {
     for (const conn of [this.ready, this.attempt]) {
-      if (conn?.awaitsAnswer && now >= conn.askedAt + ANSWER_TIMEOUT_MS) this.drop(conn);
+      const timeoutMs = ANSWER_TIMEOUT_MS * 2 ** (conn === this.attempt ? this.doublings : 0);
+      if (conn?.awaitsAnswer && now >= conn.askedAt + timeoutMs + allowanceMs) this.drop(conn);
     }
     const { ready } = this;
-    if (ready && now >= ready.askedAt + PING_EVERY_MS) {
+    if (ready && !ready.awaitsAnswer && now >= ready.askedAt + PING_EVERY_MS) {
       [ready.askedAt, ready.awaitsAnswer] = [now, true];
       ready.connection.send({ kind: "ping", token: 0 });
     }

@@ -156,13 +156,18 @@ export const counting: Game<{ turns: bigint }> = {
 };
 
 /** A client of `counting` with a pass for edges a, b and c. It has no standby unless asked. */
-export function scripted(t: TestContext, seat: number | null = 0, options: Options = {}) {
+export function scripted(
+  t: TestContext,
+  seat: number | null = 0,
+  options: Options = {},
+  urls = ["a", "b", "c"],
+) {
   let now = 0;
   t.mock.method(performance, "now", () => now);
   t.mock.timers.enable({ apis: ["setInterval"] });
   const dialed: Edge[] = [];
   const dial = (url: string) => (dialed.push(new Edge(url)), dialed.at(-1) as never);
-  const edges = ["a", "b", "c"].map((websocket, index) => ({ node: index + 1, websocket }));
+  const edges = urls.map((websocket, index) => ({ node: index + 1, websocket }));
   const pass = { match_id: "", seat, ticket: "T", edges };
   const client = new Client(pass, { jitterBuffer: false, standby: false, dial, ...options });
   const runner = new Runner(client, counting);

@@ -4,13 +4,15 @@
 //! silence as failure, and then tries the pass's next edge. It races others only at the last moment,
 //! since a crowd that has lost its edge makes every edge slow. It keeps the old connection until a new
 //! one is welcomed, so a false alarm costs no turn.
+//!
+//! The times here are for a round trip of up to 300 ms. A longer one adds its `allowance` to them.
 
 use crate::Notice;
 use crate::output::{ConnId, Effect, Output};
 use crate::standby;
 use crate::trace::Trace;
 use ironfield_protocol::client::{
-    ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, Start, version_for,
+    ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, Start, path_allowance, version_for,
 };
 use ironfield_protocol::{EdgeAddress, InputSeq, Link, NodeId, Time, TurnNumber};
 use std::ops::Range;
@@ -79,7 +81,10 @@ const UNHEARD_PATIENCES: u32 = 5;
 /// How long a client tries to follow a `Move`, if its old connection still brings turns.
 const LEAVING_FOR_MAX: Duration = ms(10_000);
 const SLACK_MIN: Duration = ms(50);
-const SLACK_PART_MAX: Duration = ms(300);
+const JITTER_SLACK_MAX: Duration = ms(300);
+/// How often a path that seems long is measured again. One lost packet makes a handshake seem so.
+const PROBE_EVERY: Duration = ms(5000);
+pub(crate) const PROBE_TOKEN: u32 = 2;
 
 /// An edge that may be dialled, with its retry state.
 struct Candidate {
@@ -106,6 +111,10 @@ pub(crate) struct Conn {
     /// When an attempt is given up.
     expires: Time,
     round_trip: Option<Duration>,
+    /// Whether the edge's own process has been heard, if only in a handshake.
+    is_answered: bool,
+    /// When the last `Ping` that measures the path was sent, and whether it is still unanswered.
+    probe: Option<(Time, bool)>,
     /// Whether the edge has sent `Move`, and the client is still trying to follow it.
     leaving: bool,
     /// It was the standby, so turns that were fetched there may come before its `Welcome`.
@@ -136,6 +145,10 @@ pub(crate) struct Route {
     restart_grace_until: Time,
     first_rejection: Option<Time>,
     silence: Duration,
+    /// What the round trip of the last connection that was welcomed adds to each wait. The other edges
+    /// are probably as far. An attempt counts only until there has been one, since it may only have met
+    /// a busy edge.
+    pub allowance: Duration,
     /// How much longer than usual the current edge may be silent, because it is congested.
     pub patience: Duration,
     /// From when the transport takes the current edge not to hear this client.
@@ -184,6 +197,7 @@ impl Route {
             restart_grace_until: now + RESTART_GRACE,
             first_rejection: None,
             silence: Duration::ZERO,
+            allowance: Duration::ZERO,
             patience: Duration::ZERO,
             unheard_from: Time::NEVER,
             download_patience: Duration::ZERO,
@@ -249,11 +263,35 @@ impl Route {
         }
     }
 
+    /// Measures the current connection again, while its path seems long.
+    pub fn probe(&mut self, now: Time, out: &mut Output) {
+        let Some(conn) = self.current.as_mut().filter(|_| !self.allowance.is_zero()) else {
+            return;
+        };
+        if conn.probe.is_none_or(|(at, is_open)| !is_open && now >= at + PROBE_EVERY) {
+            conn.probe = Some((now, true));
+            out.send(now, conn.id, ClientMessage::Ping { token: PROBE_TOKEN });
+        }
+    }
+
+    pub fn probe_answered(&mut self, now: Time, id: ConnId) {
+        if let Some(Conn { probe: Some((at, is_open @ true)), .. }) = self.conn(id) {
+            *is_open = false;
+            let sample = now - *at;
+            self.measured(id, sample);
+            self.allowance = path_allowance(self.round_trip());
+        }
+    }
+
     pub fn connected(&mut self, now: Time, id: ConnId) {
         if let Some(conn) = self.conn(id) {
-            conn.expires = now + ANSWER_TIMEOUT;
             let sample = now - conn.dialed;
+            conn.expires = now + ANSWER_TIMEOUT + path_allowance(sample);
+            let is_answered = conn.is_answered;
             self.measured(id, sample);
+            if is_answered {
+                self.answered(now, id);
+            }
             // A frozen edge accepts connections too, so this counts only in an outage.
             self.hold_off(now, Duration::ZERO);
         }
@@ -262,7 +300,7 @@ impl Route {
     /// Begins no other attempt for `stagger`, or for longer in an outage.
     fn hold_off(&mut self, now: Time, stagger: Duration) {
         let stagger = if self.is_outage(now) { OUTAGE } else { stagger };
-        self.next_dial = self.next_dial.max(now + stagger);
+        self.next_dial = self.next_dial.max(now + stagger + self.allowance);
     }
 
     fn is_outage(&self, now: Time) -> bool {
@@ -303,9 +341,22 @@ impl Route {
     /// Notes that an attempt's edge is alive, so that no other edge is dialled for a while.
     pub fn answered(&mut self, now: Time, id: ConnId) {
         if let Some(conn) = self.attempts.iter_mut().find(|conn| conn.id == id) {
-            conn.expires = now + ANSWER_TIMEOUT;
+            let allowance = conn.round_trip.map_or(self.allowance, path_allowance);
+            (conn.expires, conn.is_answered) = (now + ANSWER_TIMEOUT + allowance, true);
+            if self.silence.is_zero() {
+                self.allowance = allowance;
+            }
             self.hold_off(now, ANSWERED_STAGGER);
+            self.end_race_if_far(now);
         }
+    }
+
+    /// On a long path, lets the attempts expire that no edge has answered yet. They were begun too soon,
+    /// and their `Hello`s would only displace the first.
+    fn end_race_if_far(&mut self, now: Time) {
+        let is_far = !self.allowance.is_zero();
+        let slower = self.attempts.iter_mut().filter(|conn| is_far && !conn.is_answered);
+        slower.for_each(|conn| conn.expires = now);
     }
 
     /// Restarts the silence timer. The client has not been reading, so the edge was not at fault.
@@ -326,6 +377,7 @@ impl Route {
         }
         self.edges.iter_mut().for_each(|edge| edge.rejected = false);
         (self.current, self.silence, self.unheard_from) = (Some(winner), silence, Time::NEVER);
+        self.allowance = path_allowance(self.round_trip());
         (self.first_rejection, self.interrupted, self.next_dial) = (None, false, Time::ZERO);
         (self.is_congested, self.down, self.has_tried_one) = (false, Vec::new(), false);
         if !self.expects_turn {
@@ -394,7 +446,7 @@ impl Route {
         let since = *self.first_rejection.get_or_insert(now);
         (was_current && why == CloseReason::Malformed)
             || self.edges.iter().all(|edge| edge.rejected)
-            || now >= since + REJECTION_GRACE
+            || now >= since + REJECTION_GRACE + self.allowance
     }
 
     /// Makes the next attempt go to the edge that has just reported a displacement, and run alone.
@@ -464,7 +516,7 @@ impl Route {
     fn unheard_at(&self, conn: &Conn) -> Time {
         let from =
             conn.revived.map_or(self.unheard_from, |at| self.unheard_from.max(at + REVIVAL_GRACE));
-        from + UNHEARD_PATIENCES * self.patience + self.download_patience
+        from + UNHEARD_PATIENCES * self.patience + self.download_patience + self.allowance
     }
 
     /// Whether the current edge's turns may be coming, but nothing of this client's gets there.
@@ -473,8 +525,8 @@ impl Route {
     }
 
     fn silent_at(&self, conn: &Conn) -> Time {
-        let path = conn.round_trip.unwrap_or_default().min(SLACK_PART_MAX);
-        let slack = SLACK_MIN + path + (4 * self.jitter).min(SLACK_PART_MAX);
+        let path = conn.round_trip.unwrap_or_default().min(ANSWER_TIMEOUT);
+        let slack = SLACK_MIN + path + (4 * self.jitter).min(JITTER_SLACK_MAX);
         let usual = conn.heard + self.silence + self.download_patience + conn.respite + slack;
         let can_wait = self.has_standby || conn.heard < self.fled_until;
         let is_slow = self.is_congested || (can_wait && conn.heard < self.slow_until);
@@ -587,19 +639,19 @@ impl Route {
         let standby::Connection { id, node, partial, round_trip, .. } = standby;
         let attempt = Conn::new(now, id, node, start);
         // It is connected already, and giving it up early would cost a busy edge a handshake.
-        let expires = now + ANSWER_TIMEOUT;
+        let expires = now + ANSWER_TIMEOUT + self.allowance;
         let attempt = Conn { partial, round_trip, expires, was_standby: true, ..attempt };
         self.begin(now, attempt, ticket, out);
         // The fault is probably near the client then, so the standby is not heard either.
         if self.is_unheard(now) {
-            self.next_dial = now + STAGGER;
+            self.next_dial = now + STAGGER + self.allowance;
         }
     }
 
     /// Until when a standby may be taking over, so that the game is not told of an interruption.
     fn promoting_until(&self) -> Time {
         let promoted = self.attempts.iter().find(|conn| conn.was_standby);
-        promoted.map_or(Time::ZERO, |conn| conn.heard + CONNECT_TIMEOUT)
+        promoted.map_or(Time::ZERO, |conn| conn.heard + CONNECT_TIMEOUT + self.allowance)
     }
 
     fn dial(&mut self, now: Time, at: usize, ticket: &str, start: Start, out: &mut Output) {
@@ -609,10 +661,13 @@ impl Route {
         }
         let (node, id) = (edge.node, out.dial(edge));
         let mut attempt = Conn::new(now, id, node, start);
-        // Once an edge has failed often, some attempts wait longer, in case the path is just slow.
-        if self.edges[at].backoff == BACKOFF_MAX && self.rng.u8(..4) == 0 {
+        // A session's first attempt waits longer, in case the path is just slow. So do some others, once
+        // their edge has failed often.
+        let is_first = self.silence.is_zero() && !self.has_tried_one;
+        if is_first || (self.edges[at].backoff == BACKOFF_MAX && self.rng.u8(..4) == 0) {
             attempt.expires = now + ANSWER_TIMEOUT;
         }
+        attempt.expires += self.allowance;
         self.next_edge = at + 1;
         self.begin(now, attempt, ticket, out);
     }
@@ -644,7 +699,7 @@ impl Route {
         if now >= std::mem::replace(&mut self.abandoned_hellos_until, now + ABANDONED_HELLO_LIFE) {
             self.abandoned_hellos = 0;
         }
-        self.next_dial = self.race_from.max(now + STAGGER);
+        self.next_dial = self.race_from.max(now + STAGGER + self.allowance);
     }
 }
 
@@ -661,6 +716,8 @@ impl Conn {
             respite: Duration::ZERO,
             expires: now + CONNECT_TIMEOUT,
             round_trip: None,
+            is_answered: false,
+            probe: None,
             leaving: false,
             was_standby: false,
         }

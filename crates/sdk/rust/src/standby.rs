@@ -8,7 +8,7 @@
 //! home. A client that is elsewhere puts its standby there once it can, and then moves back.
 
 use crate::output::{ConnId, Effect, Output};
-use ironfield_protocol::client::{ClientMessage, version_for};
+use ironfield_protocol::client::{ClientMessage, path_allowance, version_for};
 use ironfield_protocol::{EdgeAddress, NodeId, Time};
 use std::ops::Range;
 use std::time::Duration;
@@ -25,7 +25,8 @@ const DIAL_DOUBLINGS_MAX: u32 = 2;
 /// It is dead or overloaded, and either way a crowd's handshakes would only do harm.
 const LEAVE_ALONE_MS: Range<u64> = 15_000..35_000;
 
-/// How long an edge has to accept a standby, or to answer its `Ping`.
+/// How long an edge has to accept a standby, or to answer its `Ping`. A long path adds to it, and it
+/// doubles along with the wait above.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// An edge closes a standby that is silent for three times this.
@@ -50,11 +51,12 @@ pub(crate) struct Connection {
     pub round_trip: Option<Duration>,
     pinged_at: Time,
     awaits_answer: bool,
+    answer_timeout: Duration,
 }
 
 impl Connection {
     fn deadline(&self) -> Time {
-        self.pinged_at + if self.awaits_answer { ANSWER_TIMEOUT } else { PING_EVERY }
+        self.pinged_at + if self.awaits_answer { self.answer_timeout } else { PING_EVERY }
     }
 }
 
@@ -241,13 +243,15 @@ impl Standby {
         deadlines.fold(self.return_home_at, Time::min)
     }
 
-    pub fn tick(&mut self, now: Time, ticket: &str, out: &mut Output) {
+    pub fn tick(&mut self, now: Time, ticket: &str, allowance: Duration, out: &mut Output) {
         let is_silent = |it: &&Connection| it.awaits_answer && now >= it.deadline();
         while let Some(id) = { self.connections().find(is_silent).map(|silent| silent.id) } {
             self.drop_connection(now, id, out);
         }
         if let Some(ready) = self.ready.as_mut().filter(|ready| now >= ready.deadline()) {
             (ready.pinged_at, ready.awaits_answer) = (now, true);
+            ready.answer_timeout =
+                ANSWER_TIMEOUT + path_allowance(ready.round_trip.unwrap_or_default());
             out.send_on_standby(ready.id, ClientMessage::Ping { token: 0 });
         }
         if now >= self.next_dial
@@ -268,6 +272,7 @@ impl Standby {
                 round_trip,
                 pinged_at: now,
                 awaits_answer: true,
+                answer_timeout: ANSWER_TIMEOUT * (1 << self.doublings) + allowance,
             });
         }
     }

@@ -18,7 +18,7 @@ impl Session {
             self.route.promote(now, standby, &self.ticket, Start::Turn(next), &mut self.out);
         }
         if self.route.is_free_to_move() {
-            self.standby.tick(now, &self.ticket, &mut self.out);
+            self.standby.tick(now, &self.ticket, self.route.allowance, &mut self.out);
         }
         if now >= self.hedge_deadline()
             && let (Some(conn), Some(spec)) = (self.standby.ready(), &self.spec)

@@ -327,6 +327,7 @@ impl Session {
             self.outbox.flush(now, conn, self.received_turns()..self.head(), &mut self.out);
         }
         self.hedge_inputs(now);
+        self.route.probe(now, &mut self.out);
         let Some(conn) = self.player_conn() else { return };
         self.uploads.flush(now, conn, &self.saved_states, &mut self.out);
         if now >= self.out.last_sent + PING_AFTER {

@@ -3,6 +3,7 @@
 use super::{Position, Session, SessionState};
 use crate::download::Download;
 use crate::output::ConnId;
+use crate::route::PROBE_TOKEN;
 use crate::trace::Trace;
 use crate::upload::{CHUNK_TOKEN, Uploads};
 use crate::{Failure, Notice, SavedTurn};
@@ -123,6 +124,7 @@ impl Session {
             ServerMessage::Pong { token: CHUNK_TOKEN } => {
                 self.uploads.answered(now, self.route.round_trip(), self.jitter.mean);
             }
+            ServerMessage::Pong { token: PROBE_TOKEN } => self.route.probe_answered(now, conn),
             ServerMessage::Alive | ServerMessage::Pong { .. } => {}
             ServerMessage::Move { edges } => {
                 self.standby.learn(&edges);

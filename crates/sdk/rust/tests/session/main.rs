@@ -2,6 +2,7 @@
 
 mod failover;
 mod inputs;
+mod long_path;
 mod rig;
 mod seats;
 mod snapshots;

@@ -1,0 +1,69 @@
+//! A path whose round trip is longer than the usual waits allow for.
+
+use crate::rig::{Rig, SEAT};
+use ironfield_client::Notice;
+use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage};
+
+/// Takes an attempt that has just been dialled through the handshakes of TLS and WebSocket. Any edge
+/// that is dialled meanwhile is as far.
+fn connect(rig: &mut Rig, conn: usize, round_trip_ms: u64) {
+    rig.wait(round_trip_ms);
+    rig.session.connected(rig.now, rig.conns[conn].id);
+    rig.wait(round_trip_ms);
+    rig.session.answered(rig.now, rig.conns[conn].id);
+    rig.wait(0);
+    let raced = rig.conns.len();
+    assert!(rig.conns[conn + 1..].iter().all(|it| !it.open), "another `Hello` may still go out");
+    rig.wait(2 * round_trip_ms);
+    assert!(rig.conns[conn].open && rig.conns.len() == raced, "at {round_trip_ms} ms");
+    rig.welcome(conn);
+}
+
+#[test]
+fn a_far_player_joins_at_its_first_attempt_sits_out_a_lost_packet_and_fails_over_in_one() {
+    for round_trip_ms in [700, 1400, 2800] {
+        let mut rig = Rig::new(Some(SEAT));
+        connect(&mut rig, 0, round_trip_ms);
+        rig.live(0, 5);
+        rig.notices.clear();
+        rig.wait(round_trip_ms + 200);
+        rig.live(0, 5);
+        assert!(!rig.notices.contains(&Notice::Interrupted), "at {round_trip_ms} ms");
+        rig.hang_up(0);
+        let next = rig.newest();
+        connect(&mut rig, next, round_trip_ms);
+        assert_eq!(rig.newest(), next);
+    }
+}
+
+#[test]
+fn a_far_player_gets_a_standby() {
+    let mut rig = Rig::with(Some(SEAT), true);
+    connect(&mut rig, 0, 1400);
+    let standby = rig.conns.len();
+    while rig.conns.len() == standby {
+        rig.live(0, 1);
+    }
+    rig.live(0, 4 * 14);
+    rig.say(standby, ServerMessage::Alive);
+    assert!(rig.session.stats().has_standby);
+}
+
+#[test]
+fn a_slow_handshake_on_a_short_path_does_not_slow_the_next_failover() {
+    let mut rig = Rig::new(Some(SEAT));
+    connect(&mut rig, 0, 1000);
+    let token = |it| if let ClientMessage::Ping { token } = it { Some(token) } else { None };
+    let token = rig.conns[0].messages().into_iter().find_map(token).expect("it measures again");
+    rig.say(0, ServerMessage::Pong { token });
+    rig.live(0, 5);
+    let (died_ms, first) = (rig.now_ms(), rig.conns.len());
+    rig.wait(500);
+    // Nor does an edge that is slow to answer, and then turns the client away.
+    rig.wait(600);
+    rig.session.connected(rig.now, rig.conns[first].id);
+    rig.bye(first, CloseReason::Overloaded);
+    rig.wait(500);
+    let dialed = Vec::from_iter(rig.conns[first..].iter().map(|it| it.dialed_ms - died_ms));
+    assert_eq!(dialed, [450, 1100, 1500]);
+}
