@@ -5,7 +5,7 @@ use crate::archive_faults::{archive_a_match, folder};
 use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, text, until};
 use ironfield_protocol::MatchId;
-use ironfield_protocol::api::Cluster;
+use ironfield_protocol::api::{Cluster, ProblemCode};
 use std::fs::remove_dir_all;
 
 pub fn wipe(lab: &mut Lab, host: u32) {
@@ -203,4 +203,21 @@ fn a_cell_that_is_founded_again_on_its_archive_denies_no_match_until_that_is_acc
     // A host that joins later finds the earlier founding too.
     crate::removal::grow(&mut lab, &[4]);
     until("it is still denied", || (status_at(&lab, 4) == 404).then_some(()));
+}
+
+#[test]
+fn a_cell_of_which_only_the_keys_are_left_denies_no_match_until_its_group_is_given_up() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let live = lab.api(1).create_running("live");
+    (1..=3).for_each(|host| wipe(&mut lab, host));
+    (1..=3).for_each(|host| lab.start(host));
+    (1..=3).for_each(|host| lab.await_members(host, 3));
+    let ask = |host, id| lab.api(host).call(&format!("GET /v1/matches/{id}"));
+    let made_up = MatchId::default();
+    for host in 1..=3 {
+        until("a made-up id is denied", || (ask(host, made_up).status == 404).then_some(()));
+        ask(host, live).assert_refused(503, ProblemCode::Unavailable, "no disk has a trace");
+    }
+    lab.run_ok(2, &format!("admin accept-damage {}", live.group()));
+    until("all deny it", || (1..=3).all(|host| ask(host, live).status == 404).then_some(()));
 }
