@@ -52,8 +52,9 @@ pub struct Group {
     /// The leader's state. It exists once this replica leads and has applied everything from
     /// earlier terms.
     leader: Option<Box<Leader>>,
-    /// The hold that this replica must log before it leads, and its term as leader.
-    due_hold: Option<(u64, DueHold)>,
+    /// The hold that this replica must log before it leads, with its term as leader and the `hold_from`
+    /// that it is for. A late vote can raise that, after the hold has been proposed.
+    due_hold: Option<((u64, u64), DueHold)>,
     relays: Relays,
     /// When this replica won its recent elections, oldest first.
     elections_won: VecDeque<Time>,
@@ -133,13 +134,13 @@ impl Group {
 
     /// Goes on towards logging the hold that is due, if one is and this replica has been elected.
     fn log_due_hold(&mut self, cx: &mut Context) {
-        let term = self.consensus.term();
+        let cause = (self.consensus.term(), self.consensus.hold_from());
         if !self.is_hold_due() || !self.consensus.is_leader() {
             return self.due_hold = None;
         }
-        self.due_hold.take_if(|(due_in, _)| *due_in != term);
+        self.due_hold.take_if(|(due_for, _)| *due_for != cause);
         let (_, due) =
-            self.due_hold.get_or_insert((term, DueHold::Applying(self.consensus.committed())));
+            self.due_hold.get_or_insert((cause, DueHold::Applying(self.consensus.committed())));
         due.advance(self.applied.index, &self.state, &mut self.consensus, cx);
     }
 
