@@ -12,6 +12,7 @@ pub const GROUPS_ROLLED_BACK: &str = "groups that went on from unnoticed backups
 pub const UNNOTICEABLE: &str = "runs that ended at backups that no player could notice";
 pub const RESUMED: &str = "matches resumed under a new id";
 pub const OLD_BUILDS_REFUSED: &str = "old builds refused";
+pub const FORMATS_ADOPTED: &str = "adoptions of a newer format";
 pub const FORMATS_ACTIVATED: &str = "formats activated";
 pub const LOSS_REPORTED: &str = "runs that ended with a loss reported";
 pub const LATE_IN_A_DRAIN: &str = "ms late at most, in a drain";
@@ -20,7 +21,7 @@ pub const LATE_IN_A_FAILOVER: &str = "ms late at most, in a failover";
 pub const LATE_IN_A_RETURN: &str = "ms late at most, in a failover and a return";
 
 /// The keys that are recorded only when something unusual happens, and so are zero if they are missing.
-const ZERO_UNLESS_RECORDED: [&str; 14] = [
+const ZERO_UNLESS_RECORDED: [&str; 15] = [
     GROUPS_STOPPED,
     HOLDS,
     GROUPS_ROLLED_BACK,
@@ -29,6 +30,7 @@ const ZERO_UNLESS_RECORDED: [&str; 14] = [
     CALLS_FOR_INIT,
     CALLS_FOR_AN_OPERATOR,
     OLD_BUILDS_REFUSED,
+    FORMATS_ADOPTED,
     FORMATS_ACTIVATED,
     LOSS_REPORTED,
     LATE_IN_A_DRAIN,

@@ -27,6 +27,8 @@ pub struct Builds {
     /// The newest format that each host has adopted, and that any host has used.
     adopted: [Format; MACHINES_MAX],
     in_use: Format,
+    /// The build that the cell is founded with, whose format it takes up at once.
+    first: Format,
     /// The format that each host found on its disk at its last start, as adopted already.
     restored: [Format; MACHINES_MAX],
     /// Whether each machine has ever had a frame from each other one.
@@ -45,6 +47,7 @@ impl Builds {
             ever_run: all,
             adopted,
             in_use: Format::FIRST,
+            first,
             restored: adopted,
             has_heard: Default::default(),
             written_off: BTreeSet::new(),
@@ -93,6 +96,7 @@ impl Builds {
     /// heard have all been upgraded. A host that restarts records again what it had adopted, which was
     /// checked at that time and holds even if an old host has joined since.
     pub fn on_adopted(&mut self, machine: usize, format: Format, oracle: &mut Oracle) {
+        oracle.tally.add(tally::FORMATS_ADOPTED, (format > self.first).into());
         let is_repeat = format <= self.restored[machine].min(self.adopted[machine]);
         let is_due = is_repeat
             || format <= self.in_use
@@ -106,7 +110,7 @@ impl Builds {
         if format > self.in_use {
             let is_due = self.have_all_reached(machine, &self.adopted, format);
             oracle.expect("formats", is_due, || format!("format {format} was used too soon"));
-            oracle.tally.add(tally::FORMATS_ACTIVATED, 1);
+            oracle.tally.add(tally::FORMATS_ACTIVATED, (format > self.first).into());
             self.in_use = format;
         }
     }

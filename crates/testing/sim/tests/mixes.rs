@@ -27,7 +27,7 @@ fn an_old_disk_beside_a_damaged_one_loses_no_committed_entry() {
 }
 
 #[test]
-fn hosts_that_return_after_their_loss_was_accepted_share_no_era() {
+fn hosts_that_return_after_their_loss_was_accepted_change_no_turn() {
     play("plain,gentle,losses", [2_000_099, 2_000_119, 3_000_206]);
 }
 

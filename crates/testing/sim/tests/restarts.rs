@@ -4,7 +4,7 @@
 mod script;
 
 use ironfield_sim::{
-    Damage, Fault, MatchPlan, Planned, Scenario, Tally, Target, repeat_command, run,
+    Damage, Fault, Harm, MatchPlan, Planned, Scenario, Tally, Target, repeat_command, run,
 };
 use script::*;
 
@@ -56,7 +56,7 @@ fn a_cleanly_restarted_host_resumes_beside_a_dead_one() {
 
 #[test]
 fn a_rebooted_host_waits_for_an_operator_beside_a_dead_one() {
-    cov_mark::check!(recovered_after_a_loss);
+    cov_mark::check!(recovered_without_a_host);
     assert!(restart_twice(Fault::Reboot).get("calls for an operator") > 0);
 }
 
@@ -202,7 +202,7 @@ fn a_marker_does_not_pass_once_its_host_has_run_elsewhere() {
 
 #[test]
 fn a_loss_is_accepted_once_however_often_the_survivors_lose_power() {
-    cov_mark::check!(recovered_after_a_loss);
+    cov_mark::check!(recovered_without_a_host);
     assert_unaided(sweep(3, 6, |cell, step| {
         cell.faults = vec![
             fault(3000, Fault::Destroy, A, 0),
@@ -214,12 +214,11 @@ fn a_loss_is_accepted_once_however_often_the_survivors_lose_power() {
 }
 
 #[test]
-fn a_leader_that_was_taken_for_lost_with_its_follower_gives_way_when_it_is_heard_again() {
+fn a_leader_that_was_taken_for_lost_with_its_follower_plays_on_when_it_is_heard_again() {
     cov_mark::check!(incarnation_was_superseded);
-    sweep(5, 8, |cell, step| {
-        cell.edges = vec![5];
+    let tally = sweep(5, 8, |cell, step| {
+        (cell.edges, cell.harm) = (vec![5], Harm::WrongOrders);
         if step >= 4 {
-            // With the short timeout, the two are usually removed before they notice the new era.
             cell.config.failure_timeout = ironfield_core_host::FAILURE_TIMEOUT_MAX;
         }
         // Frozen, the two save no turn that the others lack, but they wake as a majority.
@@ -230,13 +229,14 @@ fn a_leader_that_was_taken_for_lost_with_its_follower_gives_way_when_it_is_heard
             fault(6000, Fault::AcceptLoss, FOLLOWER, 0),
         ];
     });
+    assert_eq!(tally.get("groups that stopped for accept-damage"), 0);
 }
 
 #[test]
-fn groups_go_on_when_two_of_five_hosts_are_accepted_as_lost() {
-    cov_mark::check!(members_were_forced);
-    cov_mark::check!(replica_was_stranded);
-    sweep(5, 12, |cell, step| {
+fn a_match_is_cut_off_and_resumed_when_two_of_its_three_hosts_are_lost() {
+    cov_mark::check!(group_sealed);
+    let tally = sweep(5, 12, |cell, step| {
+        cell.harm = Harm::WrongOrders;
         cell.config.compact_every = ms(700);
         cell.edges = vec![5];
         let (first, second) = (replica(step as usize % 3), replica((step as usize + 1) % 3));
@@ -245,4 +245,5 @@ fn groups_go_on_when_two_of_five_hosts_are_accepted_as_lost() {
         cell.faults.extend((step % 2 == 0).then(|| fault(6000, Fault::PowerCutOfAll, A, 100)));
         cell.heal_at = ms(9000);
     });
+    assert_eq!(tally.get("matches resumed under a new id"), 12);
 }

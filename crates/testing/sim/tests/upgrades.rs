@@ -27,15 +27,15 @@ fn restart_in_turn(steps: &[(usize, Format)]) -> Tally {
 
 #[test]
 fn a_cell_that_is_partly_upgraded_can_be_rolled_back() {
-    cov_mark::check_count!(format_adopted, 0);
     let tally = restart_in_turn(&[(3, NEW), (0, NEW), (1, NEW), (1, OLD), (0, OLD), (3, OLD)]);
+    assert_eq!(tally.get("adoptions of a newer format"), 0);
     assert_eq!(tally.get("old builds refused"), 0);
 }
 
 #[test]
 fn an_old_gateway_holds_the_cell_back() {
-    cov_mark::check_count!(format_adopted, 0);
-    restart_in_turn(&[(0, NEW), (1, NEW), (2, NEW), (2, OLD)]);
+    let tally = restart_in_turn(&[(0, NEW), (1, NEW), (2, NEW), (2, OLD)]);
+    assert_eq!(tally.get("adoptions of a newer format"), 0);
 }
 
 #[test]

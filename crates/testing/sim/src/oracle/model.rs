@@ -50,6 +50,9 @@ pub struct MatchModel {
     pub kept: Option<TurnNumber>,
     /// Whether any server has said that it is cut off.
     pub is_cut_off: bool,
+    /// Whether its last status said that it is held, and whether a seat has been away at such a time.
+    pub is_held: bool,
+    pub was_held_for_a_seat: bool,
     /// If a second history has been seen, this turn or an earlier one is the first that differs.
     pub changed_by: Option<TurnNumber>,
     pub orders: Orders,
@@ -90,6 +93,8 @@ impl MatchModel {
             is_archived: false,
             kept: None,
             is_cut_off: false,
+            is_held: false,
+            was_held_for_a_seat: false,
             changed_by: None,
             orders: Orders::default(),
             spec: spec.clone(),

@@ -128,6 +128,7 @@ impl Oracle {
     /// Checks any status that a leader has given. It must show every order that had been answered
     /// when it was asked for.
     pub fn on_status(&mut self, room: usize, status: &MatchStatus, asked_at: Time) {
+        self.models[room].is_held = status.held;
         if let Some(cut_off) = &status.cut_off {
             return self.on_cut_off(room, cut_off);
         }

@@ -27,10 +27,6 @@ impl Causes {
             self.unproven.insert(machine);
         }
     }
-
-    pub fn has_held(&self, group: GroupId) -> bool {
-        self.holds.contains_key(&group)
-    }
 }
 
 impl Oracle {
