@@ -23,6 +23,10 @@ use std::time::Duration;
 /// keep for one group are multiples of it.
 pub const GROUP_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(120);
 
+/// A replica of a sealed group announces itself as a leader does, with this term plus the entries that it has
+/// applied. No leader's term is as high.
+pub const SEALED_TERM: u64 = 1 << 63;
+
 /// A follower stands for election at the latest after this much silence from its group's leader,
 /// which is three missed heartbeats. If the leader's whole host is silent, it stands much sooner.
 pub const ELECTION_TIMEOUT: Duration =

@@ -218,6 +218,7 @@ impl Edge {
     fn on_closed(&mut self, now: Time, key: FeedKey, why: FeedCloseReason) {
         let state = match why {
             FeedCloseReason::NotLeader { .. } => {
+                self.forget_sealed_replica(key);
                 FeedState::Unrouted { retry_at: now + REOPEN_AFTER }
             }
             FeedCloseReason::NoSuchMatch => FeedState::Refused(CloseReason::NoSuchMatch),

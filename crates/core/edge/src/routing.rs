@@ -8,7 +8,7 @@ use crate::upstream::Upstream;
 use crate::{ConnId, Edge, UpstreamEffect};
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::upstream::{ToHost, Urgency};
+use ironfield_protocol::upstream::{SEALED_TERM, ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, NodeId, Time};
 
 /// The host that claims to lead a group, with the highest term that this edge has heard of.
@@ -96,6 +96,16 @@ impl Edge {
             // not, the time that they have already waited still counts.
             let is_heard = self.upstreams[&host].failing_since(now).is_none();
             self.feeds[key].state_since = if is_heard { now } else { waiting_since };
+        }
+    }
+
+    /// Forgets a sealed replica that has closed this feed. It has no successor with a higher term, so the
+    /// others would go unheard.
+    pub(crate) fn forget_sealed_replica(&mut self, key: FeedKey) {
+        let match_id = self.feeds[key].match_id;
+        let group = (match_id.cell(), match_id.group());
+        if self.leaders.get(&group).is_some_and(|leader| leader.term >= SEALED_TERM) {
+            self.leaders.remove(&group);
         }
     }
 

@@ -550,3 +550,19 @@ fn a_player_who_comes_while_the_path_to_the_leader_is_stalled_is_seated_when_tha
         assert_eq!(got, (run(from..from + 2), None), "{is_replaced}");
     }
 }
+
+#[test]
+fn a_sealed_replica_that_is_dropped_gives_way_to_one_that_knows_less() {
+    let (mut rig, _) = playing();
+    let (group, rank) = (match_id().group(), ironfield_protocol::upstream::SEALED_TERM);
+    rig.host_says(1, &ToEdge::Leads { group, term: rank + 9 });
+    rig.wait_ms(20);
+    let (feed, why) = (rig.hosts[1].feed.unwrap(), FeedCloseReason::NotLeader { hint: None });
+    rig.host_says(1, &ToEdge::Closed { feed, why });
+    rig.wait_ms(1000);
+    assert!(rig.hosts[0].count(|it| matches!(it, ToHost::CheckGroup { .. })) > 0);
+    rig.hosts[0].feed = None;
+    rig.host_says(0, &ToEdge::Leads { group, term: rank + 5 });
+    rig.wait_ms(20);
+    assert!(rig.hosts[0].feed.is_some());
+}

@@ -5,7 +5,7 @@
 
 use crate::cell::Cell;
 use crate::raft::members::REPLICAS;
-use crate::raft::position::NUMBER_MAX;
+use ironfield_protocol::upstream::SEALED_TERM;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ pub const ANNOUNCED_WITHIN: Duration = Duration::from_secs(2);
 
 /// The rank of a sealed replica that has applied this many entries. It is above every term.
 pub fn rank(applied: u64) -> u64 {
-    NUMBER_MAX + 1 + applied
+    SEALED_TERM + applied
 }
 
 impl Cell {
