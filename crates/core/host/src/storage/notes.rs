@@ -17,7 +17,7 @@ use ironfield_protocol::{FoundingId, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// How many foundings a marker remembers. A disk of any other is taken for old.
+/// How many foundings a marker remembers. A disk of any other passes as after a reboot.
 const FOUNDINGS_KEPT: usize = 16;
 
 /// Names one batch of one run of a host.
@@ -229,12 +229,11 @@ impl FoundNotes {
         })
     }
 
-    /// The batch that the marker requires of this disk. A disk whose founding it does not know may be a
-    /// backup from before a reboot.
+    /// The batch that the marker requires of this disk. It knows nothing of a founding in which its host has
+    /// not run since the reboot.
     fn required_by(&self, marker: &Marker) -> Stamp {
-        let founding = self.notes.host.register.founding;
-        let own = marker.by_founding.iter().find(|it| Some(it.0) == founding);
-        own.map_or(marker.required, |it| it.1)
+        let Some(founding) = self.notes.host.register.founding else { return marker.required };
+        marker.by_founding.iter().find(|it| it.0 == founding).map_or(Stamp::NONE, |it| it.1)
     }
 
     fn has_a_trace_of(&self, stamp: Stamp) -> bool {

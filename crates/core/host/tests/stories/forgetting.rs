@@ -541,12 +541,16 @@ fn found_other_cells_and_return(cell: &mut Cell, hosts: [NodeId; 3], disks: [Dis
 
 #[test]
 fn a_cell_goes_on_by_itself_after_its_hosts_have_founded_another_elsewhere() {
-    let mut cell = Cell::new(3);
-    let (id, hosts) = cell.play();
-    let own = hosts.map(|host| cell.disks[&host].clone());
-    found_other_cells_and_return(&mut cell, hosts, own);
-    cell.run_ms(8000);
-    assert!(!is_stopped(&mut cell, &hosts, id) && is_led(&mut cell, &hosts, id), "it stands still");
+    for has_rebooted in [false, true] {
+        let mut cell = Cell::new(3);
+        let (_, hosts) = cell.play();
+        let own = hosts.map(|host| cell.disks[&host].clone());
+        cell.disks.values_mut().filter(|_| has_rebooted).for_each(|disk| disk.marker = None);
+        found_other_cells_and_return(&mut cell, hosts, own);
+        let before = cell.turns.len();
+        cell.run_ms(8000);
+        assert!(cell.turns.len() > before + 10, "it stands still");
+    }
 }
 
 #[test]
@@ -558,7 +562,10 @@ fn backups_do_not_pass_after_their_hosts_have_founded_another_cell() {
         cell.run_ms(1000);
         cell.disks.values_mut().filter(|_| has_rebooted).for_each(|disk| disk.marker = None);
         found_other_cells_and_return(&mut cell, hosts, backups);
-        assert_waits_for_the_order(&mut cell, &hosts, id);
+        match has_rebooted {
+            true => assert_is_cut_off(&mut cell, id),
+            false => assert_waits_for_the_order(&mut cell, &hosts, id),
+        }
     }
 }
 
