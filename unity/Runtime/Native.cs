@@ -73,6 +73,9 @@ namespace Ironfield
         public static extern IntPtr ironfield_error();
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
+        public static extern byte ironfield_has_seat(ref SeatSet seats, byte seat);
+
+        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern IntPtr ironfield_connection_error(ClientHandle client);
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]

@@ -11,16 +11,15 @@ namespace Ironfield
     {
         private const int Capacity = 256;
 
-        private readonly ulong from0, from64, from128, from192;
+        private readonly ulong a, b, c, d;
 
         /// <summary>Whether the set has no seats.</summary>
-        public bool IsEmpty => (from0 | from64 | from128 | from192) == 0;
+        public bool IsEmpty => (a | b | c | d) == 0;
 
         /// <summary>Whether <paramref name="seat"/> is in the set.</summary>
         public bool Contains(int seat)
         {
-            ulong word = seat < 64 ? from0 : seat < 128 ? from64 : seat < 192 ? from128 : from192;
-            return seat >= 0 && seat < Capacity && (word >> (seat % 64) & 1) != 0;
+            return seat >= 0 && seat < Capacity && Native.ironfield_has_seat(ref this, (byte)seat) != 0;
         }
 
         /// <inheritdoc/>

@@ -133,3 +133,10 @@ fn no_turn_is_called_lost_once_a_disk_that_has_it_is_back() {
 fn a_cell_becomes_whole_after_many_rollbacks_of_one_host() {
     play("plain,forget", [1_110_002_937]);
 }
+
+#[test]
+fn matches_of_one_seat_and_of_many_keep_every_promise() {
+    let total = play("plain,sizes", 0..12);
+    assert!(total.get("snapshots served") > 0 && total.get("divergences flagged in time") > 0);
+    assert!(play("plain,sizes,officials", 12..18).get("orders obeyed") > 0);
+}

@@ -76,7 +76,12 @@ impl Leading<'_> {
             Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Operation::Key),
             Call::Create { id, ref spec, ref label, recorded, ref registration } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
-                if spec.oldest_format() > self.cx.formats.in_use {
+                let (needed, formats) = (spec.oldest_format(), &self.cx.formats);
+                if needed > formats.in_use {
+                    // A new cell, or one whose last old node has just gone, is about to use it.
+                    if formats.may_reach(needed, &self.cx.cell, self.cx.me()) {
+                        return Err(Refusal::Unavailable);
+                    }
                     return Err(Refusal::NoEffect(format!(
                         "`seats` is {}, but must be from 2 to 8 until every node of the cell is \
                          upgraded and it uses format 2",

@@ -6,6 +6,7 @@
 //! side its own cores.
 
 use crate::cluster::Cores;
+use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 
 /// The most bots in one worker. A process may be limited to 20,000 descriptors, and a bot has a
 /// connection, a standby, and sometimes a third that it is dialling.
@@ -15,6 +16,14 @@ const BOTS_PER_WORKER: usize = 3000;
 /// A machine with fewer cores is never divided, because half of it would be too little for several
 /// servers.
 const CORES_DIVIDED_MIN: usize = 16;
+
+/// How much more work a large match's bots are than as many ordinary ones, counted in those. Each plays
+/// every seat's units and inputs, which at 160 seats makes a turn four or five times as dear.
+pub fn extra_work(seats: u8, turn_hz: u8) -> usize {
+    let (is_large, seats) = (seats > SMALL_MATCH_SEATS, usize::from(seats));
+    let work = seats * usize::from(turn_hz) * (40 + seats) / 400;
+    if is_large { work.saturating_sub(seats) } else { 0 }
+}
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct CoreAllocation {
@@ -26,11 +35,11 @@ pub struct CoreAllocation {
 
 impl CoreAllocation {
     /// Chooses the number of workers. It leaves the servers half of the cores where it can, since
-    /// more workers would do the same work and only compete with each other.
-    pub fn new(bots: usize, cores: Cores, may_divide: bool) -> CoreAllocation {
+    /// more workers would do the same work and only compete with each other. `work` is counted in ordinary bots.
+    pub fn new(bots: usize, work: usize, cores: Cores, may_divide: bool) -> CoreAllocation {
         let half = cores.0.len() / 2;
         let workers =
-            bots.div_ceil(BOTS_PER_WORKER).min(half).max(bots.div_ceil(BOTS_PER_WORKER_MAX));
+            work.div_ceil(BOTS_PER_WORKER).min(half).max(bots.div_ceil(BOTS_PER_WORKER_MAX));
         let is_divided = may_divide && workers == half && cores.0.len() >= CORES_DIVIDED_MIN;
         CoreAllocation { workers, cores: is_divided.then_some(cores) }
     }
@@ -50,7 +59,7 @@ mod tests {
     use super::*;
 
     fn allocation(bots: usize, cores: std::ops::Range<usize>) -> CoreAllocation {
-        CoreAllocation::new(bots, Cores(cores.collect()), true)
+        CoreAllocation::new(bots, bots, Cores(cores.collect()), true)
     }
 
     #[test]

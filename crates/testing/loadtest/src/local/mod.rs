@@ -58,7 +58,12 @@ pub fn run(run: &RunOptions, options: &Options) -> Result<bool> {
     report::clear(&run.out)?;
     let players: usize = (0..plan.slot_count()).map(|slot| usize::from(plan.seats(slot))).sum();
     let bots = players + plan.spectators().len();
-    let allocation = CoreAllocation::new(bots, Cores::allowed()?, !options.share_cores);
+    let extra = |slot| {
+        let turn_hz = plan.workload.matches[plan.population_of(slot)].turn_hz;
+        allocation::extra_work(plan.seats(slot), turn_hz)
+    };
+    let work = bots + (0..plan.slot_count()).map(extra).sum::<usize>();
+    let allocation = CoreAllocation::new(bots, work, Cores::allowed()?, !options.share_cores);
     if let Some(Cores(cores)) = allocation.for_servers() {
         println!("The servers have {} cores to themselves, and the bots the rest.", cores.len());
     }

@@ -16,6 +16,7 @@ use crossbeam_channel::Receiver;
 use ironfield_client as sdk;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
+use ironfield_protocol::limits::SMALL_MATCH_SEATS;
 use mio::{Events, Poll, Token};
 use slab::Slab;
 use std::collections::VecDeque;
@@ -35,6 +36,8 @@ const LIVE_REQUESTS_MAX: usize = 64;
 /// The most work that a queued bot does in one step. It takes about a fifth of a millisecond, so
 /// that a queue keeps to its time.
 const BACKLOG_REQUESTS_MAX: usize = 256;
+/// The least that a bot of a large match may do in one step.
+const REQUESTS_MIN: usize = 16;
 /// The least time that each queue gets in one iteration. The thread does not sleep while any bot is
 /// reconnecting, so those bots also get all its idle time.
 const QUEUE_TIME_MIN: Duration = Duration::from_millis(1);
@@ -242,6 +245,9 @@ impl<'a> BotThread<'a> {
 
     fn step(&mut self, key: usize, requests_max: usize) {
         let polled = &mut self.bots[key];
+        // A turn's work grows with its match's seats.
+        let eighths = usize::from(polled.bot.match_plan().spec.seats.div_ceil(SMALL_MATCH_SEATS));
+        let requests_max = (requests_max / eighths).max(REQUESTS_MIN);
         let counts = &mut self.tally.populations[polled.bot.match_plan().population];
         let env = &mut BotEnv { context: self.context, counts, dialer: &mut self.dialer };
         self.deadlines[key] = Time::NEVER;

@@ -13,6 +13,7 @@ const FLAG_TURNS: TurnNumber = 40;
 pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
     let mut by_turn = BTreeMap::<_, Vec<_>>::new();
     model.reports.iter().for_each(|report| by_turn.entry(report.turn).or_default().push(report));
+    by_turn.values_mut().for_each(|reports| reports.sort_by_key(|report| report.seat));
     let differ = |reports: &Vec<&Report>| reports.iter().any(|r| r.hash != reports[0].hash);
     for (n, _) in model.flags.iter().filter(|(_, told)| *told >= model.fresh) {
         let grounds = by_turn.get(n).is_some_and(differ);
@@ -50,7 +51,10 @@ fn runs(
     let mut runs = Vec::new();
     let mut run = Run { after: None, before: TurnNumber::MAX, deadline: None };
     for (&n, reports) in by_turn {
-        let of = |seat| reports.iter().filter(move |report| report.seat == seat);
+        let of = |seat| {
+            let first = reports.partition_point(|report| report.seat < seat);
+            reports[first..].iter().take_while(move |report| report.seat == seat)
+        };
         let pairs = || of(a).flat_map(|x| of(b).map(move |y| (x, y)));
         let conflicts = || pairs().filter(|(x, y)| x.hash != y.hash);
         if conflicts().next().is_some() {

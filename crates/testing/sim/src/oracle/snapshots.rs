@@ -51,7 +51,8 @@ pub fn check_attested(model: &MatchModel, served: Served) -> Verdict {
     // An official names a substitute by its generation, so two seats' substitutes may be one player.
     let player = |it: &&Vouch| (it.generation, (it.generation.0 == 0).then_some(it.seat));
     let players = standing.iter().map(player).collect::<BTreeSet<_>>().len();
-    require("P15", seats.len() >= 2 && players >= 2, || {
+    let needed = usize::from(model.spec.seats).min(2);
+    require("P15", seats.len() >= needed && players >= needed, || {
         format!("{players} players in {seats:?} stand behind the snapshot of turn {}", served.turn)
     })
 }
@@ -76,7 +77,8 @@ pub fn check_still_backed(
         !is_past(model.orders.revoked_at(it.seat, it.generation)) && !has_recanted(it)
     };
     let backers: SeatSet = vouches(model, turn, digest).filter(stands).map(|it| it.seat).collect();
-    require("P15", backers.len() >= 2 || seat.is_some_and(|it| backers.contains(it)), || {
+    let needed = usize::from(model.spec.seats).min(2);
+    require("P15", backers.len() >= needed || seat.is_some_and(|it| backers.contains(it)), || {
         format!("the withdrawn snapshot of turn {turn} is in use")
     })
 }
