@@ -124,6 +124,23 @@ test("an official pauses a match, reissues a seat and removes another, and sees 
   if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
 });
 
+test("the page of a match that was cut off says why, and offers its replay but no order", async (t) => {
+  const { api } = (await startHosts(t))[0]!;
+  const body = { spec: { seats: 2 }, players: ["ann", "bob"] };
+  const { status } = await api.json<{ status: { id: string; room: object } }>("/v1/matches", body);
+  const page = await openPage(t, `${api.url}/#key=${api.key}`);
+  const cut_off = { turns: 120, reason: "ahead", ahead: [1], confirming: [0] };
+  const json = { ...status, room: { ...status.room, phase: "cut_off", turns: 120 }, cut_off };
+  await page.route(`**/v1/matches/${status.id}`, (route) => route.fulfill({ json }));
+  await page.goto(`${api.url}/#/matches/${status.id}`);
+
+  const notice = await page.getByText("Cut off after 120 turns, with no result").textContent();
+  assert.match(notice!, /Claimed more turns: seat 1\. Confirmed the hosts' turns: seat 0\./);
+  await page.getByRole("button", { name: "Download replay" }).waitFor();
+  assert.equal(await page.getByRole("button", { name: /Reissue|Remove|End match/ }).count(), 0);
+  if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
+});
+
 test("over https and wss, the console asks for the key, finds a match and watches it", async (t) => {
   const { api } = (await startHosts(t))[0]!;
   const create = (label: string) => api.json<{ passes: Pass[] }>("/v1/matches", { label });

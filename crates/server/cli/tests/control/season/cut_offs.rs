@@ -2,12 +2,14 @@
 
 use super::referee::Referee;
 use crate::archive::{HASTY, end, follow, plan_s3, replay, result_of, start_s3};
+use crate::archive_faults::folder;
+use crate::archive_place::restart;
 use crate::lab::{Lab, text, until};
 use crate::openapi::Api;
 use ironfield_client::{Client, Options, Request};
 use ironfield_demo_game::World;
 use ironfield_loadtest::cluster::disk;
-use ironfield_protocol::api::ProblemCode::Conflict;
+use ironfield_protocol::api::ProblemCode::{Conflict, NotFound};
 use ironfield_protocol::api::{Created, FeedEvent, FeedPage, MatchPage, MatchStatus, Pass, Phase};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
 use ironfield_protocol::turn::Divergence;
@@ -148,6 +150,40 @@ fn a_cut_off_is_told_archived_in_a_bucket_and_resumed() {
     let _s3 = start_s3(&lab, address);
     let lab = lab.with_cell(&format!("{LINGERING} --archive s3://bucket/league"));
     a_cut_off_is_told_archived_and_resumed(lab, "s3/bucket/league");
+}
+
+#[test]
+fn a_cut_off_is_read_back_after_a_move_and_expires_like_a_replay() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(LINGERING);
+    let (created, _players) = play_past_a_backup(&mut lab);
+    restore(&mut lab);
+    let (api, id) = (lab.api(1), created.status.id);
+    let turns = api.status_once(id, |it| it.replicas.is_empty()).room.turns;
+    let (kept, bucket) = (replay(&api, id), lab.path("s3/bucket/new"));
+    lab.await_members(1, 3);
+
+    (1..=3).for_each(|host| restart(&mut lab, host, Some("s3://bucket/new")));
+    for section in ["replays", "feed"] {
+        disk::copy(&folder(&lab, 1).join(section), &bucket.join(section)).unwrap();
+    }
+    let file = format!("replays/0/{}/cut-off/{id}.{turns}.cut", id.group());
+    fs::write(bucket.join(&file), &kept[..kept.len() - 1]).unwrap();
+    until("it is accepted", || lab.run(1, "admin accept-archive").status.success().then_some(()));
+    lab.await_problem(1, &format!("after its move: 1, such as {file}"));
+    fs::write(bucket.join(&file), &kept).unwrap();
+    lab.await_members(1, 3);
+    assert!(replay(&api, id) == kept);
+
+    for host in 1..=3 {
+        lab.server(host).arguments.push("--retention-days=0.00001".into());
+        restart(&mut lab, host, Some("s3://bucket/new"));
+    }
+    until("it has expired", || disk::files(&bucket.join("replays")).is_empty().then_some(()));
+    let ask = || api.try_send(&format!("GET /v1/matches/{id}"), None, vec![]);
+    until("an answer", || ask().filter(|it| it.status != 503)).assert_refused(404, NotFound, "");
 }
 
 #[test]
