@@ -68,6 +68,10 @@ Unlike a spectator it does not lie, so its count is heeded too.
 group has none. So a power cut just after `POST /end` held the match, and its replay got "has not ended" for 30 s. An existing test on real processes found it.
 That call is now answered one entry later, and a held match whose ending is in doubt gets a 503.
 
+**That a hold need think only of the rooms in its log.** The simulator found that a match which was created after the backups got "no such match". Its id
+has the mark of the time before the hold, so the leader now asks the archive, and then says that it was cut off with no turns. That lasts two hours, because
+later the same id could be of a replay that was deleted. A retried create of such a match is held, since its players may have had its turns.
+
 ## What is left
 
 A turn can still change if the backups go unnoticed and nobody who has had a later turn returns during the hold. The hosts and every

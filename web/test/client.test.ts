@@ -213,6 +213,12 @@ test("a game plays the turns that were kept, and is then told of the cut-off", (
   assert.ok(client.isOver);
 });
 
+test("a game is told of a cut-off that kept no turn, though it gets no welcome", (t) => {
+  const { newest, play } = scripted(t);
+  newest().open().bye(0, "cut off: 0 turns were kept");
+  assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("cut_off", 0) }]);
+});
+
 test("a client stops when it is told that its next turn is lost", (t) => {
   const { newest, play } = scripted(t);
   newest().open().welcome().bye(1, "turns lost: turn 0");

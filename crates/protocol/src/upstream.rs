@@ -288,6 +288,7 @@ pub enum ToEdge<'a> {
     /// and those whose edges do.
     Paths { prompt: Vec<NodeId>, late: Vec<NodeId> },
     /// The match is cut off with this many `turns`, for good. It follows an `Opened` and its turns.
+    /// If the hosts have lost even its creation, it comes in place of `Opened`, and closes the feed.
     CutOff { needs: Needs<2>, feed: FeedId, turns: TurnNumber },
     /// The connection does not get the seat, because a game that was started later has had it.
     Superseded { needs: Needs<2>, feed: FeedId, seat: Seat, conn: u64 },

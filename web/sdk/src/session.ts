@@ -277,11 +277,8 @@ export class Session {
     this.notify({ kind: "failed", failure: new Failure(why, turns) });
   }
 
-  private readEnded(detail: string): void {
-    const kept = CUT_OFF.exec(detail)?.[1];
-    // The last turn ends the session, so this one has had turns that the match has lost.
-    if (kept === undefined) return this.fail("broken_chain");
-    this.cutOffAt = Number(kept);
+  private cutOff(turns: number): void {
+    this.cutOffAt = turns;
     this.stop("complete");
   }
 
@@ -291,7 +288,10 @@ export class Session {
       this.standby.learn(message.edges);
       this.route.moved(conn, message.edges);
     } else if (message.kind === "bye") {
-      if (message.why === "ended" && welcomed) this.readEnded(message.detail);
+      const kept = message.why === "ended" ? CUT_OFF.exec(message.detail)?.[1] : undefined;
+      if (kept !== undefined) this.cutOff(Number(kept));
+      // The last turn ends the session, so this one has had turns that the match has lost.
+      else if (message.why === "ended" && welcomed) this.fail("broken_chain");
       else if (welcomed && message.detail.startsWith(TURNS_LOST)) this.fail("turns_lost");
       else if (message.detail.startsWith(SUPERSEDED)) this.fail(message.why);
       else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);

@@ -42,6 +42,14 @@ const TOO_OLD_FOR_MATCH: &str =
 /// The reason why a client is disconnected, and a line of detail for whoever reads its log.
 pub type Disconnect = (CloseReason, &'static str);
 
+/// What the clients of a feed are told that the leader has refused for this reason.
+pub fn refused(why: CloseReason) -> Disconnect {
+    match why {
+        CloseReason::Ended => (why, "cut off: 0 turns were kept, and the match cannot go on"),
+        _ => (why, "the match's leader refused this edge"),
+    }
+}
+
 impl Edge {
     /// Takes the next bytes of a client's stream, which may be cut anywhere. `raw_len` is how many
     /// bytes were read from the socket to get them, before TLS and WebSocket were taken off. All
@@ -403,7 +411,7 @@ impl Edge {
         if let Some(Feed { state: FeedState::Refused(why), ended: true, .. }) = feed
             && feed.is_some_and(Feed::has_clients)
         {
-            return Err((*why, "the match's leader refused this edge"));
+            return Err(refused(*why));
         }
         let holder = feed.and_then(|feed| match ticket.grant {
             Grant::Seat(seat) => feed.player(seat),
@@ -510,7 +518,7 @@ impl Edge {
             feed.players.values().flatten().chain(feed.views.values()).copied().collect();
         feed.standbys.clone().values().flatten().for_each(|&standby| self.leave_feed(standby));
         for client in clients {
-            self.disconnect(now, client, why, "the match's leader refused this edge");
+            self.disconnect(now, client, why, refused(why).1);
         }
         self.feeds.remove(key);
     }

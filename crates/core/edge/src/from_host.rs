@@ -115,6 +115,10 @@ impl Edge {
                 self.on_opened(now, key, route, spec, from..head, ended);
             }
             ToEdge::Closed { why, .. } => self.on_closed(now, key, why),
+            ToEdge::CutOff { .. } if self.feeds[key].state == FeedState::Opening(route) => {
+                self.feeds[key].cut_off(0);
+                self.feeds.unroute(now, key, FeedState::Refused(CloseReason::Ended));
+            }
             _ if self.feeds[key].state != FeedState::Open(route) => {
                 return Err(Malformed::BadMessage);
             }

@@ -8,7 +8,7 @@
 use crate::conn::{ConnState, Cursor, Role};
 use crate::cut_off::NO_LEADER;
 use crate::feed::{FeedKey, FeedState};
-use crate::from_client::Disconnect;
+use crate::from_client::{Disconnect, refused};
 use crate::scheduler::{Class, TURN_WAIT_MAX, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
@@ -202,7 +202,7 @@ impl Edge {
         let feed = &self.feeds[client.feed];
         let needs_host = !matches!(client.cursor, Cursor::Turn(next) if feed.holds_the_rest(next));
         if needs_host && let FeedState::Refused(why) = feed.state {
-            return Err((why, "the match's leader refused this edge"));
+            return Err(refused(why));
         }
         if needs_host && let Some(since) = self.leaderless_since(now, client.feed) {
             if !self.is_cell_reachable && feed.match_id.cell() == self.settings.cell {

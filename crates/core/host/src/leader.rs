@@ -73,9 +73,6 @@ impl Leader {
             // period from then is never too early. After a silent failure the next turn is due at
             // once, and after a handover it is on the old schedule.
             leader.take_on(slot, hosted, closings.last(hosted.room.spec().turn_hz), cx);
-            let hearing =
-                hosted.held.as_ref().map(|held| (hosted.id, Hearing::new(held.claims, cx.now)));
-            leader.hearings.extend(hearing);
         }
 
         if consensus.handed_over {
@@ -117,6 +114,9 @@ impl Leader {
                 cx.now,
                 spec.period(),
             ));
+        }
+        if let Some(held) = &hosted.held {
+            self.hearings.entry(hosted.id).or_insert_with(|| Hearing::new(held.claims, cx.now));
         }
         self.reserved.remove(&hosted.id);
     }

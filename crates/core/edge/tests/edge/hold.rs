@@ -87,3 +87,22 @@ fn everyone_gets_the_turns_that_were_kept_and_is_then_told_of_the_cut_off() {
         assert_eq!((rig.clients[client].turns(), told(&rig, client)), (run(0..25), Some(25)));
     }
 }
+
+#[test]
+fn the_clients_of_a_match_that_the_hosts_have_lost_whole_are_told_of_a_cut_off() {
+    let mut rig = Rig::new();
+    let early = rig.player(0, 0);
+    rig.wait_ms(20);
+    rig.play(5);
+    rig.hosts[1].ignores = Some(|it| matches!(it, ToHost::Open { .. } | ToHost::Attach { .. }));
+    rig.elect(1);
+    let late = rig.player(1, 5);
+    rig.wait_ms(20);
+    rig.hosts[1].feed = rig.hosts[1].received().into_iter().find_map(|message| match message {
+        ToHost::Open { feed, .. } => Some(feed),
+        _ => None,
+    });
+    cut_off(&mut rig, 1, 0);
+    rig.wait_ms(100);
+    assert_eq!([early, late].map(|client| told(&rig, client)), [Some(0); 2]);
+}

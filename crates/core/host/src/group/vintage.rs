@@ -5,11 +5,15 @@
 
 use crate::group::idempotency::KEY_LIFE_S;
 use ironfield_protocol::{Digest, MatchId};
+use serde::{Deserialize, Serialize};
 
 const MARK_BYTES: usize = 3;
 
+/// For how long a group may have gone on after a backup, for its ids to be recognised.
+const BACKUP_AGE_HOURS_MAX: u32 = 31 * 24;
+
 /// The id of a group's latest hold, and one hour of the group's age.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Vintage {
     hold: u64,
     hour: u32,
@@ -32,5 +36,11 @@ impl Vintage {
     pub fn is_recent(self, id: MatchId) -> bool {
         let before = Vintage { hour: self.hour.saturating_sub(1), ..self };
         self.marked(id) == id || before.marked(id) == id
+    }
+
+    /// Whether the id is recent, or was given out in a later hour, with no hold in between.
+    pub fn is_recent_or_later(self, id: MatchId) -> bool {
+        let mut hours = self.hour.saturating_sub(1)..=self.hour + BACKUP_AGE_HOURS_MAX;
+        hours.any(|hour| Vintage { hour, ..self }.marked(id) == id)
     }
 }

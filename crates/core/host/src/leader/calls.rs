@@ -11,6 +11,7 @@ use crate::leader::waiters::{Asker, Operation, Waiter, close};
 use crate::storage::refusals::Request;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{FeedCloseReason, GROUP_HEARTBEAT_INTERVAL, ToEdge, ToHost};
 use std::time::Duration;
 
@@ -36,7 +37,16 @@ impl Leading<'_> {
         }
     }
 
-    /// Takes the archive's answer about a match whose creation was refused until it came.
+    /// Whether the archive has just denied a match that this group does not know. If not, it is asked.
+    pub(super) fn is_known_to_be_unarchived(&mut self, id: MatchId) -> bool {
+        let is_known = self.leader.reserved.contains_key(&id);
+        if !is_known {
+            self.cx.ask_archive(id, self.leader.term);
+        }
+        is_known
+    }
+
+    /// Takes the archive's answer about a match that is held, or that this group does not know.
     pub fn on_archive_answer(&mut self, id: MatchId, answer: InArchive) {
         match answer {
             _ if self.leader.hear_archive(self.cx.now, id, answer) => {}
@@ -66,6 +76,15 @@ impl Leading<'_> {
             }
         }
         let (command, operation) = match *call {
+            Call::Inspect(id) | Call::Recording(id) | Call::End(id) | Call::Officiate(id, _)
+                if self.state.may_have_lost(id) =>
+            {
+                if !self.is_known_to_be_unarchived(id) {
+                    return Err(Refusal::Unavailable);
+                }
+                let why = "the match was cut off, and none of its turns was kept: its hosts have gone back to disks from before it was created";
+                (None, Operation::Refuse(Refusal::NoEffect(why.into())))
+            }
             Call::Claim { key, request, candidate } => {
                 (Some(Command::Claim { key, request, candidate }), Operation::Key)
             }
@@ -95,8 +114,7 @@ impl Leading<'_> {
                 }
                 registration.check(spec).map_err(|why| Refusal::Invalid(why.to_string()))?;
                 // An old id may come from a late retry, unless the archive has just denied that.
-                if self.state.may_have_forgotten(id) && !self.leader.reserved.contains_key(&id) {
-                    self.cx.ask_archive(id, self.leader.term);
+                if self.state.may_have_forgotten(id) && !self.is_known_to_be_unarchived(id) {
                     return Err(Refusal::Unavailable);
                 }
                 let created_unix_s = Some(self.cx.unix_s);
@@ -136,13 +154,22 @@ impl Leading<'_> {
         Ok(())
     }
 
-    /// Tells an edge that there is no such match, once this replica has confirmed that it still
-    /// leads. A client takes that answer as final.
-    pub(super) fn deny_once_confirmed(&mut self, feed: Feed) {
+    /// Tells an edge that there is no such match, or that none of its turns was kept, once this replica
+    /// has confirmed that it still leads. A client takes that answer as final.
+    pub(super) fn deny_once_confirmed(&mut self, feed: Feed, id: MatchId) {
         if self.leader.waiters.len() >= WAITERS_MAX {
             return close(feed, FeedCloseReason::Overloaded, self.cx);
         }
-        let waiter = Waiter { asker: Asker::Edge(feed), until: self.cx.now + CALL_TIMEOUT };
+        let is_lost = self.state.may_have_lost(id);
+        if is_lost && !self.is_known_to_be_unarchived(id) {
+            return close(feed, FeedCloseReason::NotLeader { hint: None }, self.cx);
+        }
+        let answer = match Needs::met_by(self.cx.out.edge_format(feed.edge)).filter(|_| is_lost) {
+            Some(needs) => ToEdge::CutOff { needs, feed: feed.id, turns: 0 },
+            None => ToEdge::Closed { feed: feed.id, why: FeedCloseReason::NoSuchMatch },
+        };
+        let asker = Asker::Edge(feed, Box::new(answer));
+        let waiter = Waiter { asker, until: self.cx.now + CALL_TIMEOUT };
         self.leader.waiters.unconfirmed.push(waiter);
     }
 
@@ -228,7 +255,12 @@ impl Leading<'_> {
     fn answer(&mut self, waiter: Waiter, outcome: &Outcome) {
         let (call, operation) = match &waiter.asker {
             Asker::Api(call, operation) => (*call, operation),
-            Asker::Edge(feed) => return close(*feed, FeedCloseReason::NoSuchMatch, self.cx),
+            Asker::Edge(feed, answer) => {
+                if self.cx.feeds.is_open(feed.edge) {
+                    self.cx.out.edge(feed.edge, answer);
+                }
+                return;
+            }
             Asker::Owed(feed, message) => {
                 if self.cx.feeds.find(feed.edge, feed.id).is_some() {
                     self.cx.out.edge(feed.edge, message);

@@ -26,7 +26,7 @@ impl Leading<'_> {
     ) {
         let feed = Feed { edge, id };
         let Ok((slot, hosted)) = self.state.find(room) else {
-            return self.deny_once_confirmed(feed);
+            return self.deny_once_confirmed(feed, room);
         };
         let due_in = self.leader.due_in(self.cx.now, slot, hosted);
         // An older edge makes no claims, so a held room's players must find another.

@@ -39,7 +39,7 @@ impl Waiter {
     pub(super) fn refuse(self, hint: Option<NodeId>, cx: &mut Context) {
         match self.asker {
             Asker::Api(call, _) => cx.out.reply(call, Err(Refusal::NotLeader { hint })),
-            Asker::Edge(feed) => close(feed, FeedCloseReason::NotLeader { hint }, cx),
+            Asker::Edge(feed, _) => close(feed, FeedCloseReason::NotLeader { hint }, cx),
             // The feed is closed when the leader resigns, so the edge needs no other answer.
             Asker::Owed(..) => {}
         }
@@ -49,8 +49,8 @@ impl Waiter {
 /// Who is waiting for an entry to be saved.
 pub(super) enum Asker {
     Api(CallId, Operation),
-    /// An edge that asked for a room which does not seem to exist.
-    Edge(Feed),
+    /// An edge that asked for a room which does not seem to exist, and the answer that it is due.
+    Edge(Feed, Box<ToEdge<'static>>),
     /// An edge that is owed this message, if this replica turns out to be still the leader.
     Owed(Feed, Box<ToEdge<'static>>),
 }

@@ -6,7 +6,7 @@ use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::Turn;
-use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{CutOff, CutOffReason, MatchId, MatchSpec, NodeId, Seat};
 use std::collections::BTreeMap;
 
@@ -480,4 +480,51 @@ fn an_ending_that_only_a_deposed_leader_had_is_no_result() {
     }
     story.claim(0, Some(story.seen()));
     assert!(story.cut_off_within(3).turns <= saved);
+}
+
+/// Creates a match, and reboots on backups from before that.
+fn with_a_match_lost(after: impl Fn(&mut Story, MatchId)) -> (Story, MatchId) {
+    let mut story = Story::playing();
+    let backups = story.cell.disks.clone();
+    let Ok(Reply::Id(id)) = story.call(Call::Allocate) else { panic!("no id") };
+    assert_eq!(id.group(), story.id.group());
+    story.call(create_call(id, MatchSpec::default())).unwrap();
+    after(&mut story, id);
+    story.restore(backups);
+    // The leader asks the archive first.
+    assert_eq!(story.call(Call::Inspect(id)), Err(Refusal::Unavailable));
+    story.cell.run_ms(100);
+    (story, id)
+}
+
+#[test]
+fn a_match_that_was_created_after_the_backups_is_said_to_be_cut_off_and_is_not_denied() {
+    let (mut story, id) = with_a_match_lost(|_, _| {});
+    let answer = story.call(Call::Inspect(id));
+    assert!(
+        matches!(&answer, Err(Refusal::NoEffect(why)) if why.contains("cut off")),
+        "{answer:?}"
+    );
+    let (feed, from, urgency) = (FeedId(1000), Some(5), Urgency::Player);
+    story.cell.tell(story.leader(), &ToHost::Open { feed, match_id: id, from, urgency });
+    story.cell.run_ms(100);
+    assert_eq!(story.cell.cut_offs, [0]);
+    let made_up = MatchId::new(id.cell(), id.group(), 7);
+    assert_eq!(story.call(Call::Inspect(made_up)), Err(Refusal::NoSuchMatch));
+
+    let Ok(Reply::Status(again)) = story.call(create_call(id, MatchSpec::default())) else {
+        panic!()
+    };
+    assert!(again.held, "a retry started it afresh without hearing its players");
+    story.cell.idle_s(31);
+    assert!(matches!(story.call(Call::Inspect(id)), Ok(Reply::Status(status)) if !status.held));
+}
+
+#[test]
+fn a_match_that_was_created_and_archived_after_the_backups_is_not_said_to_be_cut_off() {
+    let (mut story, id) = with_a_match_lost(|story, id| {
+        story.call(Call::End(id)).unwrap();
+        story.cell.run_ms(2000);
+    });
+    assert_eq!(story.call(Call::Inspect(id)), Err(Refusal::Archived));
 }

@@ -130,16 +130,15 @@ impl Session {
                 self.standby.learn(&edges);
                 self.route.moved(now, conn, edges, &mut self.out);
             }
-            ServerMessage::Bye { why: CloseReason::Ended, detail } if welcomed => {
-                match turns_kept(detail) {
-                    Some(turns) => {
-                        self.state = SessionState::Complete;
-                        self.cut_off_at = Some(turns);
-                        self.close_all();
-                    }
-                    // The last turn ends the session, so this one has had turns that the match has lost.
-                    None => self.fail(Failure::BrokenChain { turn: self.received_turns() }),
-                }
+            ServerMessage::Bye { why: CloseReason::Ended, detail }
+                if turns_kept(detail).is_some() =>
+            {
+                (self.state, self.cut_off_at) = (SessionState::Complete, turns_kept(detail));
+                self.close_all();
+            }
+            // The last turn ends the session, so this one has had turns that the match has lost.
+            ServerMessage::Bye { why: CloseReason::Ended, .. } if welcomed => {
+                self.fail(Failure::BrokenChain { turn: self.received_turns() });
             }
             ServerMessage::Bye { detail, .. } if welcomed && detail.starts_with(TURNS_LOST) => {
                 self.fail(Failure::TurnsLost);

@@ -61,6 +61,15 @@ fn a_game_is_told_of_a_cut_off_and_of_the_turns_that_were_kept() {
 }
 
 #[test]
+fn a_game_is_told_of_a_cut_off_that_kept_no_turn_though_it_gets_no_welcome() {
+    let mut rig = Rig::playing(3);
+    rig.hang_up(0);
+    let why = ironfield_protocol::client::CloseReason::Ended;
+    rig.say(1, ServerMessage::Bye { why, detail: &ironfield_protocol::client::cut_off_detail(0) });
+    assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::CutOff { turns: 0 })));
+}
+
+#[test]
 fn a_report_rides_on_an_input_but_does_not_wait_long_or_at_the_end() {
     let mut rig = Rig::playing(3);
     assert_eq!(rig.conns[0].reported_turns(), []);
