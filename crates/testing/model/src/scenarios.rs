@@ -247,6 +247,7 @@ fn of_holds() -> Vec<Scenario> {
     let (ahead, restored) = (&deposed(2)[..], &restored()[..]);
     let unsaved = &[Propose(0, Turn)][..];
     let at_the_end = &[Deliver(0, 0)][..];
+    let four_voters = &[invite(0, 2, 3), decide(0, Promote(3), &[1, 2, 3])].concat()[..];
     let single_faults = |id| [Reboot, Swap(Empty, High), Swap(Old, High)].map(|it| Fault(id, it));
     vec![
         seated("two-backups", &[at_the_end, ahead, restored], &[0, 1]).turns(1).elections(1),
@@ -270,6 +271,12 @@ fn of_holds() -> Vec<Scenario> {
             .never_held()
             .allow_any(2, single_faults)
             .elections(1),
+        Scenario { roster: 4, ..new("reboot-during-a-move", &[led, four_voters], &[0, 1, 2, 3]) }
+            .unfenced()
+            .never_held()
+            .allow(1, &[Fault(1, Reboot)])
+            .allow(1, &[Propose(0, Remove(2))])
+            .allow(1, &[Dismiss(0, 2)]),
         new("replacing-a-dead-host", &[led], &[0, 1, 3])
             .never_held()
             .allow(4, &[Invite(3), Promote(3), Remove(2)].map(|it| Propose(0, it)))

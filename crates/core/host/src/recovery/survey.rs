@@ -3,7 +3,7 @@
 //! This is the whole of the argument for P19 (stale nodes wait). It reads no clock and no state of
 //! the host, so the model checker runs this very code.
 
-use crate::raft::members::Members;
+use crate::raft::members::{Members, REPLICAS};
 use crate::raft::position::{NUMBER_MAX, Position};
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::caveats::Caveats;
@@ -88,8 +88,18 @@ impl Survey {
     /// Whether a majority of the best log's voters are current. Whatever has been committed is on
     /// one of them, and so is in that log.
     pub fn is_vouched_for(&self, best: BestLog) -> bool {
-        let current = best.members.voters.iter().filter(|&&it| self.is_current(it, best));
-        current.count() >= best.members.majority() && self.known_commit() <= best.last
+        let voters = best.members.voters.iter().filter(|&&it| !self.is_removed(it, best));
+        let current = voters.clone().filter(|&&it| self.is_current(it, best));
+        current.count() > voters.count().max(REPLICAS) / 2 && self.known_commit() <= best.last
+    }
+
+    /// Whether that host's tombstone shows its removal to be committed, which the best log's holder had
+    /// yet to hear.
+    fn is_removed(&self, host: NodeId, best: BestLog) -> bool {
+        let tombstone = self.answers.get(&host).and_then(|answer| answer.tombstone);
+        tombstone
+            .zip(best.members.invitations.get(&host))
+            .is_some_and(|(it, invited)| it.at > invited.number)
     }
 
     /// Whether a majority of the best log's voters show how far their own logs had come, as after a
