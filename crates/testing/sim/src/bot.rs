@@ -85,7 +85,7 @@ pub struct Bot {
     late_vouch: Option<(Time, SnapshotClaim, Vec<u8>)>,
     repacker: Repacker,
     /// Whether its game is closed.
-    has_vanished: bool,
+    pub has_vanished: bool,
 }
 
 fn join(pass: &Pass, world: &mut World) -> Session {

@@ -122,7 +122,8 @@ impl<'a> Census<'a> {
         })
     }
 
-    /// Whether the room's group needs a segment from which none of its working members can read that room.
+    /// Whether the room's group has no log left, or needs a segment from which none of its working members
+    /// can read that room.
     pub fn has_lost_turns(&self, room: MatchId) -> bool {
         let group = room.group();
         let members = self.memberships().filter(|it| it.0 == group).map(|it| it.1);
@@ -134,8 +135,10 @@ impl<'a> Census<'a> {
         members.retain(|&it| !self.hosts[machine_of(it)].is_lost());
         let logs = members.iter().filter_map(|&host| self.log(group, host));
         let is_on = |host, number| self.hosts[machine_of(host)].disk.has_sound(room, number);
-        logs.flat_map(|log| log.checkpoint.segments.keys())
-            .any(|&number| !members.iter().any(|&host| is_on(host, number)))
+        logs.clone().next().is_none()
+            || logs
+                .flat_map(|log| log.checkpoint.segments.keys())
+                .any(|&number| !members.iter().any(|&host| is_on(host, number)))
     }
 
     fn memberships(&self) -> impl Iterator<Item = (GroupId, NodeId)> {

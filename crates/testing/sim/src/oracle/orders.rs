@@ -133,7 +133,9 @@ impl Oracle {
             return self.on_cut_off(room, cut_off);
         }
         let Some(result) = &status.result else { return };
-        let verdict = self.models[room].orders.check_result(result, asked_at);
+        // A revocation is in no turn, so it may be lost with the end of a log though no turn changes.
+        let answered_by = if self.may_have_forgotten(room) { Time::ZERO } else { asked_at };
+        let verdict = self.models[room].orders.check_result(result, answered_by);
         self.judge(verdict);
         let outcomes = result.seats.iter().filter(|seat| seat.outcome.is_some()).count();
         self.tally.peak("outcomes in one result at most", outcomes as u64);
