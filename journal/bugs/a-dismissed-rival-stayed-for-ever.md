@@ -16,7 +16,7 @@ A running rival that is told that it is no member begins a survey, and asks the 
 
 ## Test
 
-`a_running_rival_that_is_dismissed_begins_a_survey`, and the seed in `running_replicas_of_the_side_that_an_operator_gave_up_do_not_stay_for_ever`.
+`a_running_rival_that_is_dismissed_begins_a_survey`, and the seed in `hosts_that_are_given_up_beside_disks_that_forget_change_no_turn`.
 
 ## Cost
 

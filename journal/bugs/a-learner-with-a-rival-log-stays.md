@@ -19,7 +19,7 @@ So the log that the operator chose prevails. A later term alone does not count, 
 
 ## Test
 
-The story `voters_follow_a_learner_whose_rival_log_an_operator_has_chosen`, and the seed in `a_learner_whose_rival_log_was_accepted_does_not_stay_for_ever`.
+The story `voters_follow_a_learner_whose_rival_log_an_operator_has_chosen`, and the seed in `hosts_that_are_given_up_beside_disks_that_forget_change_no_turn`.
 
 ## Cost
 

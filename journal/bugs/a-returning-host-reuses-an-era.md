@@ -32,7 +32,7 @@ We did not open each era with an entry. A learner begins an era too, while the v
 
 The stories `a_longer_log_does_not_join_an_era_that_began_from_a_shorter_one`, `a_longer_log_with_other_voters_does_not_overtake_an_era_that_is_about_to_play` and
 `an_order_does_not_prevail_if_most_of_its_voters_have_since_gone_on_in_a_lower_era`, and `a_replica_in_an_era_that_the_best_log_bypassed_does_not_vouch_for_it`.
-The two seeds are `a_damaged_host_that_returns_after_its_loss_does_not_go_on_in_its_old_era` and `a_host_that_returns_after_its_loss_does_not_share_an_era_with_another_log`.
+The two seeds are `hosts_that_are_given_up_beside_disks_that_forget_change_no_turn` and `hosts_that_are_given_up_beside_disks_that_forget_change_no_turn`.
 The model has `early-return` and `early-return-of-other-voters`, which fork without the last two rules.
 
 ## Cost

@@ -19,7 +19,7 @@ wins, and the two share no segment.
 ## Test
 
 `of_two_sides_that_each_took_the_other_for_lost_the_later_order_stands`,
-`hosts_that_return_after_their_loss_was_accepted_share_no_era`, and the model's `two-accepted-losses`.
+`hosts_that_return_after_their_loss_was_accepted_change_no_turn`, and the model's `two-accepted-losses`.
 
 ## Cost
 

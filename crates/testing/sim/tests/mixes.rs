@@ -48,28 +48,10 @@ fn a_group_whose_last_copy_is_on_a_former_host_goes_on_after_the_order() {
 }
 
 #[test]
-fn running_replicas_catch_up_with_the_era_of_a_degraded_one() {
-    play("plain,losses,forget", [41_014_284]);
-}
-
-#[test]
-fn two_replicas_that_go_on_without_a_lost_voter_settle_on_one_era() {
+fn hosts_that_are_given_up_beside_disks_that_forget_change_no_turn() {
+    play("plain,losses,forget", [41_014_284, 90_122_174, 980_010_777]);
     play("plain,forget", [41_021_452]);
-}
-
-#[test]
-fn a_damaged_host_that_returns_after_its_loss_does_not_go_on_in_its_old_era() {
-    play("restarts,forget,losses", [88_103_634]);
-}
-
-#[test]
-fn a_host_that_returns_after_its_loss_does_not_share_an_era_with_another_log() {
-    play("restarts,forget,losses", [88_104_087]);
-}
-
-#[test]
-fn a_learner_whose_rival_log_was_accepted_does_not_stay_for_ever() {
-    play("restarts,forget,losses", [88_100_419]);
+    play("restarts,forget,losses", [88_100_419, 88_103_634, 88_104_087]);
 }
 
 #[test]
@@ -85,18 +67,8 @@ fn keys_are_given_up_by_an_init_that_comes_during_the_faults() {
 }
 
 #[test]
-fn a_destroyed_hosts_log_of_a_higher_era_does_not_name_the_members() {
-    play("plain,losses,forget", [90_122_174]);
-}
-
-#[test]
 fn a_witness_that_was_cut_off_heeds_the_late_frames_of_a_restored_host() {
     play("restarts,forget,losses", [970_022_095]);
-}
-
-#[test]
-fn running_replicas_of_the_side_that_an_operator_gave_up_do_not_stay_for_ever() {
-    play("plain,losses,forget", [980_010_777]);
 }
 
 #[test]
