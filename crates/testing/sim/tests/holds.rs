@@ -52,17 +52,18 @@ fn a_match_whose_disks_are_all_restored_is_cut_off_and_resumed() {
     assert_all_resumed(&sweep(3, 12, |cell, step| restore(cell, 300 + 300 * step)));
 }
 
-/// The others may know that its disk is old, or it that theirs are, so some steps end in a seal.
+/// In the first steps the others have sent no turn yet, so the match rightly plays on.
 #[test]
 fn no_unsaved_turn_of_a_deposed_leader_is_kept_when_the_others_are_restored() {
-    assert_all_resumed(&sweep(3, 24, |cell, step| {
+    let tally = sweep(3, 24, |cell, step| {
         cell.matches[0].spec.turn_hz = 60;
         cell.faults = vec![
             fault(5000, Fault::IsolateFromServers, LEADER, 1000),
             fault(5250, Fault::PowerLoss, LEADER, 3000),
         ];
         restore(cell, 260 + 40 * step);
-    }));
+    });
+    assert!(tally.get(RESUMED) > 0 && tally.get(UNNOTICEABLE) == 0, "{tally}");
 }
 
 #[test]

@@ -22,6 +22,10 @@ pub struct Causes {
 }
 
 impl Causes {
+    pub fn has_run(&self, machine: usize) -> bool {
+        self.incarnations.contains_key(&machine)
+    }
+
     pub fn on_incarnation(&mut self, machine: usize, incarnation: Incarnation) {
         if self.incarnations.insert(machine, incarnation) != Some(incarnation) {
             self.unproven.insert(machine);
