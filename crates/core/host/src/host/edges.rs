@@ -112,6 +112,10 @@ impl Host {
                     cx.out.edge(edge, &ToEdge::Disbanded { group });
                 } else if cx.cell.is_sealed(group) {
                     self.on_sealed_group_sought(edge, group);
+                } else if cx.cell.register.untraced.given_up.contains(&group)
+                    && self.replicas.get(group).is_none()
+                {
+                    cx.out.edge(edge, &ToEdge::Disbanded { group });
                 }
             }
             Ok(ToHost::Relay { feed, match_id: room, from, hold }) => {

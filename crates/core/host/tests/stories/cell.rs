@@ -130,6 +130,7 @@ pub struct Cell {
     pub players_stay_away: bool,
     /// The feeds that hosts have closed or refused.
     pub closed: Vec<FeedId>,
+    pub denied_groups: Vec<ironfield_protocol::GroupId>,
     /// The feeds that were told of a seat taken, once for each time.
     pub attached: Vec<FeedId>,
     /// The first input number that came with each of those.
@@ -532,6 +533,7 @@ impl Cell {
             }
             ToEdge::TurnsLost { from, .. } => self.lost_pages.push(from),
             ToEdge::Closed { feed, .. } => self.closed.push(feed),
+            ToEdge::Disbanded { group } => self.denied_groups.push(group),
             ToEdge::Attached { feed, first_seq, epoch, .. } => {
                 self.epochs.push(epoch);
                 self.attached.push(feed);

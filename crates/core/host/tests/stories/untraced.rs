@@ -2,6 +2,7 @@
 
 use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
+use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{CellId, ClusterId, FoundingId, GroupId, MatchId, NodeId};
 
 fn wipe(cell: &mut Cell, host: NodeId) {
@@ -177,8 +178,15 @@ fn a_match_is_not_denied_though_nothing_is_left_of_its_cell() {
     assert_all_say(&mut cell, id, Refusal::NoTrace(id.group()));
     assert_all_say(&mut cell, MatchId::new(id.cell(), GroupId([1; _]), 1), Refusal::NoSuchMatch);
 
+    let is_denied_to_edges = |cell: &mut Cell| {
+        cell.tell(hosts[0], &ToHost::CheckGroup { group: id.group() });
+        cell.run_ms(10);
+        cell.denied_groups.contains(&id.group())
+    };
+    assert!(!is_denied_to_edges(&mut cell));
     assert_eq!(cell.call(hosts[1], Call::AcceptDamage(id.group())), Ok(Reply::Done));
     cell.run_ms(1000);
+    assert!(is_denied_to_edges(&mut cell));
     assert_all_say(&mut cell, id, Refusal::NoSuchMatch);
 }
 
