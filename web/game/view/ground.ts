@@ -12,17 +12,19 @@ const ROAD = "#212c3a";
 export function drawGround(pen: Pen, seats: number): void {
   glow(pen, CENTRE, MAP_SIZE, "#24384a", 0.6);
   drawContours(pen);
-  const homes = Array.from({ length: seats }, (_, seat) => base(seat, seats));
+  // In a large match, seats share a base. It is drawn once, for the first of them.
+  const isFirst = (seat: number) => seat === 0 || place(seat, seats) !== place(seat - 1, seats);
+  const owners = [...Array(seats).keys()].filter(isFirst);
   path(pen, MINES.slice(0, RICH_MINE));
   pen.closePath();
   stroke(pen, ROAD, 10);
-  homes.forEach((home, seat) => {
-    path(pen, [home, MINES[place(seat, seats)]!, CENTRE]);
+  owners.forEach((seat) => {
+    path(pen, [base(seat, seats), MINES[place(seat, seats)]!, CENTRE]);
     stroke(pen, ROAD, 26);
     stroke(pen, "#2f3d50", 1.5);
   });
   MINES.forEach((mine, index) => drawMine(pen, mine, index === RICH_MINE ? 1.6 : 1));
-  homes.forEach((home, seat) => drawBase(pen, home, seat));
+  owners.forEach((seat) => drawBase(pen, base(seat, seats), seat));
 }
 
 /**

@@ -91,7 +91,7 @@ fn a_client_that_sends_its_whole_body_before_it_reads_still_gets_the_refusal() {
 fn a_client_whose_long_body_is_refused_is_told_that_its_connection_ends() {
     let lab = Lab::new(false).with_cell("");
     let mut head = [0; 150];
-    request(&lab, 1, "POST /v1/matches", &[b' '; 70_000]).read_exact(&mut head).unwrap();
+    request(&lab, 1, "POST /v1/matches", &[b' '; 140_000]).read_exact(&mut head).unwrap();
     assert!(String::from_utf8_lossy(&head).contains("connection: close"));
 }
 

@@ -108,7 +108,7 @@ fn bad_requests_are_refused_in_words_and_leave_nothing_behind() {
         api.post("/v1/matches", list).assert_refused(400, BadRequest, "object");
     }
     api.post("/v1/matches", json!({ "cell": 9 })).assert_refused(404, NotFound, "cell 9");
-    api.send("POST /v1/matches", None, vec![b' '; 70_000]).assert_refused(413, TooLarge, "over");
+    api.send("POST /v1/matches", None, vec![b' '; 140_000]).assert_refused(413, TooLarge, "over");
     api.send("POST /v1/matches", Some("sound"), vec![]).assert_refused(409, Conflict, "different");
     api.post(&format!("/v1/matches/{id}/passes"), json!({ "seat": 2 }))
         .assert_refused(400, BadRequest, "2 seats");
