@@ -44,12 +44,19 @@ The first design also kept a minority from archiving and from founding groups. A
 
 ## Wrong guesses
 
-- We took a page with no events for the feed's end. For a reader that wants no cut-offs, a sealed group can fill all 64 batches that one listing has of a stream. The server
+- We took a page with no events for the feed's end. For a reader that wants no cut-offs, sealed groups can fill all the batches that one listing has of a stream. The server
   now reads on until it has an event or the cursor stops moving.
 - We meant to delete the call `archive-versions`. An older host makes it before it reads from any folder that has seen a loss or a move, so it is still answered, with a constant.
 - The listing's filter by phase asked the room, which knows nothing of cut-offs.
 
+## What was run
+
+Host 3 missed the end of 30 of 300 matches, and sealed them all once hosts 1 and 2 were accepted as lost. Those two then returned, and two other hosts were killed meanwhile.
+In 9,024 answers no status went backwards. Each match came to have a longer prefix or its result, and the best of its events, of 870 in all, agreed with its status.
+
 ## What is left
+
+Each object expires by its own date. So a prefix that was stored after a result, while that was out of reach, is served once the result has expired.
 
 [Two known issues](../docs/known-issues.md) remain, each with the two executions that look the same: a backup that nothing shows to be old beside a second lost copy, and hosts that
 run on after their loss was accepted. In the first, a rebooted host could also wait for each witness's word before it denied anything, which would close a moment after each start.

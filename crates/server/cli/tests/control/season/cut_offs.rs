@@ -215,15 +215,16 @@ fn a_leader_on_a_backup_does_not_hide_what_the_archive_has_behind_its_own_cut_of
 
 #[test]
 fn a_reader_that_wants_no_cut_offs_is_not_told_that_it_has_caught_up_among_them() {
-    const CUT_OFFS: u64 = 200;
+    // One listing gives a whole shelf of 256 batches.
+    const CUT_OFFS: u64 = 300;
     let lab = Lab::new(false).with_cell(&format!("{HASTY} --archive shared"));
     let api = lab.api(1);
     let status = api.status_once(api.create_running("any"), |_| true);
     let divergence = Divergence { turn: 0, minority: SeatSet::EMPTY, hashes: vec![] };
     let last = FeedEvent::Divergence { match_id: MatchId::default(), label: "".into(), divergence };
-    let shelf = lab.path("shared/feed/0/7/0");
-    fs::create_dir_all(&shelf).unwrap();
     for number in 0..=CUT_OFFS {
+        let shelf = lab.path(&format!("shared/feed/0/7/{}", number / 256));
+        fs::create_dir_all(&shelf).unwrap();
         let (events, cut_offs) = match number {
             CUT_OFFS => (json!([last]), json!([])),
             _ => (json!([]), json!([FeedEvent::CutOff { status: status.clone() }])),
