@@ -53,7 +53,10 @@ fn backups_that_no_host_notices_change_no_players_turn() {
     hosts.iter().for_each(|&host| cell.cluster.signal(host, libc::SIGSTOP));
     hosts.iter().for_each(|&host| disk::copy(&cell.data(host), &backup(host)).unwrap());
     hosts.iter().for_each(|&host| cell.cluster.signal(host, libc::SIGCONT));
-    game.advance();
+    let mut created = std::iter::repeat_with(|| cell.create(&spec(3))).take(50);
+    let mut younger = created.find(|it| it.id.group() == game.id.group()).unwrap();
+    younger.seat_bots(3);
+    younger.advance();
     game.advance();
     let spectator = game.spectator_pass();
     cell.cluster.cut_power().unwrap();
@@ -82,6 +85,18 @@ fn backups_that_no_host_notices_change_no_players_turn() {
         );
     }
     assert!(late.iter().all(|bot| bot.seen().head == cut_off.turns));
+
+    let told = format!("{:?}", Notice::Failed(Failure::CutOff { turns: 0 }));
+    for bot in &younger.bots {
+        until("the younger match's player is told", || bot.seen().outcome.is_some());
+        assert_eq!(bot.seen().outcome, Some(Err(told.clone())));
+    }
+    let answer = cell.api.inspect(younger.id);
+    let is_final = |status, body: &str| status == 409 && body.contains("cut off");
+    assert!(
+        matches!(&answer, Err(ApiError::Refused(status, body)) if is_final(status.as_u16(), body)),
+        "{answer:?}"
+    );
 
     // A client that knows nothing of cut-offs gets the same turns, and is told to stop.
     let edge = cell.cluster.node(hosts[0]).edge;
