@@ -106,13 +106,13 @@ impl Leading<'_> {
                     ToEdge::Superseded { needs, feed: id, seat, conn },
                 );
             }
-            ToHost::Attach { seat, conn, epoch, next_turn, link, login, .. }
+            ToHost::Attach { seat, conn, epoch, next_turn, link, generation, login, .. }
                 if seat.0 < hosted.room.spec().seats =>
             {
                 if let Some(login) = login {
                     sequencer.log_in(seat, login);
                 }
-                self.leader.hear_seat(hosted, seat, next_turn, link);
+                self.leader.hear_seat(hosted, seat, generation, next_turn, link);
                 self.attach(slot, seat, Holder { feed, conn }, epoch);
             }
             ToHost::Attach { seat, conn, .. } => {

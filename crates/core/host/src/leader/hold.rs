@@ -9,7 +9,7 @@ use crate::leader::hearing::{Hearing, Verdict};
 use crate::leader::state::{Leader, Leading, Led};
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::{Link, MatchId, Seat, Time, TurnNumber};
+use ironfield_protocol::{Link, MatchId, PassGeneration, Seat, Time, TurnNumber};
 
 impl Leader {
     /// How many of the group's rooms are held.
@@ -27,13 +27,19 @@ impl Leader {
         &mut self,
         hosted: &Hosted,
         seat: Seat,
+        generation: PassGeneration,
         next_turn: Option<TurnNumber>,
         link: Option<Link>,
     ) {
         if let Some(hearing) = self.hearings.get_mut(&hosted.id) {
             let (turns, hz) = (hosted.room.turns(), hosted.room.spec().turn_hz);
             let links = hosted.held.as_ref().map_or(&[][..], |held| &held.last_links);
-            hearing.claims.note(seat, Place::of(next_turn, link, turns, links, hz));
+            // A substitute's pass proves that an order was saved which this log lacks.
+            let place = match generation > hosted.room.pass_generation(seat) {
+                true => Place::Ahead,
+                false => Place::of(next_turn, link, turns, links, hz),
+            };
+            hearing.claims.note(seat, place);
         }
     }
 

@@ -7,7 +7,7 @@ use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
-use ironfield_protocol::{CutOff, CutOffReason, MatchId, MatchSpec, NodeId, Seat};
+use ironfield_protocol::{CutOff, CutOffReason, MatchId, MatchSpec, NodeId, PassGeneration, Seat};
 use std::collections::BTreeMap;
 
 const HOSTS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -527,4 +527,24 @@ fn a_match_that_was_created_and_archived_after_the_backups_is_not_said_to_be_cut
         story.cell.run_ms(2000);
     });
     assert_eq!(story.call(Call::Inspect(id)), Err(Refusal::Archived));
+}
+
+#[test]
+fn a_substitute_of_whom_the_log_knows_nothing_cuts_the_match_off() {
+    for is_restored in [true, false] {
+        let mut story = Story::playing();
+        story.call(Call::Officiate(story.id, pause())).unwrap();
+        let (backups, seat, generation) = (story.cell.disks.clone(), Seat(0), PassGeneration(1));
+        let reissue = Order::Reissue { seat, generation, player: None, token: 1 };
+        story.call(Call::Officiate(story.id, reissue)).unwrap();
+        let next_turn = Some(if is_restored { story.restore(backups) } else { story.cut_power() });
+        let (feed, epoch, link, login) = (story.cell.feed(), None, None, None);
+        let attach =
+            ToHost::Attach { feed, seat, conn: 7, epoch, generation, next_turn, link, login };
+        story.cell.tell(story.leader(), &attach);
+        match is_restored {
+            true => assert_eq!(story.cut_off_within(3).ahead, [seat]),
+            false => story.assert_held_for(5),
+        }
+    }
 }
