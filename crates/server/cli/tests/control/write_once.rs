@@ -15,7 +15,8 @@ fn an_accepted_loss_revives_no_archived_match_even_while_the_archive_cannot_be_r
     let flags = format!("{HASTY} --archive shared");
     let mut lab = Lab::new(false).with_cell(&flags);
     let [id, live] = ["archived", "live"].map(|label| lab.api(1).create_running(label));
-    // Host 3 is left with a log in which both matches are live.
+    // Host 3 is left with a log in which both matches are live, and known to be committed.
+    lab.api(1).status_once(live, |status| status.room.turns > 40);
     lab.await_members(3, 3);
     lab.kill(3);
     end(&lab.api(1), id);
