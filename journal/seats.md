@@ -71,4 +71,8 @@ Both say what they always said, and `adjudicate` settles the rest.
 The second failed because one cut of the window stops the duplicates, which brings more cuts. Parity packets would cost a third of
 the bytes, but need a new packet type in every client.
 
+On real processes with a busy machine, commands then had a p99 of 190 ms, against 161 ms with no loss. One player was 256 ms behind once, in the match's first
+second, perhaps at a first loss, which has no duplicate. That run used a relay written in C. The one in `scripts/wire` could not carry 15,000 packets a second on that machine,
+and commands took seconds behind it.
+
 The load tester's history also grew with the square of the seats: 568 MB for two matches. One player now lists a large match's inputs, and the rest give the turn's digest.
