@@ -498,7 +498,7 @@ impl Recovery {
         (self.repair, self.requested) = (Repair::default(), None);
         // This replica may have voted in the highest term and forgotten it. So it records a vote
         // for itself in that term, which nobody counts and which stops it from voting again.
-        let hold_from = cx.wal.notes.hold_from(self.group);
+        let hold_from = self.caveats.hold_from.max(cx.wal.notes.hold_from(self.group));
         log.hard_state.term = log.hard_state.term.max(self.term).max(hold_from);
         log.hard_state.vote = cx.me().0.into();
         let holders: Vec<_> = log.possible_members().all().collect();

@@ -8,6 +8,7 @@ use crate::host::state::{Host, PeriodicTasks};
 use crate::interface::Stats;
 use crate::leader::room_effects::UPLOADING_BYTES_MAX;
 use crate::leader::state::Leader;
+use crate::raft::members::REPLICAS;
 use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
 use ironfield_core_room::Sequencer;
@@ -100,7 +101,7 @@ impl Host {
             };
             let (consensus, rooms) = (&group.consensus, group.state.len() as u64);
             if let Some(leader) = group.leader() {
-                let is_short = consensus.members.voters.len() < crate::raft::members::REPLICAS;
+                let is_short = consensus.members.voters.len() < REPLICAS;
                 stats.groups_led += 1;
                 stats.groups_degraded +=
                     u64::from(is_short || consensus.stragglers(cx).next().is_some());
@@ -157,7 +158,8 @@ impl Host {
             Replica::Recovering(recovery) => recovery
                 .log()
                 .map_or(0, |log| log.possible_members().voters.iter().filter(is_gone).count()),
-            Replica::Sealed(_) => 0,
+            // No partner will archive these matches in its place, so it must not be removed.
+            Replica::Sealed(sealed) => sealed.unarchived().next().map_or(0, |_| REPLICAS - 1),
         };
         self.replicas.iter().map(in_group).max().unwrap_or(0) as u32
     }

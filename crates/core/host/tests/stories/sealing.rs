@@ -222,6 +222,8 @@ fn a_match_that_had_ended_keeps_its_result_and_an_unknown_one_waits_for_every_ho
     cell.stop(c);
     cell.run_ms(10_000);
     assert_eq!(cell.call(outsider, Call::Inspect(id)), Err(Refusal::LogLost(id.group())));
+    let mut views = cell.overview(outsider).hosts.into_iter();
+    assert!(views.any(|it| it.id == c && it.partners_given_up == 2), "it could be removed");
     cell.archive_is_down = false;
     cell.start(c);
     cell.run_ms(5000);
