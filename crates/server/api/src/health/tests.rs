@@ -111,10 +111,17 @@ fn a_missing_segment_is_a_problem() {
 }
 
 #[test]
-fn rival_logs_are_reported_with_the_side_that_the_order_would_keep() {
-    assert_reported("the set with host 3, run `ironfield admin accept-damage", |cell| {
-        let view = group(cell, 2);
-        (view.log_lost, view.rival) = (true, Some(NodeId(3)));
+fn a_seal_is_advised_only_for_a_group_that_has_no_leader() {
+    let mut cell = sound_cell();
+    group(&mut cell, 2).log_lost = true;
+    assert_eq!(cell.problems(), Vec::<String>::new());
+    assert_reported("`, which cuts off its matches: 1", |cell| {
+        group(cell, 1).role = Role::Follower;
+        (group(cell, 2).log_lost, group(cell, 2).stopped_matches) =
+            (true, vec![Default::default()]);
+    });
+    assert_reported("that host 2 has yet to archive: 1", |cell| {
+        core(cell, 2).sealed_matches.push(Default::default());
     });
 }
 
