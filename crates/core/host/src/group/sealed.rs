@@ -7,10 +7,11 @@
 use crate::api::call::Refusal;
 use crate::cell::seals::{self, ANNOUNCED_WITHIN};
 use crate::context::Context;
+use crate::group::command::Command;
 use crate::group::replay::replay;
 use crate::group::state::{Compacted, State};
 use crate::ids::SegmentId;
-use crate::raft::log::Log;
+use crate::raft::log::{Body, Log};
 use ironfield_protocol::format::Unreadable;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::BTreeMap;
@@ -34,6 +35,15 @@ pub struct Sealed {
 impl Sealed {
     pub fn new(id: GroupId, log: Log, cx: &mut Context) -> Result<Sealed, Unreadable> {
         let (mut state, made) = replay(id, &log, log.hard_state.commit, cx.formats.newest)?;
+        // A later match may have been given to its players too. Any history agrees with none of its turns.
+        for entry in log.after(log.hard_state.commit) {
+            if let Body::Command(command) = &entry.body
+                && let Ok((format, create @ Command::Create { .. })) =
+                    cx.formats.newest.read_tagged(command)
+            {
+                _ = format.scope(|| state.apply(create, |_, _| {}));
+            }
+        }
         state.seal();
         // Another replica may lack these, and have no entries to make them from.
         for Compacted { number, blocks } in made {

@@ -123,6 +123,18 @@ fn a_deposed_leaders_unsaved_turns_are_not_kept() {
 }
 
 #[test]
+fn a_match_whose_creation_is_not_known_to_be_committed_is_cut_off_before_its_first_turn() {
+    let mut cell = Cell::new(3);
+    let (first, [a, b, c]) = cell.play();
+    let Ok(Reply::Id(id)) = cell.call(a, Call::Allocate) else { panic!("no id") };
+    cell.call(a, create_call(id, MatchSpec::default())).unwrap();
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    accept_losses(&mut cell, c, &[a, b]);
+    seal(&mut cell, &[c], first);
+    assert_eq!(kept(&cell, id), Some(0));
+}
+
+#[test]
 fn a_majority_that_returns_after_the_seal_adds_to_the_prefix_and_closes_no_turn() {
     let mut cell = Cell::new(3);
     let (id, hosts @ [a, b, c], _) = lose_two(&mut cell);
