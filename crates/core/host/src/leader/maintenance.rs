@@ -146,7 +146,9 @@ impl Leading<'_> {
         let is_read = led.paged_at.is_some_and(|at| now - at < pages_apart_max);
         // The players of a match that was cut off do not know that it is over, and may come at any time.
         // Nor does a slow reader, which may be playing what it has read with no connection.
-        let is_awaited = hosted.cut_off.is_some() || hosted.has_slow_reader;
+        // But a lost segment keeps `health` from passing, and no client could get past it.
+        let is_awaited = (hosted.cut_off.is_some() || hosted.has_slow_reader)
+            && self.cx.segments.loss(hosted.id).is_none();
         if is_read && led.subscribers.feeds().next().is_some() || is_awaited {
             led.watched_at = now;
         }
