@@ -4,9 +4,9 @@
 
 Raft is proven for disks that forget nothing, and for one process to each member. We promise more, and an independent review forked
 matches in three ways that the simulator's seeds had missed. So [`crates/testing/model`](../crates/testing/model) describes one group
-in a cell of six hosts, and Stateright tries every order of its steps. A *fork* is two different entries committed at one index, or a
-leader that lacks an entry which was committed by its term. A replica that has begun another era after an accepted loss, and has no entry of it yet, may
-still hold entries that the order gave up, since its log ranks below that of any era which has replaced them.
+in a cell of six hosts, and Stateright tries every order of its steps. A *fork* is two different entries committed at one index, a
+leader that lacks an entry which was committed by its term, or two different turns in one place among what seats, replicas and the archive have.
+No operator's command excuses one.
 
 We chose Stateright over TLA+ because the model can call the server's own `Survey` and `Members`, so those cannot drift from it, and
 because it runs in `cargo test`. A rule is taken out on the model's side, by changing what the survey is told or what is done with its
@@ -32,7 +32,38 @@ Each has a story in `crates/core/host/tests/stories/identity.rs`, which failed b
 **The assumption was too wide.** We had assumed that former members may be rolled back at any time. But if two were restored from before
 the group left them, and the third was off all along, the three elected a leader. A survey now [asks the other hosts](bugs/former-hosts-revived-an-old-log.md).
 The model assumes that a member which is on an old disk *unnoticed* is the only one that has forgotten something. Any number of disks may be
-blank, behind their markers or known by a witness to be old. The scenario `backups-of-a-smaller-cell` keeps on record the fork that is left.
+blank, behind their markers or known by a witness to be old.
+
+**A hold committed a turn that nobody had saved.** A leader dies with an unsaved turn on its disk, the others play on with another in its place,
+and both come back on older backups. The dead leader's log is then the best, and the entry of the hold commits it. The seats were ahead, so the match
+was cut off, but its replay had the wrong turn. We found this while writing the model, and `backups-beside-an-unsaved-turn` confirmed it. A held room now
+serves and keeps only what was known to be committed at the election.
+
+**A seat's number was not enough.** In the first run of `two-backups`, the deposed leader closed as many unsaved turns as the seat was ahead, so the seat
+confirmed a log that it had never seen. The design had left links out as not worth a change to every SDK. Seats now name them.
+
+**A refused log must count as a doubt.** A host that is called lost may still commit with a second one. If that one is then wiped, and the first one's log is
+merely ignored, the third goes on without the entry.
+
+**One reboot held a group.** The simulator found this, and `reboot-during-a-move` repeats it. A voter that had been removed and had dropped its replica still
+counted as one of four, so two current voters were no majority. Its tombstone now takes it out of the count.
+
+**The model hid forks of its own.** A candidate could stand only for the term after its own. Once recoveries took a new term, a stale replica could never catch
+up, and `two-old-disks` no longer forked without its rule. Only the test that takes each rule out showed that.
+
+## Seats, holds and seals
+
+A scenario with seats allows any number of unnoticed backups, so the log may lose entries, and only the match must not fork. There are no timers: a seat
+either returns during a hold, or never does. Some scenarios also demand that nothing is held, or that nothing is cut off. `Seal` may come at any host at any
+time, and no other host need hear of it. Without seats, a host that is called lost counts as one that has forgotten.
+
+Three scenarios fork under every rule, and `cargo test` keeps them on record. They are outside the fault model.
+
+| Scenario | What the hosts and the returning players cannot tell it from |
+|---|---|
+| `only-an-absent-seat-is-ahead` | A power cut just after the backup, from which that player does not return |
+| `a-lost-host-runs-beside-a-backup` | A reboot beside a host that is really gone |
+| `backups-of-a-smaller-cell` | A power cut of a cell that never grew |
 
 ## The searches
 
@@ -45,12 +76,18 @@ visited every state within those bounds, found no fork, and found a state in whi
 | `two-wiped`, `two-behind-their-markers`, `two-witnessed` | 2 disks that forget, 1 turn, 1 election | 68,005 for the first | 0.6 |
 | `damaged-beside-a-backup` | A lost last entry, an unnoticed backup, 1 election | 14,839 | 0.2 |
 | `twin-on-a-copy` | A twin on the same machine, 1 turn, 1 election | 9,160 | 0.1 |
-| `withdrawn-loss` | A host that was accepted as lost returns; 1 wipe, 1 turn, 1 election | 162,090 | 1.2 |
-| `two-accepted-losses` | Two sides have gone on without each other; a power cut, 1 election | 5,935 | 0.1 |
-| `loss-on-a-fast-clock` | The same, and the first order is dated in the future | 4,239 | 0.1 |
-| `later-order-needs-no-era` | The later side is a majority that has forgotten nothing; a power cut, 1 election | 23,761 | 0.2 |
-| `early-return` | A host that was accepted as lost returns before the new era has a leader; 2 elections | 34,086 | 0.3 |
-| `early-return-of-other-voters` | Two such hosts, which are a majority of their own log's voters; 2 elections | 164,798 | 1.4 |
+| `seal` | 2 seals, 1 turn, 1 election | @seal | |
+| `lost-beside-a-wiped` | An accepted loss, a wipe or a reboot, 1 turn, 1 election | @lost-beside-a-wiped | |
+| `withdrawn-loss` | A host that was accepted as lost returns; 1 loss, 1 turn, 1 election | @withdrawn-loss | |
+| `lost-but-running` | The group has gone on without a host that runs; 1 wipe, 1 turn, 1 election | @lost-but-running | |
+| `lost-host-returns` | It has gone on from a backup, and the lost log has the higher term; 1 election | @lost-host-returns | |
+| `two-backups`, `three-backups` | One seat is ahead of the backups; 1 turn, 1 election | @two-backups for the first | |
+| `backups-and-a-straggler` | The seat that is ahead stays away, and the other is far behind | @backups-and-a-straggler | |
+| `backups-beside-an-unsaved-turn` | The best log is a deposed leader's; 1 seal, 1 election | @backups-beside-an-unsaved-turn | |
+| `backups-within-an-unsaved-turn` | It has as many turns as the seat; 1 turn, 1 election | @backups-within-an-unsaved-turn | |
+| `power-cut-with-seats` | One seat never returns, and nothing may be cut off | @power-cut-with-seats | |
+| `rolling-reboot` | 2 reboots or losses, one after the other; nothing may be held | @rolling-reboot | |
+| `reboot-during-a-move`, `replacing-a-dead-host` | Nothing may be held | @reboot-during-a-move for the first | |
 | `two-old-disks` | Two former members on backups, 1 turn, 1 election | 371 | 0.1 |
 | `lost-disk` | 1 loss, 1 turn, 1 election | 37,521 | 0.2 |
 | `lost-vote` | 1 wipe, 2 elections | 10,809 | 0.1 |
@@ -63,6 +100,8 @@ visited every state within those bounds, found no fork, and found a state in whi
 | `twin-invited` | 1 turn, 1 election | 5,197 | 0.1 |
 | `moved-and-wiped` | Six hosts boot in any order, two of them wiped; 1 election | 17,336 | 0.8 |
 | `moved-and-forgotten` | The roster lacks the new hosts; 1 restart, 1 turn, 1 election | 2,513 | 0.1 |
+| `backups-at-any-time` | A seat is ahead; 3 reboots or backups, 1 turn, 1 election | @backups-at-any-time | |
+| `seals-beside-a-loss` | An accepted loss, 1 loss, 1 seal, 1 turn, 1 election | @seals-beside-a-loss | |
 | `two-losses` | 2 losses, 1 turn, 1 election | 332,403 | 1.7 |
 | `two-copies-with-faults` | 1 abandoned founding, 1 restart or wipe, 2 elections | 2,557,697 | 14.5 |
 | `power-cut` | 1 power cut, 1 loss, 1 turn, 1 election | 514,127 | 3.8 |
@@ -79,7 +118,7 @@ A whole replacement by any leader, beside a loss or a twin and an election, did 
 split into its parts.
 
 `everything` allows a twin, 2 losses, 3 restarts, 12 changes of members and 6 elections on six hosts. It is **not** exhaustive.
-On the final rules, 212,000 random walks of 31 million steps in all found no fork: `everything --walks 12000` from the seeds 0 to 5
+Before seals and holds, 212,000 random walks of 31 million steps in all found no fork: `everything --walks 12000` from the seeds 0 to 5
 million, and `--walks 20000` from 10 to 16 million, a million apart. It has its own walker, because Stateright 0.31's simulation
 panicked when it rebuilt a path. The walks are a weak net: with a rule taken out, four runs of five had found no fork after 30 seconds.
 
@@ -100,11 +139,15 @@ panicked when it rebuilt a path. The walks are a weak net: with a rule taken out
 | A known loss stops the group | `damaged-beside-a-backup` |
 | The marker is locked | `twin-on-a-copy` |
 | An accepted loss supersedes the host's incarnation | `withdrawn-loss` |
-| An era is dated by its order | `two-accepted-losses` |
-| A rival log stops the group | `loss-on-a-fast-clock` |
-| An order that begins no era is written into the log | `later-order-needs-no-era` |
-| A log that differs from those of an era with no entries begins another | `early-return` |
-| It first waits, if that era is about to elect a leader among other voters | `early-return-of-other-voters` |
+| A group that may have lost a turn stops | `two-wiped` |
+| A lost voter is in doubt | `lost-beside-a-wiped` |
+| The log of a host that the group went on without is refused; it still counts as a doubt | `lost-host-returns`; `lost-but-running` |
+| A seal keeps only committed turns; a cut-off is no turn | `seal` |
+| A survey that no majority vouches for calls for a hold; it takes a new term; answers carry it; so do votes | `two-backups` |
+| A seat that is ahead cuts the match off; the other seats are awaited | `two-backups` |
+| Only a seat at the log's end confirms it | `backups-and-a-straggler` |
+| A hold commits no turn by itself | `backups-beside-an-unsaved-turn` |
+| A seat names its link | `backups-within-an-unsaved-turn` |
 | A dropped replica leaves a tombstone; a later tombstone outdates a log | `moved-and-forgotten` |
 
 Each of those is taken out alone, in `cargo test`. **Two rules prevent no fork that we could find or think of.** Without either, the
@@ -112,14 +155,13 @@ small scenarios still pass. So does `removal` without the first, and so do `two-
 
 - **A tombstone spends an invitation.** A log that still names the host either ends before the tombstone, and is outdated by it, or
   holds the removal. Then a majority of its four voters, even with that host wrongly counted, meets every majority of the other three.
-  The rule stays for the tombstones of an earlier era, which outdate nothing. No scenario has both.
 - **The leader forgets an asker's progress.** The asker copies a log that is at least as good as the leader's, so what it had
   acknowledged is either there again or can no longer be committed. The rule keeps the leader's picture true, and stays for that.
 
 ## What is not modelled
 
-- The repair of damaged logs, and `accept-damage`; when a doubt ends; ages, of which a witness simply knows the verdict; compaction and segments; founding a cell; a second twin.
-- Of the signs of a wrong clock, only a date that has yet to come has a scenario.
+- The repair of damaged logs; when a doubt ends; ages, of which a witness simply knows the verdict; compaction and segments; founding a cell; a second twin.
+- Results, the archive's answer to a held room, spectators and edges; the terms that a recovery skips; how a seal spreads. The simulator has those.
 - Raft is a description of the `raft` crate, and not its code. An append carries the whole log. Entries are saved, and committed ones
   applied, at once. A pre-vote is one step.
 - A request and its reply are one step, and acting on the replies is another. So faults fall between a vote and the victory, an

@@ -369,7 +369,17 @@ pub fn limits() -> Vec<Scenario> {
     let smaller = Scenario::new("backups-of-a-smaller-cell", &[&moved(), &old_disks], &[0, 1, 2]);
     let (ahead, restored) = (&deposed(1)[..], &restored()[..]);
     let absent = seated("only-an-absent-seat-is-ahead", &[&[Deliver(0, 0)], ahead, restored], &[0]);
-    vec![absent.turns(1).elections(1), Scenario { old_disks: 2, ..smaller }.alone().elections(2)]
+    let without_0 = [swapped(2, Old), AcceptLoss(2, 0), Ask(2, 1), Recover(2, 2)];
+    let running = seated(
+        "a-lost-host-runs-beside-a-backup",
+        &[&[Deliver(0, 0)], &decide(0, Turn, &[2]), &without_0],
+        &[0],
+    );
+    vec![
+        absent.turns(1).elections(1),
+        running.allow(1, &[Deliver(0, 1)]).turns(1).elections(1),
+        Scenario { old_disks: 2, ..smaller }.alone().elections(2),
+    ]
 }
 
 /// The scenarios that take minutes.
@@ -378,13 +388,11 @@ pub fn large() -> Vec<Scenario> {
     let twins = [Twin(Empty, High), Twin(Old, Low)].map(|it| [Fault(0, it), Fault(1, it)]).concat();
     let four_voters = &[led, &invite(0, 2, 3), &decide(0, Promote(3), &[2, 3])].concat()[..];
     let reboots = |id| [Fault(id, Reboot), swapped(id, Old)];
-    let deliveries = |id| [Deliver(id, 0)];
     vec![
-        seated("backups-at-any-time", &[], &[0])
-            .allow_any(2, reboots)
-            .allow_any(1, deliveries)
+        seated("backups-at-any-time", &[&decide(0, Turn, &[1]), &[Deliver(0, 0)]], &[0])
+            .allow_any(3, reboots)
             .turns(1)
-            .elections(2),
+            .elections(1),
         new("seals-beside-a-loss", &[led], &[0, 1, 2])
             .alone()
             .one_survey_at_a_time()

@@ -110,6 +110,7 @@ impl Oracle {
 
     /// Checks what an archiver tells its host's core about a match.
     pub fn on_archive_verdict(&mut self, id: MatchId, is_safe: bool) {
+        tracing::debug!(%id, is_safe, "an archive job has finished");
         self.tally.add("archive jobs failed", u64::from(!is_safe));
         if let Some(room) =
             self.room_of(id).filter(|&room| is_safe && !self.models[room].is_stored())
