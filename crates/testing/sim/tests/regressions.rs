@@ -294,11 +294,12 @@ fn losing_a_host_for_good_halfway_through_a_replacement_does_not_stop_the_group(
 #[test]
 fn a_host_elected_with_its_own_removal_in_its_log_steps_down() {
     cov_mark::check!(leader_applied_its_own_removal);
-    sweep(4, 40, |cell, step| {
+    // Few runs get there, since the power must fail within a millisecond of the removal.
+    sweep(4, 240, |cell, step| {
         (cell.upstream_delay, cell.sync_time) = (ms(1) / 10, ms(1) / 5);
         cell.config.replace_after = ms(2000);
         // It hears of its removal, but not that the removal was saved, and is then first in line.
-        let unheard = fault(3000, Fault::Mute, FOLLOWER, 2600 + 20 * step);
+        let unheard = fault(3000, Fault::Mute, FOLLOWER, 2600 + 20 * (step % 60));
         cell.faults = vec![unheard, fault(4900, Fault::PowerLoss, Target::Busy, 3000)];
         cell.heal_at = ms(8000);
     });
