@@ -69,7 +69,7 @@ pub struct EndRule {
 }
 
 /// Every way in which a match ends. If several are due, the first gives the reason.
-pub const END_RULES: [EndRule; 11] = [
+pub const END_RULES: [EndRule; 12] = [
     EndRule {
         when: "Your backend ends it",
         wait: EndWait::None,
@@ -137,6 +137,18 @@ pub const END_RULES: [EndRule; 11] = [
             // Seats that are merely out count against, or two of them could stop the last duel of 160.
             let without = (it.playing - it.with_outcomes).len();
             it.seats > SMALL_MATCH_SEATS && it.with_outcomes.len() >= without.max(2)
+        },
+    },
+    EndRule {
+        when: "It has more than eight seats and an outcome, two are done or have given one, and at most one other is in play",
+        wait: EndWait::FinishTimeout,
+        reason: EndReason::Finished,
+        applies: |it| {
+            let over = it.done | it.with_outcomes;
+            it.seats > SMALL_MATCH_SEATS
+                && !it.with_outcomes.is_empty()
+                && over.len() >= 2
+                && (it.playing - over).len() <= 1
         },
     },
     EndRule {

@@ -198,12 +198,8 @@ impl DivergenceDetector {
     /// Saves and compares the reports received since the last tick.
     pub fn record_reports(&mut self, record: &mut RecordBuilder) {
         let turns = record.state.turns;
-        // While too many flags may be owed, the seats share half of what one turn can flag.
         let has_turns = matches!(record.state.phase, Phase::Playing | Phase::Ending);
-        let (shared, sharers) = (self.owed.per_turn / 2, self.reporting.len());
-        for (at, seat) in self.reporting.iter().enumerate() {
-            // What cannot be divided goes to the seats in rotation.
-            let share = (shared + (at + turns as usize * shared) % sharers) / sharers;
+        for (seat, share) in self.shares(turns) {
             let Reporter { queued, early, .. } = &mut self.reporters[seat.index()];
             early.retain(|&(turn, _)| !record.state.had_left_before(seat, turn));
             queued.extend(early.extract_if(.., |(turn, _)| *turn < turns));
@@ -252,6 +248,26 @@ impl DivergenceDetector {
         {
             self.prune(turns);
         }
+    }
+
+    /// The seats that have reports waiting, in the order in which to take them, each with its share of a
+    /// tick in which too many flags may be owed.
+    ///
+    /// The seats with a burst share half of what one turn can flag. The others need no share, and among
+    /// 250 they would leave next to none. A short burst goes first, so that a long one cannot hold it up.
+    fn shares(&self, turns: TurnNumber) -> impl Iterator<Item = (Seat, usize)> + use<> {
+        let queued = |seat: Seat| &self.reporters[seat.index()].queued;
+        let has_burst = |&seat: &Seat| {
+            queued(seat).len() > PROMPT_REPORTS_MIN
+                || queued(seat).front().is_some_and(|&(turn, _)| turns - turn > self.window)
+        };
+        let bursting: SeatSet = self.reporting.iter().filter(has_burst).collect();
+        let (shared, sharers) = (self.owed.per_turn / 2, bursting.len());
+        // What cannot be divided goes to the seats in rotation.
+        let share = |at| (shared + (at + turns as usize * shared) % sharers) / sharers;
+        let mut bursts = Vec::from_iter(bursting.iter().zip((0..sharers).map(share)));
+        bursts.sort_by_key(|&(seat, _)| queued(seat).len());
+        (self.reporting - bursting).iter().map(|seat| (seat, 0)).chain(bursts)
     }
 
     /// How many flags are owed, or may be once the reports so far are compared.
@@ -331,9 +347,10 @@ impl DivergenceDetector {
                 || state.phase == Phase::Ended
                 || self.reports[turn].reporters.covers(awaited)
         };
-        for turn in
-            self.owed.take(self.complete_from, is_ready, |turn| self.reports[turn].reporters)
-        {
+        // Each liar can have a recent turn flagged once more, which could fill every turn of a large match.
+        let is_fresh =
+            |turn: &TurnNumber| *turn >= self.complete_from && !self.reports[turn].is_flagged();
+        for turn in self.owed.take(is_fresh, is_ready, |turn| self.reports[turn].reporters) {
             let reported = self.reports.entry(turn).or_default();
             let entry = ReportEntry::flagged(turn, reported.suspects());
             reported.add(entry);

@@ -67,17 +67,17 @@ impl OwedFlags {
         self.turns.keys().next().copied()
     }
 
-    /// Takes the flags for one turn. Those of turns from `recent` on go first, so that a seat which
-    /// lies about the whole past holds up no fresh flag, and then those that have waited longest.
+    /// Takes the flags for one turn. The fresh ones go first, so that a seat which lies about the whole
+    /// past holds up none of them, and then those that have waited longest.
     pub fn take(
         &mut self,
-        recent: TurnNumber,
+        is_fresh: impl Fn(&TurnNumber) -> bool,
         is_ready: impl Fn(&TurnNumber) -> bool,
         reporters: impl Fn(&TurnNumber) -> SeatSet,
     ) -> Vec<TurnNumber> {
         let mut ready: Vec<_> = self.turns.keys().copied().filter(is_ready).collect();
         if ready.len() > self.per_turn {
-            ready.sort_by_cached_key(|turn| (*turn < recent, self.turns[turn]));
+            ready.sort_by_cached_key(|turn| (!is_fresh(turn), self.turns[turn]));
             ready.truncate(FLAGS_PER_TURN_MAX);
             let mut bytes = 0;
             ready.retain(|turn| {

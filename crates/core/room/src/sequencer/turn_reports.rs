@@ -126,6 +126,10 @@ impl TurnReports {
         self.minority().unwrap_or(self.reporters)
     }
 
+    pub fn is_flagged(&self) -> bool {
+        self.dissent.as_ref().is_some_and(|it| !it.flagged.is_empty())
+    }
+
     /// Whether a flag now would point at a seat that no earlier one for this turn did.
     pub fn has_new_suspect(&self) -> bool {
         self.differs()

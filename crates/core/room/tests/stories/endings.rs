@@ -52,6 +52,10 @@ fn each_rule_ends_a_match_when_and_why_the_table_says() {
             table.say_outcome(0, b"0 won");
         }),
         (160, 160, |table| (80..160).for_each(|seat| table.say_outcome(seat, b"0 won"))),
+        (9, 9, |table| {
+            (2..9).for_each(|seat| table.act(seat, Action::Finish));
+            table.say_outcome(0, b"0 won");
+        }),
         (2, 2, |table| {
             (0..2).for_each(|seat| table.vanish(seat));
             table.run(table.room.spec().abandon_after_s * 10 - 1);

@@ -142,3 +142,72 @@ fn two_liars_among_those_who_are_out_do_not_stop_the_last_duel() {
     table.run(150);
     assert!(table.room.is_ended());
 }
+
+#[test]
+fn a_loser_does_not_hold_a_large_match_open_beside_seats_that_are_out() {
+    for (size, gone) in [(8, 3..3), (9, 3..3), (160, 3..160)] {
+        let mut table = Table::playing(spec(size));
+        (2..size).for_each(|seat| table.act(seat, Action::Finish));
+        gone.for_each(|seat| table.act(seat, Action::Leave));
+        table.finish_with(0, b"0 won");
+        table.run(150);
+        assert!(table.room.is_ended(), "the loser holds a match of {size} open");
+    }
+}
+
+#[test]
+#[should_panic(expected = "two liars have ended the duel")]
+fn two_liars_do_not_stop_the_last_duel_once_those_who_are_out_have_left() {
+    let mut table = Table::playing(spec(160));
+    (2..4).for_each(|seat| table.say_outcome(seat, b"2 won"));
+    (2..160).for_each(|seat| table.act(seat, Action::Finish));
+    (2..160).for_each(|seat| table.act(seat, Action::Leave));
+    table.run(600);
+    assert!(table.room.phase() == Phase::Playing, "two liars have ended the duel");
+}
+
+#[test]
+fn liars_about_recent_turns_hold_up_no_flag_for_an_old_one() {
+    let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(SEATS_MAX) });
+    table.reporting = SeatSet::all(SEATS_MAX);
+    table.run(400);
+    for tick in 0..200 {
+        // They go back on their word one after another, so each turn needs a flag for each of them.
+        // The first two take turns, so that each turn begins a run of disagreement.
+        table.report(tick % 2, table.room.turns() - 1, 13);
+        (2..26).for_each(|liar| table.report(liar, table.room.turns() - u32::from(liar), 13));
+        if tick == 50 {
+            table.report(200, 10, 13);
+        }
+        table.run(1);
+    }
+    let flagged_at = table.flags().iter().find(|(_, flag)| flag.turn == 10).map(|it| it.0);
+    assert!(flagged_at.is_some_and(|turn| turn <= 451 + 40), "flagged at {flagged_at:?}");
+}
+
+/// How many turns an honest seat's input waits behind its reports of a 15 s outage, beside these liars.
+fn wait_after_an_outage(size: u8, liars: Range<u8>) -> Option<TurnNumber> {
+    let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(size) });
+    let honest = size - 1;
+    table.reporting = SeatSet::all(size);
+    table.run(7850);
+    table.reporting.remove(Seat(honest));
+    table.run(150);
+    for (liar, turn) in liars.flat_map(|liar| (1..7800).step_by(2).map(move |turn| (liar, turn))) {
+        table.sequencer.act(table.now, Seat(liar), Action::Report { turn, hash: 13.into() });
+    }
+    let back_at = table.room.turns();
+    (back_at - 150..back_at).for_each(|turn| table.report(honest, turn, TRUE));
+    table.reporting.insert(Seat(honest));
+    input(&mut table, honest, 1, 4);
+    table.run(150);
+    table.inputs().first().map(|it| it.0 - back_at)
+}
+
+#[test]
+fn a_liar_about_the_whole_past_does_not_keep_a_returning_seat_from_playing() {
+    for size in [8, SEATS_MAX] {
+        let waited = wait_after_an_outage(size, 0..1);
+        assert!(waited.is_some_and(|turns| turns <= 30), "of {size} seats, it waited {waited:?}");
+    }
+}
