@@ -101,12 +101,14 @@ impl Referee {
                     answer => answer?.bytes()?,
                 };
                 let ruling = adjudicate(&Replay::read(&file, BODY_BYTES_MAX)?, Tug::outcome)?;
-                if let Some(turns) = ruling.resume_from {
-                    return Ok(format!("no result; resume it from its replay, with turns={turns}"));
-                }
                 let [honest, dishonest, forfeits] =
                     [ruling.honest, ruling.dishonest, ruling.forfeits]
                         .map(|seats| names(seats.iter().map(|seat| seat.index()).collect()));
+                // The forfeits stand, or a cheat could stop one resumed match after another.
+                if let Some(turns) = ruling.resume_from {
+                    let resume = format!("resume it from its replay, with turns={turns}");
+                    return Ok(format!("no result; {resume}; forfeited by {forfeits:?}"));
+                }
                 let outcome = text(ruling.outcome.as_ref());
                 let conduct = format!("honest: {honest:?}, dishonest: {dishonest:?}");
                 format!("{outcome}, by replay; {conduct}; forfeited by {forfeits:?}")
