@@ -192,6 +192,8 @@ pub enum ToHost<'a> {
     /// A client of this feed is reading too slowly to keep up. It may go on playing what it has read for minutes
     /// after its connection has ended, and come back for the rest. This is repeated while its socket stays full.
     SlowReader { needs: Needs<2>, feed: FeedId },
+    /// The link of a player's last turn, if the network has parted it from the `Hello`. Only a held room heeds it.
+    LateLink { needs: Needs<2>, feed: FeedId, seat: Seat, next_turn: TurnNumber, link: Link },
 }
 
 /// A message from a host to an edge.

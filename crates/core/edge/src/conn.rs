@@ -126,7 +126,7 @@ pub struct Player {
     /// Which of the seat's games it is, if it has said.
     pub login: Option<InputSeq>,
     /// The turn that its `Hello` asked for, and the link of the one before, if it gave that.
-    pub came_with: Option<(TurnNumber, Link)>,
+    pub came_with: Option<(TurnNumber, Option<Link>)>,
 }
 
 impl Player {

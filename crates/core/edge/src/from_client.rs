@@ -18,7 +18,7 @@ use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, OUTCOME_BYTES_MAX, SEATS_MAX};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{EdgeAddress, InputSeq, MatchId, Seat, Time, frame};
+use ironfield_protocol::{EdgeAddress, InputSeq, Link, MatchId, Seat, Time, frame};
 use std::time::Duration;
 
 /// The most that is buffered for a connection that has shown no ticket. A `Hello` is about 100
@@ -178,7 +178,7 @@ impl Edge {
                 match Aside::of(ClientMessage::Act(action)) {
                     Some(Aside::Played(turns)) => player.next_date = Some(turns),
                     Some(Aside::Login(login)) => self.on_login(id, login),
-                    Some(Aside::Link(_)) => {}
+                    Some(Aside::Link(link)) => self.on_link(id, link),
                     None => self.on_action(now, id, action),
                 }
                 Ok(())
@@ -273,6 +273,22 @@ impl Edge {
         }
     }
 
+    /// Tells the leader of a link that did not come in one read with the `Hello`.
+    fn on_link(&mut self, id: ConnId, link: Link) {
+        let client = self.conns.client(id).expect("its bytes are being read");
+        let (route, player) = (self.feeds[client.feed].route(), client.role.player());
+        let player = player.expect("only players name a link");
+        let Some((next_turn, None)) = player.came_with else { return };
+        player.came_with = Some((next_turn, Some(link)));
+        let seat = player.seat;
+        if let Some(route) = route
+            && let Some(needs) = Needs::met_by(self.upstream(route).format)
+        {
+            let feed = route.id;
+            self.upstream(route).send_now(&ToHost::LateLink { needs, feed, seat, next_turn, link });
+        }
+    }
+
     fn on_outcome(&mut self, id: ConnId, outcome: &[u8], is_early: bool) -> Result<(), Disconnect> {
         if outcome.len() > OUTCOME_BYTES_MAX {
             return Err((CloseReason::Malformed, "an outcome is over 1,024 bytes"));
@@ -342,7 +358,7 @@ impl Edge {
                     outcome_date: None,
                     leave_date: None,
                     login: greeting.login,
-                    came_with: Cursor::Welcome(start).next_turn().zip(greeting.link),
+                    came_with: Cursor::Welcome(start).next_turn().map(|turn| (turn, greeting.link)),
                 }))
             }
             Grant::View { serial: view } => {

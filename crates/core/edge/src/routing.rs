@@ -168,7 +168,7 @@ impl Edge {
         let generation = feed.pass_generations[seat];
         let next_turn = client.cursor.next_turn();
         let link = match player.came_with {
-            Some((turn, link)) if Some(turn) == next_turn => Some(link),
+            Some((turn, Some(link))) if Some(turn) == next_turn => Some(link),
             _ => next_turn.and_then(|next| feed.ring.link_before(next)),
         };
         upstream.send_now(&ToHost::Attach {

@@ -55,6 +55,7 @@ impl Leader {
             term,
             rooms: Vec::new(),
             hearings: BTreeMap::new(),
+            links_due: BTreeMap::new(),
             paces: BTreeMap::new(),
             unsaved: VecDeque::new(),
             waiters: Waiters::default(),

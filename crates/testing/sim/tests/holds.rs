@@ -3,6 +3,7 @@
 
 mod script;
 
+use ironfield_protocol::MatchSpec;
 use ironfield_sim::{Behaviour, Damage, Fault, FaultMode, Harm, Scenario, Tally, Target};
 use script::*;
 
@@ -86,4 +87,21 @@ fn backups_amid_other_faults_keep_every_promise() {
         total.merge(&outcome.unwrap_or_else(|it| panic!("seed {seed} of plain,backups: {it}")));
     }
     assert!(total.get("groups that went on from unnoticed backups") > 0 && total.get(RESUMED) > 0);
+}
+
+/// The seats then have no more turns than the log, so only their links show that those are others.
+#[test]
+fn a_deposed_leaders_unsaved_compaction_hides_no_link() {
+    let tally = sweep(3, 60, |cell, step| {
+        cell.config.compact_every = ms(100);
+        cell.matches[0].spec = MatchSpec { seats: 6, turn_hz: 30, ..MatchSpec::default() };
+        cell.matches[0].players = vec![Behaviour::Honest; 6];
+        cell.faults = vec![
+            fault(5000, Fault::IsolateFromServers, LEADER, 400),
+            fault(5290, Fault::PowerLoss, LEADER, 300),
+        ];
+        cell.heal_at = ms(7000);
+        restore(cell, 300 + step);
+    });
+    assert!(tally.get(RESUMED) > 0 && tally.get(UNNOTICEABLE) == 0, "{tally}");
 }

@@ -3,8 +3,12 @@
 use crate::ids::SegmentNumber;
 use crate::interface::Block;
 use bytes::Bytes;
-use ironfield_protocol::{MatchId, TurnNumber, frame};
+use ironfield_protocol::format::OptionalSince;
+use ironfield_protocol::{Link, MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
+
+/// How many links a room keeps. At any rate, that is twice the turns that a leader may close unsaved.
+const LINKS_KEPT: usize = 64;
 
 /// All the saved turns of one room. A checkpoint is taken just after a compaction, so it stores
 /// only where the compacted turns are, and none of the turns in memory.
@@ -16,6 +20,9 @@ pub struct History {
     open_first: TurnNumber,
     /// The total size of the room's turns.
     bytes: u64,
+    /// The links of the last turns before `open_first`. A deposed leader may have compacted unsaved turns.
+    #[serde(default, with = "OptionalSince::<2>")]
+    compacted_links: Vec<Link>,
     /// The blocks of the last few entries of `compacted`. They stay in memory so that resuming
     /// players never wait for the disk.
     #[serde(skip)]
@@ -44,6 +51,15 @@ impl History {
         self.bytes
     }
 
+    /// The links of the last turns, with which a hold compares those of its seats.
+    pub fn last_links(&self) -> Vec<Link> {
+        let skipped = (self.open_count as usize).saturating_sub(LINKS_KEPT);
+        let turns = frame::each(&self.open).flatten().skip(skipped);
+        let mut links = self.compacted_links.clone();
+        links.extend(turns.filter_map(|turn| turn.last_chunk().copied().map(Link)));
+        links.split_off(links.len().saturating_sub(LINKS_KEPT))
+    }
+
     /// Appends the next saved turn.
     pub fn push(&mut self, turn: &[u8]) {
         self.bytes = self.bytes.saturating_add(turn.len() as u64);
@@ -62,6 +78,7 @@ impl History {
         if self.open.is_empty() && reports.is_empty() {
             return None;
         }
+        self.compacted_links = self.last_links();
         let turns = std::mem::take(&mut self.open).into_boxed_slice().into();
         let count = std::mem::take(&mut self.open_count);
         let block = Block { room, first: self.open_first, count, turns, reports };

@@ -29,8 +29,6 @@ pub struct Held {
     /// How many of its turns were known to be committed before the hold. The rest may be a deposed
     /// leader's, whose place others took in a history that is lost. They count only if it plays on.
     pub known_turns: TurnNumber,
-    /// The links of the log's last turns, which may be in no replica's memory when a seat returns.
-    pub last_links: Vec<Link>,
     pub claims: Claims,
 }
 

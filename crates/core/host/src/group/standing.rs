@@ -2,10 +2,7 @@
 
 use crate::group::hold::{Claims, Held, KnownTurns};
 use crate::group::state::Hosted;
-use ironfield_protocol::{CutOff, CutOffReason, Link, SeatSet, TurnNumber, frame};
-
-/// How many links a held room keeps. At any rate, that is twice the turns that a leader may close unsaved.
-const LINKS_KEPT: usize = 64;
+use ironfield_protocol::{CutOff, CutOffReason, SeatSet, TurnNumber};
 
 impl Hosted {
     /// Whether the match has ended, and no hold has put that in doubt.
@@ -37,15 +34,9 @@ impl Hosted {
             return;
         }
         let known_turns = known_turns.unwrap_or(0).min(self.turns_served());
-        let Held { mut last_links, claims, .. } = self.held.take().unwrap_or_default();
-        // Unlike the rest of its turns in memory, these are the same on every replica.
-        let turns = frame::each(self.history.uncompacted()).flatten();
-        let links = Vec::from_iter(turns.filter_map(|turn| turn.last_chunk().copied().map(Link)));
-        if !self.loading && links.len() > last_links.len() {
-            last_links = links[links.len().saturating_sub(LINKS_KEPT)..].into();
-        }
+        let Held { claims, .. } = self.held.take().unwrap_or_default();
         let claims = Claims { attached: SeatSet::EMPTY, confirming: SeatSet::EMPTY, ..claims };
-        self.held = Some(Held { known_turns, last_links, claims });
+        self.held = Some(Held { known_turns, claims });
     }
 
     /// Cuts the match off at the turns that it may serve, unless it is over.

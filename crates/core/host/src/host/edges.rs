@@ -96,6 +96,7 @@ impl Host {
                 | ToHost::Forward { feed, .. }
                 | ToHost::Outcome { feed, .. }
                 | ToHost::Login { feed, .. }
+                | ToHost::LateLink { feed, .. }
                 | ToHost::DatedLeave { feed, .. }
                 | ToHost::Close { feed }
                 | ToHost::Confirm { feed }

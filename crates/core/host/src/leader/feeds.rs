@@ -80,6 +80,12 @@ impl Leading<'_> {
             ToHost::Login { seat, login, .. } if subscribers.holder(seat) == Some(feed) => {
                 sequencer.log_in(seat, login);
             }
+            ToHost::LateLink { seat, next_turn, link, .. }
+                if subscribers.holder(seat) == Some(feed) =>
+            {
+                let (now, generation) = (self.cx.now, hosted.room.pass_generation(seat));
+                self.leader.hear_seat(now, hosted, seat, generation, Some(next_turn), Some(link));
+            }
             ToHost::DatedLeave { needs, seat, played, .. } => {
                 let holder = subscribers.places[seat].holder;
                 if let Some(Holder { conn, .. }) = holder.filter(|holder| holder.feed == feed)
@@ -112,7 +118,7 @@ impl Leading<'_> {
                 if let Some(login) = login {
                     sequencer.log_in(seat, login);
                 }
-                self.leader.hear_seat(hosted, seat, generation, next_turn, link);
+                self.leader.hear_seat(self.cx.now, hosted, seat, generation, next_turn, link);
                 self.attach(slot, seat, Holder { feed, conn }, epoch);
             }
             ToHost::Attach { seat, conn, .. } => {
@@ -163,6 +169,7 @@ impl Leading<'_> {
             ToHost::Act { .. }
             | ToHost::Outcome { .. }
             | ToHost::Login { .. }
+            | ToHost::LateLink { .. }
             | ToHost::Open { .. }
             | ToHost::Ping
             | ToHost::Late

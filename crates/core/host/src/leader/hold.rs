@@ -10,6 +10,10 @@ use crate::leader::state::{Leader, Leading, Led};
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::{Link, MatchId, PassGeneration, Seat, Time, TurnNumber};
+use std::time::Duration;
+
+/// A link is written with its `Hello`, but may arrive in a later packet. Older clients send none.
+const LINK_FOLLOWS_WITHIN: Duration = Duration::from_millis(500);
 
 impl Leader {
     /// How many of the group's rooms are held.
@@ -25,6 +29,7 @@ impl Leader {
     /// Notes the claim of a seat that attaches, if its room is held.
     pub(super) fn hear_seat(
         &mut self,
+        now: Time,
         hosted: &Hosted,
         seat: Seat,
         generation: PassGeneration,
@@ -33,12 +38,17 @@ impl Leader {
     ) {
         if let Some(hearing) = self.hearings.get_mut(&hosted.id) {
             let (turns, hz) = (hosted.room.turns(), hosted.room.spec().turn_hz);
-            let links = hosted.held.as_ref().map_or(&[][..], |held| &held.last_links);
+            let links = &hosted.history.last_links();
             // A substitute's pass proves that an order was saved which this log lacks.
             let place = match generation > hosted.room.pass_generation(seat) {
                 true => Place::Ahead,
                 false => Place::of(next_turn, link, turns, links, hz),
             };
+            let is_in_doubt =
+                hosted.held.as_ref().is_some_and(|it| next_turn > Some(it.known_turns));
+            if link.is_none() && is_in_doubt && !hearing.claims.attached.contains(seat) {
+                self.links_due.insert(hosted.id, now + LINK_FOLLOWS_WITHIN);
+            }
             hearing.claims.note(seat, place);
         }
     }
@@ -67,6 +77,7 @@ impl Leading<'_> {
         let Leading { leader, consensus, state, cx } = self;
         let Some(needs) = Needs::met_by(cx.formats.in_use) else { return };
         leader.hearings.retain(|&id, _| state.find(id).is_ok_and(|(_, it)| it.held.is_some()));
+        leader.links_due.retain(|_, until| cx.now < *until);
         for (&id, hearing) in leader.hearings.iter_mut().filter(|(_, it)| !it.is_decided) {
             let Ok((_, hosted)) = state.find(id) else { continue };
             if hearing.claims != hearing.logged {
@@ -75,7 +86,8 @@ impl Leading<'_> {
                 }
                 hearing.logged = hearing.claims;
             }
-            if let Some(verdict) = hearing.verdict(cx.now, &hosted.room) {
+            let verdict = hearing.verdict(cx.now, &hosted.room);
+            if let Some(verdict) = verdict.filter(|_| !leader.links_due.contains_key(&id)) {
                 tracing::info!(%id, ?verdict, claims = ?hearing.claims, "a hold ends");
                 let command = match verdict {
                     Verdict::PlayOn => Command::PlayOn(needs, id),

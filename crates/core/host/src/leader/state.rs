@@ -27,6 +27,8 @@ pub struct Leader {
     pub(super) rooms: Vec<Option<Led>>,
     /// The rooms that are held.
     pub(super) hearings: BTreeMap<MatchId, Hearing>,
+    /// Until when each of those rooms waits for a link that a seat's claim came without.
+    pub(super) links_due: BTreeMap<MatchId, Time>,
     /// The schedule of turns for each rate that the group's rooms use, by turns a second.
     pub(super) paces: BTreeMap<u8, Pace>,
     /// The index of each entry with turns that is not yet saved, and when it was closed.
