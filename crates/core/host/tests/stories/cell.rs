@@ -413,6 +413,8 @@ impl Cell {
 
     fn claim_through(&mut self, feed: FeedId, leader: NodeId, seat: Seat, next_turn: Option<u32>) {
         let (conn, generation) = (RETURNING, Default::default());
+        let mut turns = self.turns.iter().filter_map(|(_, bytes)| Turn::parse(bytes).ok());
+        let link = turns.rfind(|it| Some(it.number() + 1) == next_turn).map(|it| it.link());
         self.tell(
             leader,
             &ToHost::Attach {
@@ -423,7 +425,7 @@ impl Cell {
                 generation,
                 next_turn,
                 login: None,
-                link: None,
+                link,
             },
         );
         self.tell(leader, &ToHost::Detach { feed, seat, conn, silent_ms: 0 });
