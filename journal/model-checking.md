@@ -68,52 +68,52 @@ Three scenarios fork under every rule, and `cargo test` keeps them on record. Th
 ## The searches
 
 A scenario plays a fixed opening, and then allows a few elections, proposals and faults, with any number of messages. Each search below
-visited every state within those bounds, found no fork, and found a state in which an entry is committed after the last fault.
+that finished visited every state within those bounds, found no fork, and found a state in which an entry is committed after the last fault.
 [`scenarios.rs`](../crates/testing/model/src/scenarios.rs) says which hosts may do what. A *loss* is a wipe or a rollback.
 
-| Scenario | After the opening | States | Seconds |
-|---|---|--:|--:|
-| `two-wiped`, `two-behind-their-markers`, `two-witnessed` | 2 disks that forget, 1 turn, 1 election | 68,005 for the first | 0.6 |
-| `damaged-beside-a-backup` | A lost last entry, an unnoticed backup, 1 election | 14,839 | 0.2 |
-| `twin-on-a-copy` | A twin on the same machine, 1 turn, 1 election | 9,160 | 0.1 |
-| `seal` | 2 seals, 1 turn, 1 election | @seal | |
-| `lost-beside-a-wiped` | An accepted loss, a wipe or a reboot, 1 turn, 1 election | @lost-beside-a-wiped | |
-| `withdrawn-loss` | A host that was accepted as lost returns; 1 loss, 1 turn, 1 election | @withdrawn-loss | |
-| `lost-but-running` | The group has gone on without a host that runs; 1 wipe, 1 turn, 1 election | @lost-but-running | |
-| `lost-host-returns` | It has gone on from a backup, and the lost log has the higher term; 1 election | @lost-host-returns | |
-| `two-backups`, `three-backups` | One seat is ahead of the backups; 1 turn, 1 election | @two-backups for the first | |
-| `backups-and-a-straggler` | The seat that is ahead stays away, and the other is far behind | @backups-and-a-straggler | |
-| `backups-beside-an-unsaved-turn` | The best log is a deposed leader's; 1 seal, 1 election | @backups-beside-an-unsaved-turn | |
-| `backups-within-an-unsaved-turn` | It has as many turns as the seat; 1 turn, 1 election | @backups-within-an-unsaved-turn | |
-| `power-cut-with-seats` | One seat never returns, and nothing may be cut off | @power-cut-with-seats | |
-| `rolling-reboot` | 2 reboots or losses, one after the other; nothing may be held | @rolling-reboot | |
-| `reboot-during-a-move`, `replacing-a-dead-host` | Nothing may be held | @reboot-during-a-move for the first | |
-| `two-old-disks` | Two former members on backups, 1 turn, 1 election | 371 | 0.1 |
-| `lost-disk` | 1 loss, 1 turn, 1 election | 37,521 | 0.2 |
-| `lost-vote` | 1 wipe, 2 elections | 10,809 | 0.1 |
-| `two-copies` | 1 wipe, reboot or abandoned founding, 2 elections | 86,596 | 0.5 |
-| `twin` | A twin's survey, 1 proven restart, 1 turn, 1 election | 141,708 | 1.0 |
-| `twin-then-wipe` | 1 wipe, 1 turn, 1 election | 84,237 | 0.6 |
-| `twin-beside-a-learner` | The end of a twin's survey, 1 turn, 1 election | 16,387 | 0.1 |
-| `learner-invited-again` | 1 turn, 1 election | 6,302 | 0.1 |
-| `twin-beside-a-removed-voter` | A twin's survey, 2 elections | 28,426 | 0.2 |
-| `twin-invited` | 1 turn, 1 election | 5,197 | 0.1 |
-| `moved-and-wiped` | Six hosts boot in any order, two of them wiped; 1 election | 17,336 | 0.8 |
-| `moved-and-forgotten` | The roster lacks the new hosts; 1 restart, 1 turn, 1 election | 2,513 | 0.1 |
-| `backups-at-any-time` | A seat is ahead; 3 reboots or backups, 1 turn, 1 election | @backups-at-any-time | |
-| `seals-beside-a-loss` | An accepted loss, 1 loss, 1 seal, 1 turn, 1 election | @seals-beside-a-loss | |
-| `two-losses` | 2 losses, 1 turn, 1 election | 332,403 | 1.7 |
-| `two-copies-with-faults` | 1 abandoned founding, 1 restart or wipe, 2 elections | 2,557,697 | 14.5 |
-| `power-cut` | 1 power cut, 1 loss, 1 turn, 1 election | 514,127 | 3.8 |
-| `twins-take-turns` | 1 twin, 1 start-over, 1 turn, 1 election | 776,641 | 6.4 |
-| `replacement` | An invitation, a promotion, 1 loss, 1 election | 1,282,407 | 9.2 |
-| `removal` | A removal, 1 dismissal, 1 loss, 1 election | 7,413,086 | 62.9 |
-| `replacement-beside-a-twin` | 1 twin, an invitation, a promotion, 1 election | 628,003 | 9.2 |
-| `promotion-beside-a-twin` | A twin's survey, a promotion, a removal, 1 election | 914,197 | 10.0 |
-| `removal-beside-a-twin` | 1 twin, a removal, 2 elections | 341,268 | 2.8 |
-| `moved-then-power-cut` | Six hosts boot in any order; 1 loss, 1 election | 1,120,514 | 25.4 |
+| Scenario | After the opening | States |
+|---|---|--:|
+| `two-wiped`, `two-behind-their-markers`, `two-witnessed` | 2 disks that forget, 1 turn, 1 election | 69,487 for the first |
+| `damaged-beside-a-backup` | A lost last entry, an unnoticed backup, 1 election | 15,388 |
+| `twin-on-a-copy` | A twin on the same machine, 1 turn, 1 election | 9,160 |
+| `seal` | 2 seals, 1 turn, 1 election | 5,477 |
+| `lost-beside-a-wiped` | An accepted loss, a wipe or a reboot, 1 turn, 1 election | 46,628 |
+| `withdrawn-loss` | A host that was accepted as lost returns; 1 loss, 1 turn, 1 election | 65,450 |
+| `lost-but-running` | The group has gone on without a host that runs; 1 wipe, 1 turn, 1 election | 47,637 |
+| `lost-host-returns` | It has gone on from a backup, and the lost log has the higher term; 1 election | 206 |
+| `two-backups`, `three-backups` | One seat is ahead of the backups; 1 turn, 1 election | 5,206 for the first |
+| `backups-and-a-straggler` | The seat that is ahead stays away, and the other is far behind | 5,206 |
+| `backups-beside-an-unsaved-turn` | The best log is a deposed leader's; 1 seal, 1 election | 7,314 |
+| `backups-within-an-unsaved-turn` | It has as many turns as the seat; 1 turn, 1 election | 5,206 |
+| `power-cut-with-seats` | One seat never returns, and nothing may be cut off | 10,999 |
+| `rolling-reboot` | 2 reboots or losses, one after the other; nothing may be held | 56,623 |
+| `reboot-during-a-move`, `replacing-a-dead-host` | Nothing may be held | 6,382 for the first |
+| `two-old-disks` | Two former members on backups, 1 turn, 1 election | 371 |
+| `lost-disk` | 1 loss, 1 turn, 1 election | 37,521 |
+| `lost-vote` | 1 wipe, 2 elections | 11,079 |
+| `two-copies` | 1 wipe, reboot or abandoned founding, 2 elections | 88,050 |
+| `twin` | A twin's survey, 1 proven restart, 1 turn, 1 election | 143,728 |
+| `twin-then-wipe` | 1 wipe, 1 turn, 1 election | 84,237 |
+| `twin-beside-a-learner` | The end of a twin's survey, 1 turn, 1 election | 16,387 |
+| `learner-invited-again` | 1 turn, 1 election | 6,302 |
+| `twin-beside-a-removed-voter` | A twin's survey, 2 elections | 30,198 |
+| `twin-invited` | 1 turn, 1 election | 5,197 |
+| `moved-and-wiped` | Six hosts boot in any order, two of them wiped; 1 election | 33,919 |
+| `moved-and-forgotten` | The roster lacks the new hosts; 1 restart, 1 turn, 1 election | 2,813 |
+| `backups-at-any-time` | A seat is ahead; 3 reboots or backups, 1 turn, 1 election | Did not finish |
+| `seals-beside-a-loss` | An accepted loss, 1 loss, 1 seal, 1 turn, 1 election | Did not finish |
+| `two-losses` | 2 losses, 1 turn, 1 election | 409,035 |
+| `two-copies-with-faults` | 1 abandoned founding, 1 restart or wipe, 2 elections | 2,612,295 |
+| `power-cut` | 1 power cut, 1 loss, 1 turn, 1 election | 785,240 |
+| `twins-take-turns` | 1 twin, 1 start-over, 1 turn, 1 election | 776,641 |
+| `replacement` | An invitation, a promotion, 1 loss, 1 election | 1,282,407 |
+| `removal` | A removal, 1 dismissal, 1 loss, 1 election | 7,413,086, before holds |
+| `replacement-beside-a-twin` | 1 twin, an invitation, a promotion, 1 election | 628,535 |
+| `promotion-beside-a-twin` | A twin's survey, a promotion, a removal, 1 election | 914,197 |
+| `removal-beside-a-twin` | 1 twin, a removal, 2 elections | 353,158 |
+| `moved-then-power-cut` | Six hosts boot in any order; 1 loss, 1 election | 1,120,514, before holds |
 
-Those down to `moved-and-forgotten` are in `cargo test`. The rest ran on two. Only the `moved` scenarios involve all six hosts.
+Those down to `moved-and-forgotten` are in `cargo test`. The rest take minutes. Those marked *before holds* have not been searched to the end since. Only the `moved` scenarios involve all six hosts.
 A whole replacement by any leader, beside a loss or a twin and an election, did not finish in 200 seconds on three threads, so it is
 split into its parts.
 

@@ -5,6 +5,7 @@ clocks. A seed picks 3 to 16 hosts, 2 or 3 edges, 1 to 3 matches at 1 to 60 turn
 seed of 50), their cheats, and a mix of faults. After 11 to 27 simulated seconds everything is mended, but
 for [a fault that lasts](#faults-that-never-heal). Then turns must flow and the cell must be whole within 30 s, and every match must end and reach the archive.
 
+    cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000 --all
     cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000
     cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000 --stalls
     cargo run --profile sim -p ironfield-sim -- --first 0 --count 100000 --damage
@@ -407,3 +408,31 @@ outside the known issues. Every failure was traced.
 
 Two excuses have since been narrowed. A 404 for a group that no disk has is excused by an accepted loss only if that host was one of the group's members. A client
 may be told that turns are lost only if no member can read that match's own block of a segment.
+
+## Seals and holds
+
+Once a group that may have lost a turn stopped for good, the checks no longer had to end at an operator's command. They had excused every changed turn from then on,
+and had not demanded that any match finish. Now each match must end, be cut off and resumed under a new id, or be reported as lost. `--mix plain,backups` restores every
+disk at once, and `--all` gives the seeds every mode in turn.
+
+- **A hold needs two hosts** that have begun an incarnation, or been called lost, since the cell was last whole. A cut-off needs `accept-damage` or unnoticed backups.
+- **After unnoticed backups** Raft's invariants are dropped for that group, and its matches' are kept. A changed turn ends the run without a failure only if no player
+  who would return had that turn, and the match had been neither cut off nor archived. Revocations, reports and idempotency keys may be forgotten, then and after a seal.
+- **A held match gets 30 s more** to resume, only if one of its seats had nobody to return.
+
+| Seed | What really happened | Cure |
+|---|---|---|
+| 301026 of `churn,backups` | **A fork.** A deposed leader's unsaved entries held a compaction, so the hold had no links to compare, and a seat with other turns confirmed the log. | A room keeps its last 64 links across a compaction. |
+| The test of that cure | **The same fork.** The link came in a later read than its `Hello`, and the edge ignored it. | The edge passes it on, and a claim that lacks one delays the verdict by 500 ms. A link that is later still is missed. |
+| 92 | A late vote raised `hold_from` after the leader had proposed its hold, and it never led. | It proposes another. |
+| 101086 of `churn,forget` | One reboot held a group whose move was just ending. | [A tombstone takes a voter out of the count](model-checking.md#what-it-found). |
+| 2 of `plain,forget` | The sealed replica that knew most was dropped, and edges never turned to another. | They do. |
+| 33 of `plain,backups` | A cut-off match with a lost segment stayed for an hour, and `health` failed meanwhile. | It is released like an ended one. |
+| 100149 of `plain,backups` | A match that was created after the backup got a 404. | It counts as cut off, with no turns. |
+| 300213 `--snapshots --late-votes` | A reissue was saved but not answered. The held room refused its retry, so the substitute had no pass, and the other seat had restarted. The match was held for ten minutes. | None yet. |
+| 300069 of `restarts,forget,losses` | A sealed replica called turns lost that some disk seems to have had. | Not traced. |
+
+The model has no compaction and no partial reads, so it could show neither fork. Seeds repeat a run only on the build that found them.
+
+Three checks had misjudged earlier seeds. An input counts as sent even while the SDK holds its trace back. A backer that recants only after a snapshot has arrived
+is left to the check of withdrawals. And a script's time limit leaves out the wait that the protocol imposes before a vanished player is dropped.
