@@ -23,7 +23,7 @@ then closes no turn until one of these is true.
 | 30 s have passed, and its players may rightly all have gone | It plays on |
 | Ten minutes have passed | It is cut off |
 
-A room that no seat has confirmed also asks the archive, since nobody returns to a match that has ended.
+A held room also asks the archive, since nobody returns to a match that has ended. It waits for the answer unless a seat has confirmed it.
 A match that is cut off never closes another turn. Its players are told, and the league can resume it under a new id.
 
 ## The options

@@ -29,7 +29,7 @@ use crate::recovery::damage::{Damage, Extent, Remains};
 use crate::recovery::repair::{Findings, Repair, Verdict};
 use crate::recovery::survey::{Absence, Survey};
 use crate::wire::GroupMessage;
-use ironfield_protocol::format::Needs;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{GroupId, NodeId, Time};
 use rustc_hash::FxBuildHasher;
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +51,9 @@ const TRANSFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 /// A host that a survey has not heard may have used the next terms, if another disk is a backup. Terms name
 /// entries and segments, so a replica that goes on without such a host skips a random number of them.
 const TERMS_SKIPPED_MAX: u64 = 1 << 20;
+
+/// A host that is dead, or whose disk is full, keeps the cell in format 1, and must not stop its matches too.
+const HOLDS_AWAITED_FOR: Duration = Duration::from_secs(8);
 
 const NUDGE_EVERY: Duration = Duration::from_millis(500);
 const WARN_EVERY: Duration = Duration::from_secs(10);
@@ -112,6 +115,7 @@ pub struct Recovery {
     caveats: Caveats,
     /// Whether this host is no member of the best log that a complete survey has approved.
     is_left_out: bool,
+    holds_awaited_until: Option<Time>,
     step: Step,
     waiting_for: BTreeSet<NodeId>,
     timeout: Duration,
@@ -177,6 +181,7 @@ impl Recovery {
             only_fell_behind: false,
             caveats: Caveats::default(),
             is_left_out: false,
+            holds_awaited_until: None,
             step: Step::asking(cx.now),
             waiting_for: BTreeSet::new(),
             timeout: TRANSFER_TIMEOUT_MIN,
@@ -274,6 +279,7 @@ impl Recovery {
         if let Some(survey) = self.survey(cx)
             && self.has_all_answers(&survey, cx)
             && self.is_repaired(&survey, cx)
+            && !self.waits_for_holds(&survey, cx)
             && !self.choose_log(&survey, cx)
         {
             return Progress::Unwanted;
@@ -390,6 +396,15 @@ impl Recovery {
         }
         self.requested = None;
         false
+    }
+
+    /// Whether the group would hold but for format 1, which the cell may be about to leave. That is so on
+    /// backups from before an upgrade.
+    fn waits_for_holds(&mut self, survey: &Survey, cx: &Context) -> bool {
+        Needs::<2>::met_by(cx.formats.in_use).is_none()
+            && survey.best().is_some_and(|best| !survey.is_vouched_for(best))
+            && cx.formats.may_reach(Format(2), &cx.cell, cx.me())
+            && cx.now < *self.holds_awaited_until.get_or_insert(cx.now + HOLDS_AWAITED_FOR)
     }
 
     /// Decides which log to go on from. Returns false if this host has no part in the group.

@@ -62,8 +62,9 @@ impl Hearing {
         (self.in_archive, self.ask_archive_at) = (Some(answer), now + ASK_ARCHIVE_AGAIN_AFTER);
     }
 
+    /// A confirmed room does not wait for the answer, but one that comes in time can still expose a backup.
     pub fn should_ask_archive(&self, now: Time) -> bool {
-        self.needs_the_archive() && now >= self.ask_archive_at
+        self.in_archive != Some(InArchive::No) && now >= self.ask_archive_at
     }
 
     /// Whether the archive's answer is needed, and it has been unreadable.

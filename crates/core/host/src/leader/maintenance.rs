@@ -155,6 +155,8 @@ impl Leading<'_> {
         let (retirement, watched_at) = (led.retirement, led.watched_at);
         let next = match retirement {
             Retirement::Live if hosted.is_over() => {
+                // This saves that its end is committed. Otherwise a hold would doubt that, and release the match.
+                self.consensus.propose(&Command::Barrier, self.cx);
                 Retirement::Ended { at: now, try_archive_at: now }
             }
             Retirement::Ended { at, try_archive_at }

@@ -20,7 +20,10 @@ struct Story {
 
 impl Story {
     fn unstarted() -> Story {
-        let mut cell = Cell::new(3);
+        Story::unstarted_in(Cell::new(3))
+    }
+
+    fn unstarted_in(mut cell: Cell) -> Story {
         cell.players_stay_away = true;
         let Ok(Reply::Id(id)) = cell.call(HOSTS[0], Call::Allocate) else { panic!("no id") };
         let spec = MatchSpec { seats: 3, start_timeout_s: 20, ..MatchSpec::default() };
@@ -383,6 +386,69 @@ fn a_backup_does_not_end_an_archived_match_again_however_long_the_archive_is_dow
     assert_eq!(story.call(Call::Inspect(story.id)), Err(Refusal::Archived));
 }
 
+/// A folder archive is often unreadable for a moment after every machine has booted.
+#[test]
+fn a_seat_that_confirms_a_backup_does_not_revive_a_match_that_the_archive_has() {
+    let mut story = Story::playing();
+    let backups = story.cell.disks.clone();
+    story.cell.run_ms(3000);
+    story.call(Call::End(story.id)).unwrap();
+    story.cell.run_ms(2000);
+    assert_eq!(story.cell.archived, [story.id].into());
+    story.cell.archive_is_down = true;
+    let end = story.restore(backups);
+    story.claim(0, Some(end));
+    story.cell.archive_is_down = false;
+    story.cell.idle_s(35);
+    assert_eq!(story.call(Call::Inspect(story.id)), Err(Refusal::Archived));
+}
+
+#[test]
+fn backups_from_before_an_upgrade_change_no_turn() {
+    let old_cell = Cell::configured(3, |config| config.format_max = Format::FIRST);
+    let mut story = Story::unstarted_in(old_cell).started();
+    let backups = story.cell.disks.clone();
+    story.cell.configure = None;
+    for host in HOSTS {
+        story.cell.restart(host);
+        story.cell.run_ms(3000);
+    }
+    story.cell.run_ms(5000);
+    story.restore(backups);
+    story.claim(0, Some(story.seen()));
+    assert_eq!(story.cut_off_within(3).reason, CutOffReason::Ahead);
+}
+
+#[test]
+fn a_power_cut_in_format_1_waits_for_no_newer_format_that_a_node_keeps_out_of_reach() {
+    for is_dead in [false, true] {
+        let mut cell = Cell::configured(4, |config| config.format_max = Format::FIRST);
+        let (_, hosts) = cell.play();
+        let other = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+        if is_dead {
+            cell.stop(other);
+        }
+        cell.configure = None;
+        hosts.into_iter().for_each(|host| cell.start(host));
+        let before = cell.turns.len();
+        cell.run_ms(if is_dead { 12_000 } else { 3000 });
+        assert!(cell.turns.len() > before + 10);
+    }
+}
+
+#[test]
+fn an_archived_match_still_lingers_for_its_readers_after_a_power_cut() {
+    let mut story = Story::playing();
+    (0..3).for_each(|seat| story.act(seat, Action::Leave));
+    while story.cell.archived.is_empty() {
+        story.cell.run_ms(10);
+    }
+    HOSTS.into_iter().for_each(|host| story.cell.start(host));
+    story.cell.run_ms(5000);
+    let answer = story.call(Call::Inspect(story.id));
+    assert!(answer.is_ok(), "the match has left its replicas: {answer:?}");
+}
+
 #[test]
 fn a_match_that_was_said_to_have_ended_is_not_held() {
     let mut story = Story::playing();
@@ -546,5 +612,60 @@ fn a_substitute_of_whom_the_log_knows_nothing_cuts_the_match_off() {
             true => assert_eq!(story.cut_off_within(3).ahead, [seat]),
             false => story.assert_held_for(5),
         }
+    }
+}
+
+#[test]
+fn a_late_create_does_not_make_a_match_again_that_was_archived_after_the_backups() {
+    let mut story = Story::playing();
+    let backups = story.cell.disks.clone();
+    let [forgotten, never_made] = [(); 2].map(|()| match story.call(Call::Allocate) {
+        Ok(Reply::Id(id)) => id,
+        other => panic!("no id, but {other:?}"),
+    });
+    let create = |id| create_call(id, MatchSpec::default());
+    story.call(create(forgotten)).unwrap();
+    story.call(Call::End(forgotten)).unwrap();
+    story.cell.run_ms(2000);
+    story.cell.archive_is_down = true;
+    story.restore(backups);
+    for is_down in [true, true, false] {
+        story.cell.archive_is_down = is_down;
+        for id in [forgotten, never_made] {
+            assert_eq!(story.call(create(id)), Err(Refusal::Unavailable));
+        }
+        story.cell.run_ms(100);
+    }
+    assert_eq!(story.call(create(forgotten)), Err(Refusal::Archived));
+    assert!(story.call(create(never_made)).is_ok());
+}
+
+/// A known issue. The id has the mark of a hold that no disk remembers, and so looks like a made-up one.
+#[test]
+#[should_panic(expected = "the match is denied")]
+fn a_match_that_was_created_after_the_backups_and_a_later_power_cut_is_not_denied() {
+    let mut story = Story::playing();
+    let backups = story.cell.disks.clone();
+    story.cut_power();
+    let Ok(Reply::Id(id)) = story.call(Call::Allocate) else { panic!("no id") };
+    assert_eq!(id.group(), story.id.group());
+    story.call(create_call(id, MatchSpec::default())).unwrap();
+    story.restore(backups);
+    assert_ne!(story.call(Call::Inspect(id)), Err(Refusal::NoSuchMatch), "the match is denied");
+}
+
+#[test]
+fn a_seal_during_a_hold_keeps_no_turn_that_only_a_deposed_leader_had() {
+    for held_for_ms in [0, 3000] {
+        let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+        let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
+        story.cell.run_ms(held_for_ms);
+        let leader = story.leader();
+        for host in HOSTS.into_iter().filter(|&host| host != leader) {
+            story.cell.disks.insert(host, Disk::default());
+        }
+        HOSTS.into_iter().for_each(|host| story.cell.start(host));
+        story.cell.run_ms(5000);
+        assert!(crate::sealing::seal(&mut story.cell, &HOSTS, story.id) <= saved);
     }
 }

@@ -1,0 +1,20 @@
+# Backups from before an upgrade were not held
+
+**State:** fixed. **Found by:** an independent review.
+
+## How it showed
+
+A cell was backed up, upgraded to format 2, and rebooted on those backups. Its matches played on at once from the old logs, with no hold.
+
+## Cause
+
+The backups took the cell back to format 1, which has no holds. Its groups recovered in a moment, and it moved to format 2 three seconds later.
+
+## Fix
+
+A replica that would call for a hold first waits for format 2, unless some node is known to keep the cell from it. A host that is dead, or cannot save
+that format, could do so for ever, and the matches of format 1 resume without it. So the wait ends after eight seconds.
+
+## Test
+
+`backups_from_before_an_upgrade_change_no_turn`, and `a_power_cut_in_format_1_waits_for_no_newer_format_that_a_node_keeps_out_of_reach`.
