@@ -13,7 +13,7 @@ use ironfield_protocol::api::ProblemCode::*;
 use ironfield_protocol::api::*;
 use ironfield_protocol::client::{ClientMessage, CloseReason, ServerMessage, Start, VERSION};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Codec, Header, Replay};
-use ironfield_protocol::turn::{Event, Input, TurnWriter};
+use ironfield_protocol::turn::{EndReason, Event, Input, TurnWriter};
 use ironfield_protocol::{Agreement, MatchId, PassGeneration, Seat, frame};
 use referee::Referee;
 use referee::first_match::Tug;
@@ -362,15 +362,16 @@ fn a_seat_whose_numbers_a_thief_had_used_up_plays_on_in_a_match_from_its_replay(
 }
 
 /// A referee whose requests get these answers, in order.
-fn referee_with(answers: Vec<(u16, String)>) -> Referee {
+fn referee_with(answers: Vec<(u16, impl AsRef<[u8]> + Send + 'static)>) -> Referee {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         for (status, body) in answers {
             let (mut stream, _) = listener.accept().unwrap();
             BufReader::new(&stream).lines().find(|line| line.as_ref().unwrap().is_empty());
-            let head = format!("Connection: close\r\nContent-Length: {}", body.len());
-            write!(stream, "HTTP/1.1 {status} \r\n{head}\r\n\r\n{body}").unwrap();
+            let head = format!("Connection: close\r\nContent-Length: {}", body.as_ref().len());
+            write!(stream, "HTTP/1.1 {status} \r\n{head}\r\n\r\n").unwrap();
+            stream.write_all(body.as_ref()).unwrap();
         }
     });
     Referee::new(&url, "key", &Default::default()).unwrap()
@@ -392,6 +393,31 @@ fn the_referee_keeps_the_longest_cut_off_of_a_match_until_its_result_comes() {
         assert_eq!(referee.cut_offs.get(&id).map(|it| it.turns), kept);
         assert_eq!(referee.rulings.len(), rulings);
     }
+}
+
+#[test]
+fn the_referee_keeps_the_forfeits_of_a_match_that_is_to_be_resumed() {
+    let id = MatchId([1; 16]);
+    let cheat = json!({ "player": "cat", "outcome": "00", "turns_at_outcome": 1 });
+    let seats = json!([{ "player": "ann" }, { "player": "bob" }, cheat]);
+    let result = json!({ "agreement": "unconfirmed", "seats": seats });
+    let spec = ironfield_protocol::MatchSpec::with_seats(3);
+    let mut replay = Replay::new(Header { spec, ..Header::default() });
+    let events = [Event::Ending { reason: EndReason::Finished }, Event::Ended { hashes: vec![] }];
+    for (number, event) in (0..).zip(events) {
+        let mut bytes = Vec::new();
+        let mut turn = TurnWriter::new(&mut bytes, number);
+        turn.event(event);
+        turn.finish(replay.link());
+        replay.push(&bytes).unwrap();
+    }
+    replay.set_result(serde_json::from_value(result.clone()).unwrap());
+    let page = json!({ "events": [{ "status": { "id": id, "result": result } }], "cursor": "1" });
+    let answers = vec![(200, page.to_string().into_bytes()), (200, replay.write(Codec::Plain))];
+    let mut referee = referee_with(answers);
+    referee.read_feed().unwrap();
+    let ruling = &referee.rulings[&id];
+    assert!(ruling.contains("resume") && ruling.ends_with(r#"forfeited by ["cat"]"#), "{ruling}");
 }
 
 #[test]
