@@ -192,7 +192,6 @@ def record_one(options):
     if cell.load:
         note("load said", violations=re.findall(r"^VIOLATION (.*)", (folder / "league.log").read_text(), re.M))
     unplayed = {room.name for room in backend.rooms.values() if not room.players}
-    unplayed |= backend.written_off
     record.save(folder / "calls.jsonl", record.calls)
     record.save(
         folder / "history.jsonl",

@@ -4,6 +4,7 @@ import asyncio
 import random
 import zlib
 from asyncio import gather, sleep
+from collections import Counter
 from urllib.parse import quote
 
 import wire
@@ -58,7 +59,7 @@ LONG_MATCHES = {
 def brief(status):
     return {
         "seed": status["spec"]["seed"],
-        **{k: status[k] for k in ("id", "leader", "replicas", "turns_lost", "room", "result")},
+        **{k: status[k] for k in ("id", "leader", "replicas", "turns_lost", "room", "result", "held", "cut_off")},
     }
 
 
@@ -67,7 +68,10 @@ class Backend:
         self.cell, self.seed, self.random = cell, seed, random.Random(f"backend {seed}")
         self.rooms, self.tasks, self.files, self.stopping, self.is_over = {}, set(), {}, False, False
         self.lives, self.readers = [], []
-        self.written_off = set()  # the names of matches whose turns an operator has given up
+        self.names_links = False  # whether players send the aside `Link`
+        self.keys_lost = -1  # Matches from before this time may have lost their idempotency keys.
+        self.may_end = asyncio.Event()
+        self.may_end.set()
 
     def spawn(self, work):
         task = asyncio.create_task(work)
@@ -89,6 +93,8 @@ class Backend:
         line.update(code=code, until=now())
         if code not in (200, 201):
             line["error"] = answer["message"][:160] if type(answer) is dict else str(answer)[:160]
+            if (code == 404 or wire.NONE_KEPT in line["error"]) and room and room.may_vanish:
+                room.vanish()
         elif type(answer) is bytes:
             line["file"] = wire.digest(answer)
             self.files.setdefault(line["file"], (room, answer))
@@ -100,6 +106,8 @@ class Backend:
             line["status"] = brief(answer.get("status", answer))
             room.leader, room.replicas = line["status"]["leader"], line["status"]["replicas"]
             room.touch(*room.replicas)
+            if line["status"]["cut_off"]:
+                room.stop()
         return code, answer
 
     async def insist(self, *request, at_once=1, **facts):
@@ -117,6 +125,8 @@ class Backend:
         label = event.get("status", event)["label"]
         if label.startswith("audit ") and event["kind"] == "result":
             return {"room": label[6:], "status": brief(event["status"])}
+        if label.startswith("audit ") and event["kind"] == "cut_off":
+            return {"room": label[6:], "id": event["status"]["id"], "cut": brief(event["status"])}
         if label.startswith("audit "):
             return {"room": label[6:], "id": event["match_id"], "divergence": event["divergence"]}
 
@@ -127,14 +137,14 @@ class Backend:
         cursor, heard = "", set()
         while (
             not (reader == "fresh" or self.is_over)
-            or {r.name for r in self.rooms.values() if r.id and r.home() == cell} - heard
+            or {r.name for r in self.rooms.values() if r.id and r.home() == cell and not r.has_vanished} - heard
         ):
             code, page = await self.insist(
-                "feed", None, "GET", f"/v1/feed?cell={cell}&cursor={quote(cursor)}", reader=reader
+                "feed", None, "GET", f"/v1/feed?cell={cell}&cut_off=true&cursor={quote(cursor)}", reader=reader
             )
             if code == 200:
                 cursor = page["cursor"]
-                heard |= {e["room"] for e in map(self.own_event, page["events"]) if e and "status" in e}
+                heard |= {e["room"] for e in map(self.own_event, page["events"]) if e and "divergence" not in e}
             await sleep(0 if code == 200 and page["events"] else 0.3)
 
     async def pester(self):
@@ -218,6 +228,7 @@ class Backend:
                 await room.revoke(kind)
                 await room.visit(2, snapshot=True)
             await sleep(chance.uniform(0, 3))
+            await self.may_end.wait()
             self.lives.append(self.spawn(room.finish(chance) if kind == "ranked" else room.end()))
 
     async def afterwards(self):
@@ -243,8 +254,8 @@ class Backend:
             await work(room)
 
     def read_files(self):
-        """Puts each match's first whole replay in the history. This is slow, so no client may be waiting."""
-        played = set()
+        """Puts each match's replays in the history. This is slow, so no client may be waiting."""
+        played = Counter()
         for name, (room, file) in self.files.items():
             try:
                 if file[8:9] == b"\2":
@@ -264,14 +275,16 @@ class Backend:
                 id=match,
                 fits=spec == room.spec,
                 turns=len(turns),
+                has_end=bool(turns) and "Ended" in dict(turns[-1].events),
                 prefix=prefix,
                 events=[
                     [t.n, *event] for t in turns[room.preloaded :] for event in t.events if event[0] != "SnapshotDue"
                 ],
             )
-            if room.name not in played and room.players:
-                played.add(room.name)
-                who, state = {"room": room.name, "c": "replay"}, room.past[2] if room.first else wire.begin(spec)
+            if room.players:
+                copy = "replay" + "+" * played[room.name]
+                played[room.name] += 1
+                who, state = {"room": room.name, "c": copy}, room.past[2] if room.first else wire.begin(spec)
                 write("join", role="replay", **who)
                 for turn in turns[room.first :]:
                     inputs = [[seat, seq, wire.digest(payload)] for seat, seq, payload in turn.inputs]
@@ -294,6 +307,7 @@ class Room:
         self.id, self.leader, self.top, self.events = None, None, -1, set()
         self.ending = self.excused = self.paused = False
         self.orders, self.advanced = 0, now()
+        self.may_vanish = self.has_vanished = self.has_stopped = False
 
     def touch(self, *nodes):
         for node in nodes:
@@ -308,7 +322,7 @@ class Room:
 
     def keeps_its_key(self):
         """docs/api.md: a retry finds its match, "unless the retired cell was the match's own"."""
-        return self.home() not in self.cell.closing
+        return self.home() not in self.cell.closing and self.opened > self.backend.keys_lost
 
     def creation(self, op="create"):
         key, label = {"Idempotency-Key": self.name}, f"audit {self.name}"
@@ -385,18 +399,22 @@ class Room:
             await sleep(seconds)
             visitor.leave(early=True)
 
+    def mark(self, kind):
+        if not self.ending:
+            write(kind, room=self.name)
+
     async def pause_by_players(self, seconds):
-        write("pause", room=self.name)
+        self.mark("pause")
         for wish in (True, False):
             for player in self.players:
                 player.want_pause(wish)
             await sleep(seconds * wish)
-        write("resume", room=self.name)
+        self.mark("resume")
 
     async def pause_by_official(self, seconds):
         self.orders += 1
         if not self.excused:
-            write("pause", room=self.name)
+            self.mark("pause")
         await self.order("pause", "/pause", {"limit_s": PAUSE_LIMIT_S}, cycle=self.orders, limit_s=PAUSE_LIMIT_S)
         await sleep(seconds)
         await self.order("resume", "/resume", cycle=self.orders)
@@ -407,7 +425,7 @@ class Room:
             for c in calls[-3000:]
         )
         if not (was_excused or self.excused):
-            write("resume", room=self.name)
+            self.mark("resume")
 
     async def revoke(self, how, **where):
         """The old player of seat 0 goes on trying its pass at every edge, like a thief."""
@@ -427,6 +445,18 @@ class Room:
             self.ending = True
             write("end", room=self.name)
             note("ending", room=self.name)
+
+    def stop(self):
+        """It will close no more turns. check.py judges whether that was allowed."""
+        if not self.has_stopped:
+            self.has_stopped = True
+            self.begin_to_end()
+            self.events.add("Ended")
+            self.backend.lives.append(self.backend.spawn(self.disperse()))
+
+    def vanish(self):
+        self.has_vanished = True
+        self.stop()
 
     async def end(self):
         self.begin_to_end()

@@ -13,6 +13,7 @@ from collections import Counter, defaultdict
 from math import inf
 from pathlib import Path
 
+from cut_checks import LossChecks, is_short_replay
 from match_checks import Match, describe, is_done
 
 HERE = Path(__file__).resolve().parent
@@ -78,6 +79,14 @@ TITLES = {
     "Q89": "etcd admits only the nodes",
     "Q90": "urgent traffic is marked",
     "Q91": "slow transfers are cut off",
+    "Q111": "no cut-off without a loss",
+    "Q112": "a cut-off is a prefix, and final",
+    "Q113": "a match has one result",
+    "Q114": "everyone is told of a cut-off",
+    "Q115": "backups are exposed by players",
+    "Q116": "a power cut resumes by itself",
+    "Q117": "no needless hold",
+    "Q118": "the archive outlasts a zone",
 }
 TIMING = {"P7": 2000, "P8": 2100, "P10": 250, "P11": 250, "P12": 250, "Q19": 300}  # and what each allows, in ms
 REFUSED_START = re.compile(r"error: cannot (start the host|use the data directory).*Input/output error")
@@ -119,8 +128,10 @@ class Verdict:
 
     def run(self):
         for name, room in self.record.rooms.items():
-            match = Match(self, name, room, self.audit(room, self.record.faults, self.on_failure, self.results))
-            match.run()
+            loss = LossChecks(self, name, room)
+            on_failure = loss.on_failure if loss.has_lost else self.on_failure
+            match = Match(self, name, room, self.audit(room, self.record.faults, on_failure, self.results))
+            loss.run(match) if loss.has_lost else match.run()
         for line in self.of["seen"]:
             self.expect(line["promise"], line["holds"], f"{line['text']} (t={line['t']:.0f})")
         self.check_nodes()
@@ -228,13 +239,14 @@ class Verdict:
         finally:
             plain.unlink()
         safety, counts = ("P2", "P3", "P4", "P5", "P6", "P9", "P14", "P15", "P18"), defaultdict(lambda: {"cases": 0})
+
+        def on_failure(room, promise, text):
+            # The load's record does not say which matches were cut off.
+            if promise in safety and not (self.of["at stake"] and is_short_replay(promise, text)):
+                self.expect("Q24", False, f"{promise} in the load's {text}")
+
         for room in record.rooms.values():
-            self.audit(
-                room,
-                [],
-                lambda _, p, text: p in safety and self.expect("Q24", False, f"{p} in the load's {text}"),
-                counts,
-            )
+            self.audit(room, [], on_failure, counts)
         self.results["Q24"]["cases"] += sum(counts[promise]["cases"] for promise in safety)
 
 

@@ -130,7 +130,7 @@ class Client:
         self.playing, self.next, self.state, self.chain = not snapshot, 0, None, None
         if resumes:  # It has played the recorded turns already.
             self.next, self.state, self.chain = room.preloaded, *room.past[2:]
-        self.download = self.seq = self.wish = None
+        self.download = self.seq = self.wish = self.loaded = None
         self.unsettled, self.sent, self.expendable = {}, {}, set()
         self.said, self.vouched, self.last_words = deque(), {}, []
         self.spoke = self.input_due = self.worked_at = now()
@@ -204,7 +204,11 @@ class Client:
                 self.tried[edge["node"]] = now()
                 self.room.touch(edge["node"])
                 where = (0, self.next) if self.playing else (1, wire.ANY_TURN)
-                return self.tries.append(Link(self, edge, wire.hello(self.ticket, *where)))
+                names_link = self.room.backend.names_links and self.seat is not None and self.playing and self.next
+                aside = wire.last_link(self.chain) if names_link else b""
+                loaded = self.loaded if self.playing else wire.ANY_TURN
+                greeting = wire.hello(self.ticket, *where) + (b"" if loaded is None else wire.loaded(loaded)) + aside
+                return self.tries.append(Link(self, edge, greeting))
 
     def on_welcome(self, link, message):
         spec, seat = message.spec(), message.u8() if message.u8() else None
@@ -258,6 +262,9 @@ class Client:
         self.note("bye", asked=link.began, node=link.node, why=why, detail=detail, explained=stray, next=self.next)
         if why == "Displaced":
             self.stop_racing(link.node)
+        if why == "Ended" and detail.startswith(wire.CUT_OFF):
+            self.room.stop()
+            self.leave(early=True)
         if why == "NoSuchMatch" and self.room.ending:
             self.leave(early=True)  # check.py judges whether that was true.
 
@@ -293,6 +300,8 @@ class Client:
             self.download = claim, message.take(8), message.varint(), bytearray()
         elif tag == wire.CHUNK:
             self.on_chunk(link, message.sized())
+        elif tag == wire.WITHDRAWN:
+            self.loaded = None  # It plays on, and its hashes are judged like any others.
         elif tag == wire.REFUSED:
             self.write("refuse", input=self.sent[message.varint()])
         elif tag == wire.UPLOAD_WANTED:
@@ -433,6 +442,7 @@ class Client:
         self.expect(
             "P15", (real, blake3(state).digest()) == (claimed, digest), f"got a snapshot of {n} unlike its claim"
         )
+        self.loaded = n
         self.play_from(n + 1, state, chain)
         self.get_ready()
 

@@ -45,7 +45,7 @@ class Match:
         ]
         self.revocations = [call for call in self.tries("reissue", "remove") if is_done(call)]
         ends = [call["until"] for call in self.calls if call.get("status", {}).get("room", {}).get("phase") == "ended"]
-        ends += [t for t, n in arrivals if self.replay and n == self.replay["turns"] - 1]
+        ends += [t for t, n in arrivals if self.replay and self.replay["has_end"] and n == self.replay["turns"] - 1]
         self.ended_by = min(ends, default=inf)
 
     def tries(self, *ops):
@@ -328,6 +328,7 @@ class Match:
         for file in self.of["file"]:
             self.expect("Q9", "problem" not in file, f"a replay was not whole: {file.get('problem')}")
             if "turns" in file:
+                self.expect("Q9", file["has_end"], f"its replay stops short, after {file['turns']} turns")
                 self.expect(
                     "Q9",
                     (file["id"], file["fits"]) == (self.created["status"]["id"], True),
@@ -470,7 +471,7 @@ class Match:
         outcomes = {seat: got["outcome"] for seat, got in enumerate(result["seats"]) if got["outcome"] and seat in ever}
         last = min((n for n, event, _ in self.replay["events"] if event == "Ending"), default=inf)
         saved_in_play = {seat for seat in outcomes if result["seats"][seat]["turns_at_outcome"] <= last}
-        # One that was given in play and saved later must count too. A known issue breaks this, after a reconnection.
+        # One that was given in play and saved later must count too.
         given_in_play = outcomes.keys() & {line["seat"] for line in self.of["outcome"] if line["next"] <= last}
         timely = saved_in_play | given_in_play
         wanted = (

@@ -12,7 +12,7 @@ from clients import Client, Colluder, Loyal
 from descriptors import descriptors, limit_descriptors
 from disks import full_disks, hung_disk, lone_copy, read_errors, unreadable_log
 from distance import far, lossy, lossy_host, slow_links
-from given_up import choose_archive, given_up
+from losses import backups, choose_archive, given_up, power_cuts, seal, spread_over_zones, zone
 from machines import BUCKET, CLIENTS, HERE, IN_BUCKET, IN_FOLDERS, address
 from mistakes import twins, wrong_disks
 from mixed import mixed
@@ -24,7 +24,7 @@ from removals import rack, removals
 from reports import end_after, reports
 from rotation import rotation
 from transfers import transfers
-from upgrade import upgrade
+from upgrade import start_old, upgrade
 
 # Short timers, so that compaction, archiving and release all happen many times among the faults.
 BRISK = ("--rooms-per-group=12", "--compact-every-s=4", "--linger-s=4")
@@ -398,7 +398,7 @@ class Scenario(NamedTuple):
     judged: tuple = ()  # If turns are gone from every disk, the cell may stop for good. Only these promises still apply.
 
 
-NO_WRONG_ANSWER = "P1", "P2", "P19", "Q2", "Q6", "Q7"
+NO_WRONG_ANSWER = "P1", "P2", "P19", "Q2", "Q6", "Q7", "Q111"
 SCENARIOS = {
     "one": Scenario(one, 5, 2, 150, matches=LONG | LONG_MATCHES, flags=BRISK[:1] + ("--linger-s=10",)),
     "sick": Scenario(sick, 6, 2, 150, flags=(*BRISK, "--replace-after-s=8")),
@@ -442,8 +442,12 @@ SCENARIOS = {
     "lossy": Scenario(lossy, 5, 1, 150, archive=IN_FOLDERS, client_lag_ms=20),
     "lossy-host": Scenario(lossy_host, 5, 1, 130, client_lag_ms=20),
     "descriptors": Scenario(descriptors, 3, 1, 130, prepare=limit_descriptors),
-    "upgrade": Scenario(upgrade, 5, 2, 130, archive=IN_FOLDERS),
+    "upgrade": Scenario(upgrade, 5, 2, 130, archive=IN_FOLDERS, prepare=start_old),
     "given-up": Scenario(given_up, 3, 1, 0, archive=IN_FOLDERS, prepare=choose_archive),
+    "seal": Scenario(seal, 5, 1, 100, flags=(*BRISK, "--replace-after-s=600"), archive=IN_FOLDERS, prepare=choose_archive),
+    "backups": Scenario(backups, 3, 1, 40, archive=IN_BUCKET),
+    "power-cuts": Scenario(power_cuts, 5, 1, 120),
+    "zone": Scenario(zone, 6, 1, 80, prepare=spread_over_zones),
     "transfers": Scenario(transfers, 3, 1, 0, matches={"eight": LONG_MATCHES["eight"]}),
     "settings": Scenario(
         three,

@@ -7,6 +7,11 @@ from record import expect, note, now, say, wait_for
 OLD, NEW = 1, 255
 
 
+def start_old(cell, _):
+    for node in cell.nodes:
+        cell.flags_of[node] = [f"--format-max={OLD}"]
+
+
 async def formats_in_use(cell):
     answers = await gather(*(cell.http(node, "GET", "/v1/node", timeout=3) for node in cell.nodes))
     return {answer["version"]["format_in_use"] if code == 200 else None for code, answer in answers}

@@ -4,7 +4,7 @@ from collections import namedtuple
 
 from blake3 import blake3
 
-TURN, WELCOME, SNAPSHOT, CHUNK, REFUSED, UPLOAD_WANTED, ALIVE, PONG, MOVE, BYE = range(10)
+TURN, WELCOME, SNAPSHOT, CHUNK, REFUSED, UPLOAD_WANTED, ALIVE, PONG, MOVE, BYE, WITHDRAWN = range(11)
 INPUT, REPORT, VOUCH, UPLOAD, CANNOT_UPLOAD, READY, WANT_PAUSE, FINISH = range(8)
 EVENTS = ("Started Joined Left Dropped Lagging PauseAsked Paused Resumed SnapshotDue Diverged Ending Ended").split()
 BYES = (
@@ -15,6 +15,7 @@ SPEC_NUMBERS = (
     "seat_bytes_per_s start_timeout_s drop_after_s abandon_after_s pause_limit_s"
 ).split()
 ANY_TURN = 2**32 - 1
+CUT_OFF, NONE_KEPT = "cut off: ", "none of its turns was kept"
 
 Turn = namedtuple("Turn", "n inputs events raw")
 
@@ -49,6 +50,14 @@ def action(tag, fields=b""):
 
 def outcome(data):
     return sized(bytes([5]) + sized(data))
+
+
+def loaded(turn):
+    return sized(bytes([8]) + varint(turn))
+
+
+def last_link(chain):
+    return action(UPLOAD, varint(ANY_TURN) + bytes(2) + sized(b"\2" + chain))
 
 
 PING = sized(b"\2\0")
@@ -138,7 +147,7 @@ def digest(data):
 
 
 def read_replay(file):
-    """A plain replay's id, settings and turns. Raises ValueError unless it is whole."""
+    """A plain replay's id, settings and turns. Raises ValueError unless it is intact. It may lack `Ended`."""
     if file[:10] != b"IFREPLAY\1\0" or blake3(file[:-32]).digest() != file[-32:]:
         raise ValueError("bad magic or checksum")
     (header, *frames), rest = split_frames(file[10:-32])
@@ -149,7 +158,7 @@ def read_replay(file):
         previous = link(previous, turn.raw[:-8])
         if turn.n != n or previous != turn.raw[-8:]:
             raise ValueError(f"the chain breaks at turn {n}")
-    if rest or not turns or "Ended" not in dict(turns[-1].events):
+    if rest:
         raise ValueError(f"it stops short, after {len(turns)} turns")
     return match, spec, turns
 
