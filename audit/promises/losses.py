@@ -186,6 +186,7 @@ async def seal(nemesis: Nemesis) -> None:
         began, backend.keys_lost = now(), inf
         async with nemesis.during("isolate", c):
             await sleep(2)
+            await gather(*(cell.switch(host, "archive_down on") for host in (a, b)))  # So only they have the results.
             backend.lives += [backend.spawn(room.end()) for room in rooms[1::3]]
             await sleep(nemesis.random.uniform(1, 4))
             say(f"  hosts {a} and {b} die")
