@@ -274,9 +274,12 @@ def main():
         record_one(options)
     if options.scenario == "doctor":
         options.keep = True
-        folder = run_one("stale", options, aloud=False)[3]
-        code = subprocess.run([sys.executable, "-B", HERE / "doctor.py", folder]).returncode
-        return shutil.rmtree(folder) or code
+        codes = []
+        for name in ("stale", "seal"):
+            folder = run_one(name, options, aloud=False)[3]
+            codes.append(subprocess.run([sys.executable, "-B", HERE / "doctor.py", folder]).returncode)
+            shutil.rmtree(folder)
+        return max(codes)
     names = [options.scenario] if options.scenario else list(SCENARIOS)
     with ThreadPoolExecutor(options.jobs) as pool:
         runs = list(pool.map(lambda name: run_one(name, options, aloud=len(names) == 1), names))

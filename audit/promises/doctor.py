@@ -145,6 +145,39 @@ DOSES = [
     ("Q18", lambda h, c: first(c, e="welcome").update(fits=False)),
     ("Q21", lambda h, c: first(c, e="log")["audited"].clear()),
     ("Q23", lambda h, c: first(c, lambda l: l.get("prefix"), e="file").update(prefix=False)),
+    ("Q111", lambda h, c: call(c, "status", code=200)["status"].update(cut_off={"turns": 1, "reason": "ahead"})),
+]
+
+
+def last_cut(calls):
+    return call(calls, "status", lambda l: l["code"] == 200 and l["status"]["cut_off"], room=CUT)
+
+
+def end_twice(_, calls):
+    for turns in (1, 2):
+        twin = copy.deepcopy(last_cut(calls))
+        twin["status"].update(cut_off=None)
+        twin["status"]["room"].update(phase="ended", turns=turns)
+        calls.append(twin)
+
+
+def unfeed_cut(_, calls):
+    for line in calls:
+        if "events" in line and line["e"] == "call":
+            line["events"] = [event for event in line["events"] if event["room"] != CUT]
+
+
+CUT = "at stake.0"  # `seal` always cuts it off.
+DOSES_OF_A_SEAL = [
+    ("P2", lambda h, c: first(h, e="turn", room=CUT, c="replay", n=5).update(digest="0")),
+    ("Q6", lambda h, c: last_cut(c).update(code=404)),
+    ("Q7", lambda h, c: last_cut(c)["status"]["cut_off"].update(turns=1)),
+    ("Q111", lambda h, c: c.remove(first(c, e="at stake", room=CUT))),
+    ("Q112", lambda h, c: first(c, e="at stake", room=CUT).update(floor=9999)),
+    ("Q112", lambda h, c: first(c, e="at stake", room=CUT).update(t=first(h, e="turn", room=CUT, n=1)["t"])),
+    ("Q113", end_twice),
+    ("Q114", unfeed_cut),
+    ("Q114", lambda h, c: first(c, e="bye", room=CUT, why="Ended").update(next=0)),
 ]
 
 
@@ -159,7 +192,7 @@ def main():
     gc.disable()
     history, calls = (check.lines_of(Path(sys.argv[1], name)) for name in ("history.jsonl", "calls.jsonl"))
     before, missed = broken(history, calls), 0
-    for promises, dose in DOSES:
+    for promises, dose in DOSES_OF_A_SEAL if first(calls, e="scenario")["name"] == "seal" else DOSES:
         sick = [dict(line) for line in history], copy.deepcopy(calls)
         dose(*sick)
         after = broken(*sick)

@@ -120,7 +120,11 @@ async def command(cell: Cell, node: int, path: str) -> Any:
 async def do_as_health_says(nemesis: Nemesis, node: int, ignoring: str = "elections in the last") -> None:
     deadline = now() + 60_000
     while now() < deadline:
-        problems = [text for text in await nemesis.complaints(3) if not re.search(ignoring, text)]
+        await sleep(2)
+        code, view = await nemesis.cell.http(node, "GET", "/v1/cluster", timeout=20)  # Dead hosts make it slow.
+        if code != 200:
+            continue
+        problems = [text for text in view["problems"] if not re.search(ignoring, text)]
         if not problems:
             return
         say(f"  health: {[text[:70] for text in problems]}")

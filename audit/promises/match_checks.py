@@ -81,6 +81,7 @@ class Match:
             check()
         if self.replay:
             self.check_replays()
+        if self.replay and self.replay["has_end"]:
             self.check_flags()
             self.check_result()
 
