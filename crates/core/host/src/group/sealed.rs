@@ -13,6 +13,7 @@ use crate::group::state::{Compacted, State};
 use crate::ids::SegmentId;
 use crate::raft::log::{Body, Log};
 use ironfield_protocol::format::Unreadable;
+use ironfield_protocol::upstream::ToEdge;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub struct Sealed {
     pub log: Log,
     pub state: State,
     began: Time,
+    has_told_edges: bool,
     /// The matches that this replica has yet to archive, each with the time of its next try.
     unarchived: BTreeMap<MatchId, Time>,
 }
@@ -59,7 +61,7 @@ impl Sealed {
         cx.wal.base(cx.now, id, &log);
         let matches = state.rooms().map(|(_, hosted)| hosted).filter(|hosted| !hosted.loading);
         let unarchived = matches.map(|hosted| (hosted.id, cx.now + REVIEW_EVERY)).collect();
-        Ok(Sealed { id, log, state, began: cx.now, unarchived })
+        Ok(Sealed { id, log, state, began: cx.now, has_told_edges: false, unarchived })
     }
 
     /// What it announces in place of a leader's term.
@@ -80,6 +82,12 @@ impl Sealed {
         cx.cell.sealed_replica(cx.now, self.id).filter(|&host| host != cx.me())
     }
 
+    /// Whether a replica that knows more has just announced itself, or has yet to have the time to.
+    pub fn must_defer(&self, cx: &Context) -> bool {
+        let wait = if self.outranked_by(cx).is_some() { ANNOUNCED_WITHIN } else { REVIEW_EVERY };
+        cx.now - self.began < wait
+    }
+
     /// The answer to a call about this match, unless no replica that runs has it.
     pub fn refusal(&self, room: MatchId, cx: &Context) -> Option<Refusal> {
         match (self.outranked_by(cx), self.state.find(room)) {
@@ -91,11 +99,16 @@ impl Sealed {
         }
     }
 
-    /// Archives the matches that are due.
+    /// Calls the edges once no replica is known to have more, and archives the matches that are due.
     pub fn tick(&mut self, cx: &mut Context) {
         // The longest prefix goes first, so that the feed seldom tells of a match twice.
-        if self.outranked_by(cx).is_some() && cx.now - self.began < ANNOUNCED_WITHIN {
+        if self.must_defer(cx) {
             return;
+        }
+        if !self.has_told_edges && self.outranked_by(cx).is_none() {
+            self.has_told_edges = true;
+            let leads = ToEdge::Leads { group: self.id, term: self.rank() };
+            cx.feeds.edges().for_each(|edge| cx.out.edge(edge, &leads));
         }
         let is_awaited = |it: SegmentId| it.group == self.id && !cx.segments.is_gone(it, &cx.cell);
         if !cx.segments.lost().any(is_awaited) {

@@ -69,11 +69,10 @@ impl Host {
         cx.transfers.release(id);
         match Sealed::new(id, log, cx) {
             Ok(sealed) => {
-                let (group, term) = (id, sealed.rank());
+                let term = sealed.rank();
                 self.replicas.insert(id, Replica::Sealed(Box::new(sealed)));
                 cx.cell.note_leader(cx.now, id, term, cx.me());
                 cx.cell.broadcast(&mut cx.out, &PeerMessage::Leads(vec![(id, term)]));
-                cx.feeds.edges().for_each(|edge| cx.out.edge(edge, &ToEdge::Leads { group, term }));
             }
             Err(unreadable) => cx.out.halt(unreadable),
         }
@@ -105,7 +104,9 @@ impl Host {
 
     pub(super) fn open_sealed_feed(&mut self, feed: Feed, room: MatchId, from: Option<TurnNumber>) {
         let refusal = self.refuse_for_sealed(room.group(), Some(room));
-        let state = self.replicas.get(room.group()).and_then(Replica::sealed).map(|it| &it.state);
+        let sealed = self.replicas.get(room.group()).and_then(Replica::sealed);
+        // A client is told only once how many turns were kept.
+        let state = sealed.filter(|it| !it.must_defer(&self.cx)).map(|it| &it.state);
         let why = match (state.filter(|state| state.find(room).is_ok()), refusal) {
             (Some(state), _) => return ended_feeds::open(feed, room, from, state, &mut self.cx),
             (_, Refusal::NoSuchMatch | Refusal::Archived) => FeedCloseReason::NoSuchMatch,

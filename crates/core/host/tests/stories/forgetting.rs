@@ -81,6 +81,19 @@ fn two_disks_that_show_that_they_forgot_stop_their_group_until_the_order() {
 }
 
 #[test]
+fn no_client_is_told_of_a_backups_cut_off_while_a_replica_with_more_turns_runs() {
+    let mut cell = Cell::new(3);
+    let (id, hosts, backups) = leave_the_third_behind(&mut cell, 3000);
+    (0..2).for_each(|at| come_back(&mut cell, hosts[at], Restored, &backups[at]));
+    cell.run_ms(8000);
+    assert_eq!(cell.call(hosts[0], Call::AcceptDamage(id.group())), Ok(Reply::Done));
+    cell.run_ms(1500);
+    let [(_, kept)] = cell.prefixes[..] else { panic!("it is not cut off once") };
+    assert!(!cell.cut_offs.is_empty());
+    assert_eq!(cell.cut_offs, vec![kept; cell.cut_offs.len()]);
+}
+
+#[test]
 fn two_backups_that_the_third_host_heard_later_stop_their_group_though_all_have_rebooted() {
     for is_third_rebooted in [false, true] {
         cov_mark::check!(witness_showed_that_the_disk_is_old);
