@@ -1843,3 +1843,63 @@ The project's check then ran once more on the final servers, with seed 1431, at 
   Both then got a 200, and both answers said that the match was paused. That fits the first pause being carried out just after the resume, which [only `pause_orders` prevents](../docs/season.md#officials). We read this from the record, and did not reproduce it.
 
 The eight reproductions that need a quiet machine, other than the bursts, passed on those servers, X7's as its adapted copy.
+
+## Seals and holds, from b052305f on
+
+An independent review added Q111 to Q126, and the scenarios `seal`, `backups`, `power-cuts` and `zone`. The machine's load was 70 to 350 on 32 cores, so these
+runs say little about the time limits. No turn changed, and no match was cut off without a loss. Each run is listed once.
+
+| Commit | Build | Seed | Held |
+|---|---|---|---|
+| b052305f | debug | 2203 | `two-wiped`, `two-old` |
+| b052305f | debug | 2205 | `wrong-disks`, `stale`, `power-cuts`, `three` |
+| b052305f | release | 2206 | `unreadable-log`, `rack`, `removals`, `full-disks`, `retire`, `lone-copy`, `twins`, `stormy-moves`, `move-archive`, `move-host`, `read-errors`, `hung-disk`, `snapshots`, `flaky-bucket`, `orders`, `reports`, `one`, `rotation`, `sick`, `names`, `api-port`, `private`, `edge`, `descriptors`, `lasting` |
+| b052305f | release | 2207 | `upgrade`, `lossy`, `far`, `cut-edges`, `slow-links`, `crowd`, `lossy-host`, `return`, `transfers` |
+| 437cc04b | debug | 2208 | `backups`, `seal`, `three`, `cells`, `power-cuts`, `zone`, `seven`, `wrong-disks`, `stale`, `two-wiped`, `two-old`, `settings` |
+| bcc0adc9 with the fix of (i) | debug | 2209 | `given-up`, `stormy-moves`, `seal` |
+| bcc0adc9 with the fix of (i) | debug | 2210 | `given-up`, `seal` |
+
+| Scenario | Commit | Seed | Result | Why |
+|---|---|---|---|---|
+| `backups` | b052305f | 2205 | **Broke** P3, Q7, Q9, Q24 | (a) |
+| `seal` | b052305f | 2205 | **Broke** P3, Q7, Q9, Q24 | (a) |
+| `reboot` | b052305f | 2205 | **Broke** P8 | A6 |
+| `given-up` | b052305f | 2205 | **Broke** P3, Q1, Q7, Q9, Q16, Q114 | (a), (b), (d) |
+| `backups` | b052305f | 2206 | **Broke** Q6 | (c) |
+| `cells` | b052305f | 2205 | **Broke** P10, P13 | (b) |
+| `seal` | b052305f | 2206 | **Broke** P10, P13, Q24 | (b), (e) |
+| `zone` | b052305f | 2206 | **Broke** P10 | (b) |
+| `zone` | b052305f | 2205 | **Broke** Q1, Q11 | (f) |
+| `upgrade` | b052305f | 2205 | Could not run | Stopped: a new cell now begins in format 2, so the scene was not set |
+| `given-up` | b052305f | 2206 | Could not run | Stopped: (b) |
+| `seven` | b052305f | 2205 | **Broke** P10, P13, Q1 | (b) |
+| `mixed` | b052305f | 2206 | **Broke** P8 | (g) |
+| `settings` | b052305f | 2206 | Could not run | Out of time, after breaking Q1: (h) |
+| `given-up` | b052305f | 2207 | **Broke** Q16, Q112 | (d), (i) |
+| `seal` | b052305f | 2207 | **Broke** Q3, Q24, Q112, Q114 | (e) |
+| `given-up` | 437cc04b | 2208 | **Broke** Q112 | (i) |
+| `mixed` | 437cc04b | 2208 | **Broke** P8, Q1 | (g), (j) |
+| `backups` | bcc0adc9 with the fix of (i) | 2209 | **Broke** Q7 | (k) |
+
+Eleven more were stopped after two minutes with no verdict, since they shared about three cores: `three`, `stale`, `wrong-disks`, `cells`, `seven` and `upgrade` with seed 2203, and `given-up` and the four new ones with 2204.
+The runs of seeds 2203 to 2205 sent no `Loaded`, so their ranked matches served no snapshot.
+
+- (a) The checker's first draft took the last turn of a prefix for the match's end. Judged again, `seal` held.
+- (b) The recorder was stalled for over half of the run, and its clients could not finish a handshake in time. In `seven` the statuses showed the matches playing meanwhile. Most of `given-up`'s 80 stranded clients now leave, as they all did before.
+- (c) **A match that was made after unnoticed backups got a 404,** though its players returned. It now gets a 409, and they are told of a cut-off.
+- (d) **The players of a group that was given up with no trace were never told.** They now get `NoSuchMatch`.
+- (e) The new script was wrong. Its load ended while groups stood still, and it gave up on `health` after 3 s, which takes longer beside two dead hosts.
+- (f) Wiping both disks of one zone needs `accept-archive`, as the runbook says, though the other zones have everything. The script now gives that command, and nothing may be lost by it.
+- (g) A retried `reissue` revoked the substitute's pass, so one seat stayed away from a hold. The match resumed 31 s and 34 s after the faults had ended. The hold's documents allow that, and P8's 30 s do not. The check is unchanged.
+- (h) A host's loss was accepted while two others rebooted. It returned, and was wiped before it had compared folders. The archive rightly could not rule out a loss, and one held match that no seat had confirmed waited for `accept-archive` too. That rule of the archive is as in d10dfc9b.
+- (i) **[Clients were told of a backup's shorter cut-off.](bugs/clients-were-told-of-a-backups-cut-off.md)**
+- (j) **Open: `health` may pass too early after a wipe.** Host 2 was wiped, `health` passed 3.6 s after its start, and it lost power 0.1 s later. Host 4 was wiped 7 s after that, and then waited for `accept-archive`. No wrong answer was given.
+  From reading, `restore_problem` leaves out a blank disk that still counts as old for 2 s, as in d10dfc9b. We did not reproduce that.
+- (k) **Open: a held status can be stale.** A match had ended and been archived after the backups. For about 1.5 s after the restore its status was `playing` and `held`, with 38 of its 53 turns, until its room had asked the archive.
+
+**What changed in the check.** `given-up` wrote off every match that was at stake. Those now keep every check of the history but that the replay is whole, and `cut_checks.py` adds their own.
+After a loss, no create from before it is retried, since a seal forgets keys. The load's replays may be short in the three scenarios that lose turns. `upgrade` starts its cell in format 1.
+`doctor`'s nine new alterations of a seal were all caught, on the record of seed 2206. One of them first showed that the checker crashed on a cut-off that nothing had put at stake.
+
+**The reviews' 128 reproductions, at b052305f:** 117 passed. A6 shows, and L5 and S16 set no scene, as before. T2 expects a match to go on after a loss.
+M4, M5 and M8 send no `Loaded`, and C1's `slow-tls`, C2, C3 and C4 use the C library's old structures. Those seven passed with only that adapted.

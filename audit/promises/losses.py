@@ -185,14 +185,16 @@ async def seal(nemesis: Nemesis) -> None:
     rooms = await open_duels(backend, "at stake", 24)
     await sleep(5)
     c, a, b = await rooms[0].locate()  # So C is a deposed leader, with turns that nobody else saved.
+    neighbours = [room for room in rooms if room.group() == rooms[0].group()]
     floors = await sound_turns(backend)
     async with nemesis.several():
         began, backend.keys_lost = now(), inf
         async with nemesis.during("isolate", c):
             await sleep(2)
             await gather(*(cell.switch(host, "archive_down on") for host in (a, b)))  # So only they have the results.
-            backend.lives += [backend.spawn(room.end()) for room in rooms[1::3]]
-            await sleep(nemesis.random.uniform(1, 4))
+            ends = [backend.spawn(room.end()) for room in neighbours[1::2]]
+            backend.lives += ends
+            await asyncio.wait([*ends, backend.spawn(sleep(1))], timeout=10)
             say(f"  hosts {a} and {b} die")
             await gather(cell.cut_power(a), cell.cut_power(b))
             safe = results_before(now() if cell.archive == IN_BUCKET else began - 4000)
@@ -211,7 +213,7 @@ async def seal(nemesis: Nemesis) -> None:
             expect("Q112", rooms[0].has_stopped, "a match whose newest turns are on no disk was not cut off")
             stuck = await nemesis.stuck()
             expect("Q3", not stuck, f"{stuck} stood still for 30 s after the losses were accepted")
-            await gather(*(resume(backend, room) for room in rooms[::3] if room.has_stopped))
+            await gather(*(resume(backend, room) for room in neighbours[::2] if room.has_stopped))
         say(f"  hosts {a} and {b} return")
         await gather(cell.start(a), cell.start(b))
         await sleep(10)
