@@ -1856,8 +1856,10 @@ runs say little about the time limits. No turn changed, and no match was cut off
 | b052305f | release | 2206 | `unreadable-log`, `rack`, `removals`, `full-disks`, `retire`, `lone-copy`, `twins`, `stormy-moves`, `move-archive`, `move-host`, `read-errors`, `hung-disk`, `snapshots`, `flaky-bucket`, `orders`, `reports`, `one`, `rotation`, `sick`, `names`, `api-port`, `private`, `edge`, `descriptors`, `lasting` |
 | b052305f | release | 2207 | `upgrade`, `lossy`, `far`, `cut-edges`, `slow-links`, `crowd`, `lossy-host`, `return`, `transfers` |
 | 437cc04b | debug | 2208 | `backups`, `seal`, `three`, `cells`, `power-cuts`, `zone`, `seven`, `wrong-disks`, `stale`, `two-wiped`, `two-old`, `settings` |
-| bcc0adc9 with the fix of (i) | debug | 2209 | `given-up`, `stormy-moves`, `seal` |
+| bcc0adc9 with the fix of (i) | debug | 2209 | `given-up`, `stormy-moves`, `seal`, `upgrade` |
 | bcc0adc9 with the fix of (i) | debug | 2210 | `given-up`, `seal` |
+| bcc0adc9 with the fix of (i) | debug | 2211 | `seal` |
+| bcc0adc9 with the fix of (i) | debug | 2212 | `seal` |
 
 | Scenario | Commit | Seed | Result | Why |
 |---|---|---|---|---|
