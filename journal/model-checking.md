@@ -55,7 +55,7 @@ up, and `two-old-disks` no longer forked without its rule. Only the test that ta
 
 A scenario with seats allows any number of unnoticed backups, so the log may lose entries, and only the match must not fork. There are no timers: a seat
 either returns during a hold, or never does. Some scenarios also demand that nothing is held, or that nothing is cut off. `Seal` may come at any host at any
-time, and no other host need hear of it. Without seats, a host that is called lost counts as one that has forgotten.
+time, and no other host need hear of it. Without seats, a lost host beside an unnoticed backup forks the log, so only a loss that is withdrawn meets one.
 
 Three scenarios fork under every rule, and `cargo test` keeps them on record. They are outside the fault model.
 
@@ -78,7 +78,7 @@ that finished visited every state within those bounds, found no fork, and found 
 | `twin-on-a-copy` | A twin on the same machine, 1 turn, 1 election | 9,160 |
 | `seal` | 2 seals, 1 turn, 1 election | 5,477 |
 | `lost-beside-a-wiped` | An accepted loss, a wipe or a reboot, 1 turn, 1 election | 46,628 |
-| `withdrawn-loss` | A host that was accepted as lost returns; 1 loss, 1 turn, 1 election | 65,450 |
+| `withdrawn-loss` | A host that was accepted as lost returns; 1 loss, 1 turn, 1 election | 140,067 |
 | `lost-but-running` | The group has gone on without a host that runs; 1 wipe, 1 turn, 1 election | 47,637 |
 | `lost-host-returns` | It has gone on from a backup, and the lost log has the higher term; 1 election | 206 |
 | `two-backups`, `three-backups` | One seat is ahead of the backups; 1 turn, 1 election | 5,206 for the first |
@@ -101,7 +101,7 @@ that finished visited every state within those bounds, found no fork, and found 
 | `moved-and-wiped` | Six hosts boot in any order, two of them wiped; 1 election | 33,919 |
 | `moved-and-forgotten` | The roster lacks the new hosts; 1 restart, 1 turn, 1 election | 2,813 |
 | `backups-at-any-time` | A seat is ahead; 3 reboots or backups, 1 turn, 1 election | Did not finish |
-| `seals-beside-a-loss` | An accepted loss, 1 loss, 1 seal, 1 turn, 1 election | Did not finish |
+| `seals-beside-a-loss` | An accepted loss, 1 wipe, 1 seal, 1 turn, 1 election | 214,214 |
 | `two-losses` | 2 losses, 1 turn, 1 election | 409,035 |
 | `two-copies-with-faults` | 1 abandoned founding, 1 restart or wipe, 2 elections | 2,612,295 |
 | `power-cut` | 1 power cut, 1 loss, 1 turn, 1 election | 785,240 |

@@ -1,6 +1,6 @@
 //! An operator's commands. Neither excuses a fork, so either may be given at any host at any time.
 
-use crate::state::{Body, Entry, HOSTS, Id, Incarnation, Loss, Role, State, turns};
+use crate::state::{Body, Entry, HOSTS, Id, Incarnation, Role, State, turns};
 use crate::{Rule, Spec, require};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,7 +35,6 @@ impl Spec {
     pub(crate) fn accept_loss(&self, state: &State, id: Id, peer: Id) -> Option<State> {
         let (lost, mut next) = (state.get(peer)?.slot(), state.clone());
         require(state.get(id)?.slot() != lost)?;
-        next.edit(peer).loss.get_or_insert(Loss::Shown);
         let me = next.edit(id);
         me.disk.verdicts.0[lost] = Verdict::Lost;
         if self.keeps(Rule::AcceptedLossSupersedes) {

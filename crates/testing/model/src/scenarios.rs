@@ -397,7 +397,7 @@ pub fn large() -> Vec<Scenario> {
             .alone()
             .one_survey_at_a_time()
             .allow(1, &[AcceptLoss(1, 0)])
-            .losses(1)
+            .allow_any(1, |id| [swapped(id, Empty)])
             .seals(1)
             .turns(1)
             .elections(1),
@@ -464,7 +464,7 @@ pub fn everything() -> Scenario {
         .restarts(3)
         .changes(12)
         .dismissals(3)
-        .allow_any(3, |id| [Seal(id), AcceptLoss(id, 0), AcceptLoss(id, 2)])
+        .allow_any(3, |id| [Seal(id)])
         .turns(3)
         .elections(6)
 }

@@ -214,7 +214,7 @@ impl Role {
 /// What a process lacks of its host's past. Only the model knows this, for stating the assumption.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Loss {
-    /// The disk is blank, old or given up, and some host can tell.
+    /// The disk is blank or old, and some host can tell.
     Shown,
     RolledBack,
 }
