@@ -71,14 +71,17 @@ async fn archived_status(node: &Node, id: MatchId, otherwise: Error) -> Result<M
     read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
 }
 
-/// The status that a leader gave, unless that is of a cut-off and the archive has a better one. A leader on a
-/// backup may have cut off a match that had ended, or had been cut off with more turns.
+/// The status that a leader gave, unless the match is held or cut off and the archive has a better one. A leader on a
+/// backup may have held or cut off a match that had ended, or had been cut off with more turns.
 pub async fn unless_outranked(node: &Node, status: MatchStatus) -> Result<MatchStatus> {
-    let Some(CutOff { turns, .. }) = status.cut_off else { return Ok(status) };
+    let kept = status.cut_off.as_ref().map(|it| it.turns);
+    if kept.is_none() && !status.held {
+        return Ok(status);
+    }
     match archived_status(node, status.id, Error::not_found("it is not archived")).await {
-        Ok(other) if other.cut_off.as_ref().is_none_or(|it| it.turns > turns) => Ok(other),
+        Ok(other) if other.cut_off.as_ref().is_none_or(|it| Some(it.turns) > kept) => Ok(other),
         Err(error) if error.code() != ProblemCode::NotFound => Err(Error::unavailable(
-            "the match was cut off, but part of the archive is out of reach, and may have its result",
+            "the match is held or cut off, and part of the archive is out of reach, which may have its result",
         )),
         _ => Ok(status),
     }

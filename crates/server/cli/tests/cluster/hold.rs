@@ -6,7 +6,7 @@ use ironfield_loadtest::api::ApiError;
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::{CutOffReason, Seat};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 #[test]
 fn matches_resume_by_themselves_after_each_power_cut() {
@@ -104,6 +104,35 @@ fn backups_that_no_host_notices_change_no_players_turn() {
     assert_eq!(wire.read_turns(had as usize), Err(CloseReason::Ended));
     assert_eq!(wire.turns.len(), cut_off.turns as usize);
     assert_eq!(ask(|| cell.api.inspect(game.id)).room.turns, cut_off.turns);
+}
+
+#[test]
+fn a_match_that_ended_after_the_backups_is_never_shown_as_live() {
+    let cell = Cell::start(3, &[COMPACT_OFTEN, "--linger-s=0.2"]);
+    let (game, hosts) = (cell.play(), cell.hosts());
+    let backup = |host| cell.dir.path().join(format!("backup-{host}"));
+    hosts.iter().for_each(|&host| cell.cluster.signal(host, libc::SIGSTOP));
+    hosts.iter().for_each(|&host| disk::copy(&cell.data(host), &backup(host)).unwrap());
+    hosts.iter().for_each(|&host| cell.cluster.signal(host, libc::SIGCONT));
+    game.finish();
+    until("the match is archived", || game.status().replicas.is_empty());
+    let ended = game.status();
+    for _ in 0..3 {
+        cell.cluster.cut_power().unwrap();
+        hosts.iter().for_each(|&host| disk::copy(&backup(host), &cell.data(host)).unwrap());
+        std::thread::scope(|scope| {
+            for &host in &hosts {
+                let (api, began, ended) = (cell.api_of(host), Instant::now(), &ended);
+                scope.spawn(move || {
+                    while began.elapsed() < Duration::from_secs(3) {
+                        api.inspect(ended.id).iter().for_each(|status| assert_eq!(status, ended));
+                    }
+                });
+            }
+            cell.restart(&hosts);
+        });
+        assert_eq!(game.status(), ended);
+    }
 }
 
 #[test]
