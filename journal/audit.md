@@ -1846,7 +1846,7 @@ The eight reproductions that need a quiet machine, other than the bursts, passed
 
 ## Seals and holds, from b052305f on
 
-An independent review added Q111 to Q126, and the scenarios `seal`, `backups`, `power-cuts` and `zone`. The machine's load was 70 to 350 on 32 cores, so these
+An independent review added Q111 to Q126, and the scenarios `seal`, `backups`, `power-cuts` and `zone`. Until seed 2213 the machine's load was 70 to 350 on 32 cores, so those
 runs say little about the time limits. No turn changed, and no match was cut off without a loss. Each run is listed once.
 
 | Commit | Build | Seed | Held |
@@ -1860,6 +1860,8 @@ runs say little about the time limits. No turn changed, and no match was cut off
 | bcc0adc9 with the fix of (i) | debug | 2210 | `given-up`, `seal` |
 | bcc0adc9 with the fix of (i) | debug | 2211 | `seal` |
 | bcc0adc9 with the fix of (i) | debug | 2212 | `seal` |
+| bcc0adc9 with the fix of (i) | debug | 2213 | `stale` |
+| 46c31c97 | debug | 2214 | `wrong-disks`, `seal`, `given-up`, `power-cuts` |
 
 | Scenario | Commit | Seed | Result | Why |
 |---|---|---|---|---|
@@ -1882,6 +1884,7 @@ runs say little about the time limits. No turn changed, and no match was cut off
 | `given-up` | 437cc04b | 2208 | **Broke** Q112 | (i) |
 | `mixed` | 437cc04b | 2208 | **Broke** P8, Q1 | (g), (j) |
 | `backups` | bcc0adc9 with the fix of (i) | 2209 | **Broke** Q7 | (k) |
+| `backups` | 46c31c97 | 2214 | **Broke** Q7 | (k) |
 
 Eleven more were stopped after two minutes with no verdict, since they shared about three cores: `three`, `stale`, `wrong-disks`, `cells`, `seven` and `upgrade` with seed 2203, and `given-up` and the four new ones with 2204.
 The runs of seeds 2203 to 2205 sent no `Loaded`, so their ranked matches served no snapshot.
@@ -1901,7 +1904,7 @@ The runs of seeds 2203 to 2205 sent no `Loaded`, so their ranked matches served 
 
 **What changed in the check.** `given-up` wrote off every match that was at stake. Those now keep every check of the history but that the replay is whole, and `cut_checks.py` adds their own.
 After a loss, no create from before it is retried, since a seal forgets keys. The load's replays may be short in the three scenarios that lose turns. `upgrade` starts its cell in format 1.
-`doctor`'s nine new alterations of a seal were all caught, on the record of seed 2206. One of them first showed that the checker crashed on a cut-off that nothing had put at stake.
+`doctor`'s nine new alterations of a seal were all caught, on the record of seed 2206, and so were the other 34, with seed 2213. One of them first showed that the checker crashed on a cut-off that nothing had put at stake.
 
 **The reviews' 128 reproductions, at b052305f:** 117 passed. A6 shows, and L5 and S16 set no scene, as before. T2 expects a match to go on after a loss.
 M4, M5 and M8 send no `Loaded`, and C1's `slow-tls`, C2, C3 and C4 use the C library's old structures. Those seven passed with only that adapted.
