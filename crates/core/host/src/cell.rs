@@ -29,13 +29,13 @@ use crate::cell::decisions::Verdict;
 use crate::cell::incarnation::Incarnation;
 use crate::cell::issuer::Issuer;
 use crate::cell::register::Register;
-use crate::cell::seals::ANNOUNCED_WITHIN;
 use crate::cell::status::Status;
 use crate::cell::tombstones::Tombstones;
 use crate::interface::{Config, Member};
 use crate::outbox::Outbox;
 use crate::raft::members::Members;
 use crate::wire::PeerMessage;
+use ironfield_protocol::upstream::SEALED_TERM;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -45,6 +45,9 @@ pub const STATUS_EVERY: Duration = Duration::from_millis(100);
 
 /// A host is silent once no status has come from it for this long and a round trip.
 pub const SILENT_AFTER: Duration = Duration::from_millis(450);
+
+/// A leader or a sealed replica announces itself every second, so one that runs is heard within this time.
+pub const ANNOUNCED_WITHIN: Duration = Duration::from_secs(2);
 
 /// A host must have been well for this long before it is given work, since it may fail again.
 pub const SETTLED_AFTER: Duration = Duration::from_secs(3);
@@ -316,7 +319,7 @@ impl Cell {
         }
         let known = self.leaders.entry(group).or_insert((term, leader, now));
         // A sealed replica that has gone gives way to one that knows less.
-        let is_abandoned = term > seals::rank(0) && now - known.2 >= ANNOUNCED_WITHIN;
+        let is_abandoned = term > SEALED_TERM && now - known.2 >= ANNOUNCED_WITHIN;
         if is_abandoned || (term, leader) >= (known.0, known.1) {
             *known = (term, leader, now);
             self.unheld.remove(&group);

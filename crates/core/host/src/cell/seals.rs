@@ -3,14 +3,11 @@
 //! Such a replica announces itself as a leader does, with a [`rank`] for a term. So hosts and edges
 //! turn to the one that knows most.
 
-use crate::cell::Cell;
+use crate::cell::{ANNOUNCED_WITHIN, Cell};
 use crate::raft::members::REPLICAS;
 use ironfield_protocol::upstream::SEALED_TERM;
 use ironfield_protocol::{GroupId, NodeId, Time};
 use std::time::Duration;
-
-/// A leader or a sealed replica announces itself every second, so one that runs is heard within this time.
-pub const ANNOUNCED_WITHIN: Duration = Duration::from_secs(2);
 
 /// The rank of a sealed replica that has applied this many entries. It is above every term.
 pub fn rank(applied: u64) -> u64 {

@@ -5,7 +5,7 @@
 //! and whenever it turns up. It archives them, tells their clients, and is then dropped.
 
 use crate::api::call::Refusal;
-use crate::cell::seals::{self, ANNOUNCED_WITHIN};
+use crate::cell::{ANNOUNCED_WITHIN, seals};
 use crate::context::Context;
 use crate::group::command::Command;
 use crate::group::replay::replay;

@@ -1,7 +1,8 @@
 //! Sealing groups: the operator's command, and what each host does once its register says so.
 
 use crate::api::call::Refusal;
-use crate::cell::seals::{ANNOUNCED_WITHIN, rank};
+use crate::cell::ANNOUNCED_WITHIN;
+use crate::cell::seals::rank;
 use crate::feeds::Feed;
 use crate::group::ended_feeds;
 use crate::group::sealed::Sealed;
