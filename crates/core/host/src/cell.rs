@@ -13,6 +13,7 @@ pub mod decisions;
 pub mod failure_detector;
 pub mod formats;
 pub mod incarnation;
+mod issued_ids;
 mod issuer;
 pub mod placement;
 pub mod reach;

@@ -7,7 +7,6 @@
 //! cell's number. A cell begins a new *series* when an operator gives up every group that has left no trace.
 //! The check only guards against chance: passing it gains a caller nothing but a 503.
 
-use crate::cell::Cell;
 use fastrand::Rng;
 use ironfield_protocol::{CellId, ClusterId, Digest, GroupId};
 
@@ -21,12 +20,12 @@ pub struct Issuer {
 }
 
 impl Issuer {
-    fn draw(self, series: u8, rng: &mut Rng) -> GroupId {
+    pub fn draw(self, series: u8, rng: &mut Rng) -> GroupId {
         self.checked((u32::from(series) << RANDOM_BITS | rng.u32(..1 << RANDOM_BITS)).to_be_bytes())
     }
 
     /// The series of an id that this cell issued. One other id in 65,536 passes for such an id.
-    fn series_of(self, id: GroupId) -> Option<u8> {
+    pub fn series_of(self, id: GroupId) -> Option<u8> {
         let [head @ .., _, _] = id.0;
         (self.checked(head) == id).then_some((u32::from_be_bytes(head) >> RANDOM_BITS) as u8)
     }
@@ -34,36 +33,6 @@ impl Issuer {
     fn checked(self, head @ [a, b, c, d]: [u8; 4]) -> GroupId {
         let check = Digest::of(&[&self.cluster.0[..], &self.cell.0.to_be_bytes(), &head].concat());
         GroupId([a, b, c, d, check.0[0], check.0[1]])
-    }
-}
-
-impl Cell {
-    /// Draws the id of a new group of rooms. With so few random bits, it must avoid those in use.
-    pub fn issue_group_id(&self, rng: &mut Rng) -> GroupId {
-        let untraced = &self.register.untraced;
-        loop {
-            let id = self.issuer.draw(untraced.series(), rng);
-            let is_taken = self.tombstones.contains(id)
-                || self.leaders.contains_key(&id)
-                || untraced.given_up.contains(&id);
-            if !is_taken {
-                return id;
-            }
-        }
-    }
-
-    /// Whether the id shows that this cell issued it, and no operator has given up it or its series.
-    pub fn stands_by(&self, group: GroupId) -> bool {
-        let untraced = &self.register.untraced;
-        self.issuer.series_of(group) >= Some(untraced.series())
-            && !untraced.given_up.contains(&group)
-    }
-
-    /// Whether a group that no host knows may have existed, so that its matches must not be denied.
-    pub fn may_have_lost(&self, group: GroupId) -> bool {
-        (self.stands_by(group) || self.register.untraced.may_include(group))
-            && !self.tombstones.contains(group)
-            && !self.is_sealed(group)
     }
 }
 
