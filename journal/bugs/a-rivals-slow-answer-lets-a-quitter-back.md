@@ -1,6 +1,6 @@
 # A quitter gets back in if its rival's own network holds her answer up
 
-**State:** fixed. **Found by:** an independent tester of the fixes.
+**State:** fixed for clients that date a `Leave`. **Found by:** an independent tester of the fixes.
 
 ## How it showed
 

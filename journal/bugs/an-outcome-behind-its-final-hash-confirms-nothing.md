@@ -1,6 +1,6 @@
 # An honest outcome that arrives behind its final hash confirms nothing
 
-**State:** fixed. **Found by:** an independent tester of the fixes.
+**State:** fixed for clients that date an outcome. **Found by:** an independent tester of the fixes.
 
 ## How it showed
 

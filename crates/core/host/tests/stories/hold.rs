@@ -479,6 +479,22 @@ fn a_seat_that_had_other_turns_than_a_deposed_leaders_cuts_the_match_off_though_
     }
 }
 
+/// A known issue. With no link, these claims are those of seats that had the deposed leader's turns.
+#[test]
+#[should_panic(expected = "two copies of turn")]
+fn seats_that_send_no_link_do_not_confirm_a_deposed_leaders_turns() {
+    let input = |it: &mut Story| it.act(0, Action::Input { seq: 5000, payload: b"unsaved" });
+    let (mut story, saved) = with_a_deposed_leaders_turns(Story::playing(), input);
+    let (feed, generation, next_turn) = (story.cell.feed(), Default::default(), Some(saved + 2));
+    for seat in (0..3).map(Seat) {
+        let (epoch, link, login) = (None, None, None);
+        let attach =
+            ToHost::Attach { feed, seat, conn: 7, epoch, generation, next_turn, link, login };
+        story.cell.tell(story.leader(), &attach);
+    }
+    assert!(story.cut_off_within(3).turns <= saved);
+}
+
 #[test]
 fn a_confirmed_match_needs_no_archive() {
     let mut story = Story::playing();
