@@ -2,15 +2,23 @@
 
 use crate::cell::incarnation::Incarnation;
 use crate::context::Context;
-use crate::raft::consensus::rig::{GROUP, at, context, log};
+use crate::raft::consensus::rig::{self, GROUP, at, log};
 use crate::raft::log::Log;
 use crate::raft::position::Position;
 use crate::recovery::answer::{Answer, Holding};
 use crate::recovery::damage::{Damage, Extent};
 use crate::recovery::transfers::TRANSFERS_MAX;
 use crate::recovery::{Progress, Recovery, Step};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId};
 use std::time::Duration;
+
+/// A host whose cell uses the newest format. In the first, a recovery may wait for that.
+fn context(me: u32) -> Context {
+    let mut cx = rig::context(me);
+    cx.formats.advance_to(Format::NEWEST, &mut cx.wal, &mut cx.out);
+    cx
+}
 
 /// The answer of a host that knows nothing, and is not the incarnation that was invited.
 fn restarted() -> Answer {
