@@ -25,7 +25,7 @@ for all would break every backend.
 
 A set is 32 bytes and `Copy`. A set that moves to the heap when it is wide would be 16, but every use of one would have to clone it.
 Values for each seat keep their first eight in place, so a small match follows no new pointer. One turn's reports are a set and one hash
-until they differ, which is 48 bytes in place of 80. Counted from the types, a replica's room is about 0.7 KB larger, and a sequencer 1.3 KB. The time was not measured.
+until they differ, which is 48 bytes in place of 80. Counted from the types, a replica's room is about 0.7 KB larger, and a sequencer 1.3 KB. The time is measured [below](#at-full-size).
 
 ## Telling an older client
 
@@ -76,3 +76,48 @@ second, perhaps at a first loss, which has no duplicate. That run used a relay w
 and commands took seconds behind it.
 
 The load tester's history also grew with the square of the seats: 568 MB for two matches. One player now lists a large match's inputs, and the rest give the turn's digest.
+
+## At full size
+
+These are all the runs, of a1839328 unless they name d10dfc9b. They were made on a quiet machine with 32 virtual cores, but other tenants
+shared the hardware beneath it. *Waited* is the time that all its cores together waited for real ones. Each figure for it spans a run of
+`steady.toml` and the row that came next, so it cannot be split between them. Times are in milliseconds.
+
+| `scripts/acceptance` | Promises broken | Matches | Gap | Command p99 (bound) | Bots' lag: p99, most | Waited |
+|---|---|---|---|---|---|---|
+| `faults` | P10, 42 times | ordinary | 704 | 2,470 (none) | 118, 323 | 363 s in 330 s |
+| `teams` | P8, P10 and P12, 6,700 times | 10 seats | **1,312** | **558** (63.3) | 359, 667 | 1,218 s in 180 s |
+| | | ordinary | **1,367** | **648** (130) | | |
+| `action` | P10, 37 times | 32 seats | 242 | **149** (46.7) | 96, 269 | 622 s in 175 s |
+| | | ordinary | 353 | **235** (130) | | |
+| `armies` | None | 160 seats | 209 | **90** (63.3) | 32, 124 | 370 s in 211 s |
+| | | ordinary | 256 | **146** (130) | | |
+
+**All four rows missed.** In `teams`, bystanders also had a gap of 866 ms, where 500 is the bound. Only promises about time broke, and no client was dropped.
+In each row of large matches, the bots' own lag at p99 is over half of the amount by which commands missed, and the ordinary matches missed too.
+That points to the machine, but does not clear the servers. Those of `teams` used about 8 of their 16 cores on average.
+The two breaches that were read of `faults` came at 236 s, some 40 s after its last fault, and were 253 and 276 ms behind.
+
+One match of 160 seats at 30 turns a second then ran for 30 s behind `scripts/wire udp --path internet --loss 1`, while the cores waited 0.1 s.
+It broke no promise, every player-minute was smooth, and commands had a p99 of 142 ms. A player got 4.4 KB for each turn.
+
+**Ordinary matches may have become dearer.** The two commits ran `scripts/bench seconds=30` in turn, on two such machines.
+
+| Machine | Commit | Microseconds for a match-turn | Command p99 | Violations | Waited |
+|---|---|---|---|---|---|
+| First | d10dfc9b | 65.5 | 117 | 0 | 363 s, with `faults` |
+| | a1839328 | 87.4 | **262** | 111 | 1,218 s, with `teams` |
+| | d10dfc9b | 88.6 | **247** | 20 | 622 s, with `action` |
+| | a1839328 | 86.8 | **242** | 0 | 370 s, with `armies` |
+| | d10dfc9b | 63.1 | 116 | 0 | 0.1 s |
+| | a1839328 | 89.0 | **208** | 0 | 0.2 s |
+| Second | d10dfc9b | 74.4 | 121 | 0 | 1.4 s |
+| | a1839328 | cut short | | | 66 s |
+| | d10dfc9b | cut short | | | 41 s |
+| | a1839328 | cut short | | | 47 s |
+| | d10dfc9b, under `perf` | 75.3 | **176** | 0 | 0.7 s |
+| | a1839328, under `perf` | cut short | | | 0.2 s |
+
+Four runs were cut short by a limit of 80 s, which was set too tight. The newer commit met the bound of 130 ms in none of its three whole runs, and the older in three of five.
+In the one pair without waits it cost 41% more. But the older commit's own figures span that difference, and the bots used 40% more in that pair too.
+So this neither shows a regression nor rules one out. Counting instructions would tell, whatever else the hardware does.
