@@ -81,6 +81,10 @@ impl Officials {
         self.pass_generations[seat]
     }
 
+    pub fn is_last_reissue(&self, seat: Seat, generation: PassGeneration, token: u64) -> bool {
+        token == self.reissue_tokens[seat] && generation == self.pass_generation(seat)
+    }
+
     pub fn revoke_passes_below(&mut self, seat: Seat, generation: PassGeneration) {
         self.pass_generations[seat] = generation;
     }

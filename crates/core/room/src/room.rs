@@ -1,7 +1,7 @@
 //! The replicated half of a match. It holds no turns, so its size does not depend on the match's
 //! age.
 
-use crate::officials::ImposedPause;
+use crate::officials::{ImposedPause, Order};
 use crate::record::Note;
 use crate::report_log::ReportLog;
 use crate::state::MatchState;
@@ -268,6 +268,14 @@ impl Room {
     /// The generation below which the seat's passes are revoked.
     pub fn pass_generation(&self, seat: Seat) -> PassGeneration {
         self.state.officials.pass_generation(seat)
+    }
+
+    /// Whether `order` is a copy of the last reissue of a seat that has not left since.
+    pub fn is_last_reissue(&self, order: &Order) -> bool {
+        let Order::Reissue { seat, generation, token, .. } = *order else { return false };
+        seat.0 < self.spec.seats
+            && !(self.state.attendance.leaving | self.state.left).contains(seat)
+            && self.state.officials.is_last_reissue(seat, generation, token)
     }
 
     /// The snapshots that have been withdrawn, but for the first `told`, which then counts them all.

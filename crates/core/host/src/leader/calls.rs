@@ -70,6 +70,11 @@ impl Leading<'_> {
             && let Ok((_, hosted)) = self.state.find(id)
         {
             match (&hosted.held, &hosted.cut_off) {
+                // The seat's old passes are dead, so the hold may be waiting for this very answer.
+                (Some(_), _) if matches!(call, Call::Officiate(_, order) if hosted.room.is_last_reissue(order)) =>
+                {
+                    return self.try_call(call_id, &Call::Inspect(id));
+                }
                 (Some(_), _) => return Err(self.held()),
                 (_, Some(_)) => return Err(Refusal::NoEffect("the match was cut off".into())),
                 _ => {}

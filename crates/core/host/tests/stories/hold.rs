@@ -631,6 +631,29 @@ fn a_substitute_of_whom_the_log_knows_nothing_cuts_the_match_off() {
     }
 }
 
+/// The old pass is dead, so without the answer nobody could take the seat.
+#[test]
+fn a_held_room_answers_the_retry_of_a_reissue_that_it_has_saved() {
+    let mut story = Story::playing();
+    let (id, seat, generation) = (story.id, Seat(0), PassGeneration(1));
+    let reissue = |generation, token| {
+        Call::Officiate(id, Order::Reissue { seat, generation, player: None, token })
+    };
+    story.call(reissue(generation, 1)).unwrap();
+    story.cut_power();
+    for other in [reissue(generation, 2), reissue(PassGeneration(2), 1)] {
+        assert!(matches!(story.call(other), Err(Refusal::Held(_))));
+    }
+    let answer = story.call(reissue(generation, 1));
+    assert!(matches!(&answer, Ok(Reply::Status(status)) if status.held), "{answer:?}");
+    (1..3).for_each(|seat| story.claim(seat, None));
+    story.assert_held_for(5);
+    let (feed, epoch, next_turn, link, login) = (story.cell.feed(), None, None, None, None);
+    let attach = ToHost::Attach { feed, seat, conn: 7, epoch, generation, next_turn, link, login };
+    story.cell.tell(story.leader(), &attach);
+    story.assert_plays_within(1);
+}
+
 #[test]
 fn a_late_create_does_not_make_a_match_again_that_was_archived_after_the_backups() {
     let mut story = Story::playing();

@@ -99,9 +99,9 @@ impl Sequencer {
                 return Err(OrderError::SeatGone(seat));
             }
             Order::Reissue { seat, generation, token, .. } => {
-                let current = officials.pass_generation(seat);
-                let is_same = token == officials.reissue_tokens[seat];
-                (is_same && generation == current, generation.0.checked_sub(1) == Some(current.0))
+                let is_next =
+                    generation.0.checked_sub(1) == Some(officials.pass_generation(seat).0);
+                (officials.is_last_reissue(seat, generation, token), is_next)
             }
         };
         match order {
