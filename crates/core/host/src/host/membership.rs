@@ -5,6 +5,7 @@
 
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
+use crate::ids::SegmentNumber;
 use crate::raft::position::Position;
 use crate::recovery::Recovery;
 use crate::recovery::answer::Tombstone;
@@ -64,13 +65,18 @@ impl Host {
 
     /// Drops this host's replica of a group, with its log and its segments.
     pub(super) fn drop_replica(&mut self, id: GroupId) {
+        self.drop_replica_but_for(id, &[]);
+    }
+
+    /// The same, except that these segments stay until the sweep for orphans.
+    pub(super) fn drop_replica_but_for(&mut self, id: GroupId, kept: &[SegmentNumber]) {
         let cx = &mut self.cx;
         if let Some(Replica::Active(mut group)) = self.replicas.remove(id) {
             group.resign(cx);
         }
         cx.transfers.release(id);
         cx.wal.forget(id);
-        cx.segments.delete(id, &mut cx.out, |_| true);
+        cx.segments.delete(id, &mut cx.out, |number| !kept.contains(&number));
     }
 }
 

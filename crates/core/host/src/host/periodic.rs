@@ -20,7 +20,7 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// How long the segments of a group that this host no longer knows are kept. If the group's log was
 /// only damaged, the group will come back and need them.
-const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
+pub(super) const ORPHANS_KEPT_FOR: Duration = Duration::from_secs(600);
 
 impl PeriodicTasks {
     pub fn new(now: Time) -> PeriodicTasks {

@@ -6,6 +6,7 @@ use crate::cell::seals::rank;
 use crate::feeds::Feed;
 use crate::group::ended_feeds;
 use crate::group::sealed::Sealed;
+use crate::host::periodic::ORPHANS_KEPT_FOR;
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::EdgeId;
@@ -36,6 +37,7 @@ impl Host {
     pub(super) fn tend_sealed_groups(&mut self) {
         if self.seals_seen != self.cx.cell.register.sealed.len() {
             self.seals_seen = self.cx.cell.register.sealed.len();
+            self.periodic.next_orphan_sweep = self.cx.now + ORPHANS_KEPT_FOR;
             self.cx.cell.register.sealed.clone().into_iter().for_each(|id| self.leave_raft(id));
         }
         for id in std::mem::take(&mut self.replicas.finished) {
@@ -66,7 +68,11 @@ impl Host {
             }
         };
         tracing::warn!(group = %id, "the group is sealed, so its live matches are cut off");
-        let Some(log) = log else { return self.drop_replica(id) };
+        let Some(log) = log else {
+            // The replica that has a log may find its own copies damaged when it archives them.
+            let sound = cx.segments.sound(id);
+            return self.drop_replica_but_for(id, &sound);
+        };
         cx.transfers.release(id);
         match Sealed::new(id, log, cx) {
             Ok(sealed) => {

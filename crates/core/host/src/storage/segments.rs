@@ -207,6 +207,11 @@ impl Segments {
         self.present.contains(&id)
     }
 
+    /// The group's segments that are on this disk, and are not known to be damaged.
+    pub fn sound(&self, group: GroupId) -> Vec<SegmentNumber> {
+        self.present.range(all_of(group)).map(|id| id.number).collect()
+    }
+
     /// Whether no running host has the segment whole, or can put it together.
     pub fn is_lost(&self, id: SegmentId) -> bool {
         self.missing.get(&id).is_some_and(Missing::is_lost)

@@ -288,6 +288,64 @@ fn a_sealed_replica_fetches_a_segment_from_another_and_gives_up_only_one_that_is
     }
 }
 
+/// Seals the group at `last`, which has its only log and has yet to find that its first segment is gone.
+/// That segment is sound on `holder`.
+fn seal_and_assert_that_the_segment_is_fetched(
+    cell: &mut Cell,
+    id: MatchId,
+    last: NodeId,
+    holder: NodeId,
+) {
+    let segments = &mut cell.disks.get_mut(&last).unwrap().segments;
+    let segment = *segments.keys().find(|it| it.group == id.group()).unwrap();
+    segments.remove(&segment);
+    assert!(cell.disks[&holder].segments.contains_key(&segment));
+    cell.call(last, Call::AcceptDamage(id.group())).unwrap();
+    cell.run_ms(30_000);
+    assert!(kept(cell, id).is_some());
+    assert!(cell.disks[&last].segments.contains_key(&segment), "saved turns were given up");
+}
+
+#[test]
+fn a_seal_keeps_the_segments_of_a_replica_that_has_lost_its_log() {
+    let mut cell = Cell::new(3);
+    let (id, [a, b, c]) = cell.play();
+    cell.run_ms(10_000);
+    cell.stop(c);
+    cell.run_ms(3000);
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.disks.insert(a, Disk::default());
+    let disk = cell.disks.get_mut(&b).unwrap();
+    disk.batches.drain(..disk.batches.len() - 1);
+    disk.has_gap = true;
+    [a, b, c].into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(5000);
+    let views = cell.overview(b).groups;
+    assert!(views.iter().any(|view| view.id == id.group() && view.replicas.is_empty()));
+    seal_and_assert_that_the_segment_is_fetched(&mut cell, id, c, b);
+}
+
+/// A known issue. The only log that is left is older than the holder's joining.
+#[test]
+#[should_panic(expected = "saved turns were given up")]
+fn a_sealed_replica_fetches_a_segment_from_a_member_that_its_log_does_not_name() {
+    let mut cell = Cell::new(4);
+    let (id, hosts @ [a, b, c]) = cell.play();
+    let spare = (1..=4).map(NodeId).find(|host| !hosts.contains(host)).unwrap();
+    cell.run_ms(10_000);
+    let backup = cell.disks[&c].clone();
+    cell.stop(b);
+    accept_losses(&mut cell, a, &[b]);
+    cell.run_ms(20_000);
+    [a, c, spare].into_iter().for_each(|host| cell.stop(host));
+    cell.disks.extend([(a, Disk::default()), (c, backup)]);
+    cell.disks.get_mut(&spare).unwrap().batches.clear();
+    [a, c, spare].into_iter().for_each(|host| cell.start(host));
+    accept_losses(&mut cell, c, &[b]);
+    cell.run_ms(5000);
+    seal_and_assert_that_the_segment_is_fetched(&mut cell, id, c, spare);
+}
+
 #[test]
 fn a_sealed_key_group_is_replaced_and_the_cell_takes_matches_again() {
     let mut cell = Cell::new(3);
