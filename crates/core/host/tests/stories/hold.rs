@@ -631,6 +631,21 @@ fn a_substitute_of_whom_the_log_knows_nothing_cuts_the_match_off() {
     }
 }
 
+/// A known issue. The order is on no disk.
+#[test]
+#[should_panic(expected = "a revoked pass was heard")]
+fn a_pass_that_was_revoked_after_the_backups_stays_dead() {
+    let mut story = Story::playing();
+    story.call(Call::Officiate(story.id, pause())).unwrap();
+    let (backups, seat, generation) = (story.cell.disks.clone(), Seat(0), PassGeneration(1));
+    let reissue = Order::Reissue { seat, generation, player: None, token: 1 };
+    story.call(Call::Officiate(story.id, reissue)).unwrap();
+    let end = story.restore(backups);
+    (0..3).for_each(|seat| story.claim(seat, Some(end)));
+    story.cell.run_ms(1000);
+    assert!(story.status().held, "a revoked pass was heard");
+}
+
 /// The old pass is dead, so without the answer nobody could take the seat.
 #[test]
 fn a_held_room_answers_the_retry_of_a_reissue_that_it_has_saved() {
