@@ -17,6 +17,8 @@ fn no_turn_changes_however_many_disks_forget() {
     let total = play("plain,forget", 0..30);
     assert!(total.get("groups that stopped for accept-damage") > 0);
     assert!(total.get("matches resumed under a new id") > 0);
+    let rollbacks = total.get("groups that went on from unnoticed backups");
+    assert!(rollbacks <= 1, "{rollbacks} groups went on from unnoticed backups");
     assert_eq!(total.get("runs that ended at backups that no player could notice"), 0);
 }
 
