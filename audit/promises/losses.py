@@ -73,6 +73,28 @@ async def learn_fates(backend: Backend, rooms: list[Room], seconds: int) -> None
     expect("Q114", not waiting, f"after {seconds} s there was no word of {[tasks[task] for task in waiting]}")
 
 
+def lose_keys(nemesis: Nemesis, before: float) -> None:
+    """A seal forgets idempotency keys, so earlier creates are no longer retried. A control loses none."""
+    if not nemesis.is_control:
+        nemesis.backend.keys_lost = before
+
+
+async def compare_replays(backend: Backend, rooms: list[Room]) -> None:
+    """Ends the matches that still play. Every node must then serve the same bytes of each."""
+
+    async def compare(room: Room) -> None:
+        if not room.ending:
+            await room.end()
+        answers = [await backend.insist(*room.download("replay"), node=node) for node in backend.cell.nodes]
+        got = [wire.digest(file) if code == 200 else code for code, file in answers]
+        is_one = answers[0][0] == 200 and all(answer == answers[0] for answer in answers)
+        expect("Q9", is_one, f"the nodes had no one replay of {room.name}: {got}")
+
+    tasks = {backend.spawn(compare(room)): room.name for room in rooms}
+    waiting = (await asyncio.wait(tasks, timeout=30))[1]
+    expect("Q27", not waiting, f"in 30 s, not every node served the replays of {[tasks[task] for task in waiting]}")
+
+
 async def resume(backend: Backend, old: Room) -> None:
     """Goes on from a cut-off as docs/api.md says. The new match is held to every promise."""
     code, file = await backend.insist(*old.download("replay"))
@@ -145,7 +167,8 @@ async def given_up(nemesis: Nemesis) -> None:
         await sleep(2)
         floors = await sound_turns(backend)
         async with nemesis.several():
-            began, backend.keys_lost = now(), inf
+            began = now()
+            lose_keys(nemesis, before=inf)
             async with nemesis.during("isolate", c):
                 backend.lives += [backend.spawn(room.end()) for room in rooms[:4]]
                 strays = [Room(backend, f"unknown to C {count}.{n}", [Client] * 2) for n in range(40)]
@@ -158,19 +181,22 @@ async def given_up(nemesis: Nemesis) -> None:
                 safe = results_before(now() if cell.archive == IN_BUCKET else began - 4000)
                 unsafe = [room for room in backend.rooms.values() if room.name not in safe]
                 staked = put_at_stake([] if nemesis.is_control else unsafe, floors, "sealed")
-                # So many clients that dial in vain would take all of the recorder's time.
-                for client in (client for n, room in enumerate(strays) if n % 10 for client in room.clients):
+                # So many clients that dial in vain would take all of the recorder's time. In a control their matches
+                # survive, and are held until they return.
+                deserted = [] if nemesis.is_control else [room for n, room in enumerate(strays) if n % 10]
+                for client in (client for room in deserted for client in room.clients):
                     client.leave(early=True)
                 for host in [] if nemesis.is_control else (a, b):
                     await cell.replace_disk(host, backup=kind == "rollback")
             await gather(cell.start(a), cell.start(b))
             await sleep(5)
             await do_as_health_says(nemesis, chance.choice(cell.nodes))
-            backend.keys_lost = now()
+            lose_keys(nemesis, before=now())
             note("fault", began, until=now(), what=kind, nodes=[a, b, c])
             await gather(*(nemesis.harm("power", host, 0.5) for host in cell.hosts))
             await learn_fates(backend, staked or rooms, 30)
             await nemesis.recovery()
+            await compare_replays(backend, rooms)
         await gather(*(resume(backend, room) for room in rooms[4:7] if room.has_stopped))
         await sleep(15)
 
@@ -188,7 +214,8 @@ async def seal(nemesis: Nemesis) -> None:
     neighbours = [room for room in rooms if room.group() == rooms[0].group()]
     floors = await sound_turns(backend)
     async with nemesis.several():
-        began, backend.keys_lost = now(), inf
+        began = now()
+        lose_keys(nemesis, before=inf)
         async with nemesis.during("isolate", c):
             await sleep(2)
             await gather(*(cell.switch(host, "archive_down on") for host in (a, b)))  # So only they have the results.
@@ -218,7 +245,7 @@ async def seal(nemesis: Nemesis) -> None:
         await gather(cell.start(a), cell.start(b))
         await sleep(10)
         await nemesis.heal()
-        backend.keys_lost = now()
+        lose_keys(nemesis, before=now())
         note("fault", began, until=now(), what="seal", nodes=[a, b, c])
     await nemesis.recovery()
     await sleep(10)
@@ -240,7 +267,8 @@ async def backups(nemesis: Nemesis) -> None:
         await sleep(6)
         floors = await sound_turns(backend)
         async with nemesis.several():
-            began, backend.keys_lost = now(), inf
+            began = now()
+            lose_keys(nemesis, before=inf)
             for host in cell.hosts:
                 cell.signal(host, signal.SIGSTOP)
             await gather(*map(nemesis.back_up, cell.hosts))
@@ -261,7 +289,7 @@ async def backups(nemesis: Nemesis) -> None:
                 await cell.replace_disk(host, backup=True)
             await gather(*map(cell.start, down))
             await learn_fates(backend, staked or rooms, 45)
-            backend.keys_lost = now()
+            lose_keys(nemesis, before=now())
             backend.may_end.set()
             going_on = [room.name for room in rooms[4:] if not room.has_stopped]
             expect("Q115", not going_on or nemesis.is_control, f"{going_on} went on from the backups")
