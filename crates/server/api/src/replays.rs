@@ -6,7 +6,7 @@ use crate::rpc::{FAILOVER_TIMEOUT, Rpc};
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::api::ProblemCode;
+use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::replay::{Codec, stream};
 use ironfield_protocol::{MatchId, MatchResult, Remarks};
 use ironfield_server_archive::streaming::Waiter;
@@ -42,9 +42,7 @@ impl Node {
         let result = match with_result {
             true => {
                 let status = self.call_cell(cell, &Inspect(id)).await?;
-                if !status.room.phase.is_over() {
-                    return Err(Refusal::NotEnded.into());
-                }
+                ensure_over(&status)?;
                 Some((status.result.unwrap_or_default(), status.room.remarks))
             }
             false => None,
@@ -137,13 +135,22 @@ impl Transfer for Download {
 
 async fn from_replicas(node: &Node, id: MatchId) -> Result<Option<Blob>> {
     let status = status_in(AtLeader(Call::Inspect(id)).handle(node).await?.map_err(gone)?)?;
-    if !status.room.phase.is_over() {
-        return Err(Refusal::NotEnded.into());
-    }
+    ensure_over(&status)?;
     let leader = unless_outranked(node, status).await?.leader;
     let leader = leader.ok_or_else(|| gone(Refusal::Archived))?;
     let leader = node.own_host(leader).ok_or_else(unexpected)?;
     node.transfer(&leader, Assemble(id), None).await
+}
+
+/// Fails unless the match has a replay. That is not final for a held one, which may be a backup of one that has ended.
+fn ensure_over(status: &MatchStatus) -> Result<()> {
+    match (status.room.phase.is_over(), status.held) {
+        (true, _) => Ok(()),
+        (false, true) => {
+            Err(Error::unavailable("the match is held until its players have been heard"))
+        }
+        (false, false) => Err(Refusal::NotEnded.into()),
+    }
 }
 
 /// Asks the leader of an ended match to assemble its replay from the segments on its disk.

@@ -33,8 +33,10 @@ fn a_match_resumes_after_a_power_cut_from_which_a_player_never_returns() {
     cell.restart(&cell.hosts());
 
     assert!(game.status().held);
-    let refusal = cell.api.end(game.id);
-    assert!(matches!(&refusal, Err(ApiError::Refused(status, _)) if *status == 503), "{refusal:?}");
+    for refusal in [cell.api.end(game.id).err(), cell.api.replay(game.id).err()] {
+        let is_503 = matches!(&refusal, Some(ApiError::Refused(status, _)) if *status == 503);
+        assert!(is_503, "{refusal:?}");
+    }
     let on_hold = |host| cell.metric(host, "ironfield_rooms_on_hold");
     until("a metric shows it", || cell.hosts().into_iter().any(|host| on_hold(host) == 1.0));
     // The absent seat has half a minute to object.

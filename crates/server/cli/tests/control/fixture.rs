@@ -132,6 +132,8 @@ fn a_cell_carries_on_from_the_disks_of_every_format() {
         let now = api.status_once(id, |_| true);
         assert_eq!((now.room, now.policy, now.result), (room, policy, result));
         assert_eq!(api.create_running("live"), expected.live, "its idempotency key is remembered");
+        // The hosts cannot prove these disks, so the match is held until its player returns.
+        assert_eq!(Digest::of(&play_first_turns(&api, expected.live)), expected.live_turns);
         let turns = api.status_once(expected.live, |_| true).room.turns;
         api.status_once(expected.live, |status| status.room.turns > turns);
         api.call(&format!("POST /v1/matches/{}/end", expected.live)).bytes();
