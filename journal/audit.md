@@ -1908,3 +1908,37 @@ After a loss, no create from before it is retried, since a seal forgets keys. Th
 
 **The reviews' 128 reproductions, at b052305f:** 117 passed. A6 shows, and L5 and S16 set no scene, as before. T2 expects a match to go on after a loss.
 M4, M5 and M8 send no `Loaded`, and C1's `slow-tls`, C2, C3 and C4 use the C library's old structures. Those seven passed with only that adapted.
+
+## After the last fixes, at 54a56a3f and 1f191056
+
+Another independent review repeated the check with seed 2301, at a load of 50 to 160 on 32 cores. No turn forked, no match lost a turn without a lost disk, and none got a second result.
+54a56a3f was a release build. 1f191056, a debug build, has three later fixes of the servers, and only four scenarios ran on it.
+
+| Commit | Held |
+|---|---|
+| 54a56a3f | `backups`, `given-up`, `seal`, `power-cuts`, `zone`, `two-old`, `wrong-disks`, `upgrade`, `two-wiped`, `unreadable-log`, `seven`, `cells`, `rack`, `stale`, `twins`, `removals`, `lone-copy`, `stormy-moves`, `one`, `retire`, `flaky-bucket`, `settings`, `orders`, `full-disks`, `move-archive`, `snapshots`, `move-host`, `api-port`, `sick`, `edge`, `rotation`, `read-errors`, `hung-disk`, `reports`, `names`, `lasting`, `cut-edges`, `private`, `slow-links`, `descriptors` |
+| 54a56a3f, with `--control` | `backups`, `seal`, and `given-up` after (m) |
+| 1f191056 | `seal`, `given-up`, `power-cuts` |
+
+| Scenario | Commit | Result | Why |
+|---|---|---|---|
+| `three` | 54a56a3f | **Broke** P8 | (g) again: one match resumed 34 s after the last fault had ended |
+| `reboot` | 54a56a3f | **Broke** P8 | A6 |
+| `mixed` | 54a56a3f | **Broke** Q15 | (l) |
+| `given-up --control` | 54a56a3f | **Broke** P18, Q1, Q11, Q16 | (m) |
+| `backups` | 1f191056 | **Broke** Q24 | (n) |
+
+`far`, `lossy`, `lossy-host`, `crowd`, `return`, `transfers` and `doctor` were not run.
+
+- (l) The checker is wrong, and unchanged. A reissue took effect, but its tries got a 503, a 409 or no answer. The result rightly names the substitute, which the checker allows only after a 200.
+- (m) The script was wrong. It sent away the players of 70 matches that survive in a control, and a power cut then held those, as documented. The control now keeps them. The review that changed this also ran it, and nobody else has checked the change.
+  That record showed a real fault: **a held match's replay got a 409, where the documents promise a 503.** The checker allows both. 1f191056 fixes it, and `power-cuts` then recorded 39 such 503s.
+- (n) The checker is wrong, and unchanged. Two of the load's spectators joined a match after the restore, got all 160 turns that were kept, and were told of the cut-off. The load's record does not mark cut-offs, so P3 wanted the lost turns too.
+
+**Checks that were restored,** before these runs. `given-up` again compares every node's bytes of each replay. Controls again retry earlier creates (Q4). After a real loss those are still not retried, since a seal may forget keys, so Q4 is narrower there than at d10dfc9b.
+`no_turn_changes_however_many_disks_forget` again allows at most one unnoticed rollback, and passes.
+
+**Other runs, at 54a56a3f.** `scripts/upgrade d10dfc9b` kept every promise. In `ironfield dev`, all three matches played on through a killed leader.
+The reviews' reproductions passed: a lost zone's archive, an unread etcd, a bucket that refuses all, one that ignores conditions, a removed marker, and seven from the field.
+d10dfc9b's bots played over TCP and UDP through restarts, with late turns (P10) over UDP at a load of 150, which that reproduction allows.
+The one of gateways at new addresses passed with no bot connected: nodes on one kernel now count as one machine, so `league --edges gateways` found no edge. A second start, to learn that, was stopped. With a `--machine` for each node, 200 of 200 players reached the other gateway.
