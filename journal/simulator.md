@@ -436,3 +436,31 @@ The model has no compaction and no partial reads, so it could show neither fork.
 
 Three checks had misjudged earlier seeds. An input counts as sent even while the SDK holds its trace back. A backer that recants only after a snapshot has arrived
 is left to the check of withdrawals. And a script's time limit leaves out the wait that the protocol imposes before a vanished player is dropped.
+
+## The sweep from 500,000
+
+An independent review ran 34,600 new seeds with `--all`, of a planned 100,000, on a busy machine. **22 failed, and all still do.** No check was changed.
+None reported a changed turn or a second result, but the checks allow a changed turn after unnoticed backups that no returning player exposes.
+
+| Seeds | Build | Failed |
+|---|---|---|
+| 500,000 to 507,999 | b15603d9 | 1 |
+| 508,000 to 513,999 | A draft of ab59ffdd, with the same server and simulator | 3 |
+| 514,000 to 534,599 | 235fb329 | 18 |
+
+It also traced the two seeds above. 300213 [is cured](bugs/a-hold-refused-the-reissue-that-it-waited-for.md). In 300069 a running host had the turns, which is
+[a known issue](../docs/known-issues.md#seal-asks-old-members). Reading that code showed that [a seal deleted sound segments](bugs/a-seal-deleted-the-last-sound-segments.md).
+
+| Seeds | What really happened | State |
+|---|---|---|
+| 508786 and apparently 532067, of `plain,backups,officials` | Backups undid a reissue. The old pass's snapshot was served, or its input taken. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
+| 527145 and 528168 of `churn,forget` | Turns were called lost that a running host had. The sealed replica's log did not name it: in the first it was a former member with a shorter log. | [A known issue](../docs/known-issues.md#seal-asks-old-members), whose trigger is wider than its entry says. |
+| 513592 of `plain,backups,losses` | A match that was created after the backups and a later hold got a 404. | [A known issue](../docs/known-issues.md#match-after-backup-denied). |
+| 516259 of `churn,backups`; 516381 and apparently 522581, of `plain,backups,officials` | One seat stayed away, and the others had restarted or were over 3 s behind, so none confirmed the log. | A stated limit. The fault model had promised more, and now says so. |
+| 516073 of `churn,backups`, 517777 of `plain,backups,losses` | Backups undid an ending, so nobody returned. Handovers kept starting the hold's ten minutes again. | A stated limit. |
+| 521357 of `plain,sizes,officials` | Apparently a handover started a hold's 30 s again, which the check does not allow for. | A stated limit. |
+| 504041 of `plain,backups`, 515761 of `plain,backups,officials`, and apparently 526895 of `plain,losses,forget` | No disk had the group of a match that was being made. A create or a preload never looks its group up, so it gets a bare 503 for as long as it is retried. | None yet, and no test. |
+| 515551 of `churn,forget` | The turns were lost, but the check looked only after the replica that said so had been dropped. | The check is wrong. |
+| 508353 of `plain,backups,losses`, and apparently 532321 of `restarts,forget,losses` | A create met a sealed group. The check judged the host's refusal, which the API turns into a 503. | The check is wrong. |
+| 517249 of `plain,backups,officials`, 530894 of `plain,losses,forget` | Apparently right refusals: of a preload whose match the backups lacked, and of a create whose match a seal had archived. | Not traced further. |
+| 519706 and 526929 of `upgrade,forget`, 522336 of `plain,forget` | The simulator itself panics: `causes.unproven` names a machine that is no host. | None yet. |
