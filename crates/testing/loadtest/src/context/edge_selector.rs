@@ -4,6 +4,7 @@ use crate::api::{self, Api};
 use anyhow::Context;
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, NodeInfo, alternate_machines};
+use ironfield_server_membership::machines::apart_in_a_trial;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,7 +41,7 @@ impl EdgeSelector {
         let (own, cell) = api::retry_for(timeout, ask).context("the nearest host is not ready")?;
         let edge_threads = cell.nodes.iter().map(|it| (it.info.id, it.edge_threads)).collect();
         let nodes = cell.nodes.into_iter().map(|node| node.info).collect();
-        Ok(EdgeSelector { edges, own, nodes, edge_threads })
+        Ok(EdgeSelector { edges, own, nodes: apart_in_a_trial(nodes), edge_threads })
     }
 
     /// Puts the chosen edge first. The fallbacks are shuffled as the API shuffles them, so that the
