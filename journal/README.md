@@ -125,6 +125,7 @@ before the first release.
 | [simulator](simulator.md) | How the simulator works, and the bugs that its seeds found. |
 | [model-checking](model-checking.md) | A model of recovery, the two forks that it found, and the rules that it needs. |
 | [tests-that-can-fail](tests-that-can-fail.md) | Coverage marks, planted bugs and mutants keep the tests honest. |
+| [test-runner](test-runner.md) | The tests run side by side, under nextest. |
 | [readability](readability.md) | A new reader checked the tree, the comments and the size of a turn's path. |
 | [fuzzing](fuzzing.md) | Fuzz targets corrupt real traffic instead of sending random bytes. |
 | [league](league.md) | How the load tester measures, and checks the promises. |
