@@ -104,7 +104,13 @@ impl Host {
             } else {
                 return true;
             };
-            match lookup.gives_up {
+            // A host that has just started may have yet to reach the one that holds the group.
+            let may_be_unheard =
+                |&host: &NodeId| !cx.cell.is_lost(host) && cx.cell.may_be_alive(cx.now, host);
+            let has_asked_all = knows_the_cell
+                && cx.cell.register.founding.is_some()
+                && !lookup.unanswered.iter().any(may_be_unheard);
+            match lookup.gives_up && has_asked_all {
                 true => given_up.push((lookup.group, lookup.call)),
                 false => cx.out.reply(lookup.call, Err(refusal)),
             }
