@@ -449,12 +449,12 @@ None reported a changed turn or a second result, but the checks allow a changed 
 | 514,000 to 534,599 | 235fb329 | 18 |
 
 It also traced the two seeds above. 300213 [is cured](bugs/a-hold-refused-the-reissue-that-it-waited-for.md). In 300069 a running host had the turns, which is
-[a known issue](../docs/known-issues.md#seal-asks-old-members). Reading that code showed that [a seal deleted sound segments](bugs/a-seal-deleted-the-last-sound-segments.md).
+[now fixed](bugs/a-sealed-replica-asked-only-its-logs-members.md). Reading that code showed that [a seal deleted sound segments](bugs/a-seal-deleted-the-last-sound-segments.md).
 
 | Seeds | What really happened | State |
 |---|---|---|
 | 508786 and apparently 532067, of `plain,backups,officials` | Backups undid a reissue. The old pass's snapshot was served, or its input taken. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
-| 527145 and 528168 of `churn,forget` | Turns were called lost that a running host had. The sealed replica's log did not name it: in the first it was a former member with a shorter log. | [A known issue](../docs/known-issues.md#seal-asks-old-members), whose trigger is wider than its entry says. |
+| 527145 and 528168 of `churn,forget` | Turns were called lost that a running host had. The sealed replica's log did not name it: in the first it was a former member with a shorter log. | [Fixed](bugs/a-sealed-replica-asked-only-its-logs-members.md). |
 | 513592 of `plain,backups,losses` | A match that was created after the backups and a later hold got a 404. | [A known issue](../docs/known-issues.md#match-after-backup-denied). |
 | 516259 of `churn,backups`; 516381 and apparently 522581, of `plain,backups,officials` | One seat stayed away, and the others had restarted or were over 3 s behind, so none confirmed the log. | A stated limit. The fault model had promised more, and now says so. |
 | 516073 of `churn,backups`, 517777 of `plain,backups,losses` | Backups undid an ending, so nobody returned. Handovers kept starting the hold's ten minutes again. | A stated limit. |

@@ -48,8 +48,8 @@ const REFRESH_EVERY: Duration = Duration::from_secs(1);
 const TRANSFER_TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const TRANSFER_TIMEOUT_MAX: Duration = Duration::from_secs(8);
 
-/// A host that a survey has not heard may have used the next terms, if another disk is a backup. Terms name
-/// entries and segments, so a replica that goes on without such a host skips a random number of them.
+/// If the disks are backups, the next terms may have been used. Terms name entries and segments, which may
+/// be left on a host that is absent or has lost its log. So a replica that holds skips a random number of them.
 const TERMS_SKIPPED_MAX: u64 = 1 << 20;
 
 /// A host that is dead, or whose disk is full, keeps the cell in format 1, and must not stop its matches too.
@@ -431,11 +431,10 @@ impl Recovery {
         // A lost host that returns from now on must hear of this, even before the log has been copied.
         self.caveats = survey.caveats_after();
         cx.wal.add_caveats(self.group, &self.caveats.clone().except_of(cx.me()));
-        if !survey.is_vouched_for(best)
-            && cx.cell.others().any(|host| !survey.answers.contains_key(&host))
-            && Needs::<2>::met_by(cx.formats.in_use).is_some()
-        {
-            cov_mark::hit!(recovered_without_a_host);
+        if !survey.is_vouched_for(best) && Needs::<2>::met_by(cx.formats.in_use).is_some() {
+            if cx.cell.others().any(|host| !survey.answers.contains_key(&host)) {
+                cov_mark::hit!(recovered_without_a_host);
+            }
             // Incarnations are random, and replicas that recover together see the same ones.
             let answered = Vec::from_iter(survey.answers.values().map(|it| it.incarnation));
             let skipped = FxBuildHasher.hash_one(answered) % TERMS_SKIPPED_MAX;

@@ -4,6 +4,7 @@
 //! turn to the one that knows most.
 
 use crate::cell::{ANNOUNCED_WITHIN, Cell};
+use crate::raft::log::Log;
 use crate::raft::members::REPLICAS;
 use ironfield_protocol::upstream::SEALED_TERM;
 use ironfield_protocol::{GroupId, NodeId, Time};
@@ -17,6 +18,14 @@ pub fn rank(applied: u64) -> u64 {
 impl Cell {
     pub fn is_sealed(&self, group: GroupId) -> bool {
         self.register.sealed.contains(&group)
+    }
+
+    /// The hosts that may have a segment which this log names, the likeliest last. A sealed group's
+    /// log may be old, and the last sound copy may be with a former member or a later one.
+    pub fn segment_holders(&self, group: GroupId, log: &Log) -> Vec<NodeId> {
+        let members = log.possible_members();
+        let others = self.others().filter(|&host| self.is_sealed(group) && !members.contains(host));
+        others.chain(members.all()).collect()
     }
 
     /// Whether the voters that are not lost are too few ever to elect a leader.

@@ -56,7 +56,7 @@ impl Sealed {
         }
         let numbers = Vec::from_iter(log.checkpoint.segments.keys().copied());
         cx.segments.set_given_up(id, &state.segments_given_up);
-        cx.segments.require(id, &numbers, &Vec::from_iter(log.possible_members().all()));
+        cx.segments.require(id, &numbers, &cx.cell.segment_holders(id, &log));
         // The commit index may be newer than the disk's.
         cx.wal.base(cx.now, id, &log);
         let matches = state.rooms().map(|(_, hosted)| hosted).filter(|hosted| !hosted.loading);

@@ -66,7 +66,7 @@ impl Host {
         if let Some(log) = self.replicas.get(id.group).and_then(Replica::log)
             && log.checkpoint.segments.contains_key(&id.number)
         {
-            let holders: Vec<_> = log.possible_members().all().collect();
+            let holders = self.cx.cell.segment_holders(id.group, log);
             self.cx.segments.require(id.group, &[id.number], &holders);
         } else if let Some(group) = self.replicas.get(id.group).and_then(Replica::active)
             && group.compaction.has_written_all()

@@ -325,9 +325,8 @@ fn a_seal_keeps_the_segments_of_a_replica_that_has_lost_its_log() {
     seal_and_assert_that_the_segment_is_fetched(&mut cell, id, c, b);
 }
 
-/// A known issue. The only log that is left is older than the holder's joining.
+/// The only log that is left is older than the holder's joining.
 #[test]
-#[should_panic(expected = "saved turns were given up")]
 fn a_sealed_replica_fetches_a_segment_from_a_member_that_its_log_does_not_name() {
     let mut cell = Cell::new(4);
     let (id, hosts @ [a, b, c]) = cell.play();
@@ -344,6 +343,28 @@ fn a_sealed_replica_fetches_a_segment_from_a_member_that_its_log_does_not_name()
     accept_losses(&mut cell, c, &[b]);
     cell.run_ms(5000);
     seal_and_assert_that_the_segment_is_fetched(&mut cell, id, c, spare);
+}
+
+/// Otherwise a host that has kept the files of one could pass them off as the other's.
+#[test]
+fn two_histories_from_the_same_backups_name_no_later_segment_alike() {
+    let mut cell = Cell::new(3);
+    let (first, hosts @ [a, ..]) = cell.play();
+    let backups = cell.disks.clone();
+    let mut later_segments = || {
+        hosts.into_iter().for_each(|host| cell.stop(host));
+        cell.disks.clone_from(&backups);
+        hosts.into_iter().for_each(|host| cell.start(host));
+        cell.stop_watching();
+        cell.run_ms(3000);
+        cell.turns.clear();
+        assert_eq!(cell.play().0.group(), first.group());
+        cell.run_ms(10_000);
+        Vec::from_iter(cell.disks[&a].segments.keys().copied())
+    };
+    let (one, other) = (later_segments(), later_segments());
+    let mut later = one.iter().filter(|it| !backups[&a].segments.contains_key(it)).peekable();
+    assert!(later.peek().is_some() && later.all(|it| !other.contains(it)), "{one:?} {other:?}");
 }
 
 #[test]
