@@ -8,59 +8,38 @@
 //!
 //! There is no I/O, clock or randomness in this crate. A driver reports what its sockets have
 //! ready, calls [`Edge::tick`] every few milliseconds, and then performs each [`Edge::next_task`]
-//! and drains [`Edge::poll_upstream`]. Three modules control load: `scheduler` orders the work,
-//! `meter` limits each connection, and `gate` limits callers that have shown no ticket.
+//! and drains [`Edge::poll_upstream`].
 
 #![forbid(unsafe_code)]
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod advice;
-mod alternatives;
-mod capacity;
-mod conn;
-mod cut_off;
-mod debts;
-mod disbanded;
+mod catch_up;
+mod client;
 mod feed;
-mod fetch_queue;
-mod from_client;
-mod from_host;
-mod gate;
-mod greeting;
 mod interface;
-mod meter;
-mod pages;
-mod pairing;
+mod overload;
 mod prefetch;
-mod revocation;
-mod ring;
-mod routing;
-mod scheduler;
-mod second_path;
-mod slow_path;
-mod snapshot_lookups;
-mod snapshots;
-mod standby;
-mod strain;
 mod sweep;
 mod tasks;
-mod to_client;
-mod unsaved;
 mod upstream;
 
-pub use alternatives::OtherEdge;
-pub use capacity::NON_PLAYERS_STOP_AT_PERCENT;
+pub use client::alternatives::OtherEdge;
 pub use interface::{
     ConnId, Job, PassUse, Settings, SocketKind, Source, Stats, Task, UpstreamEffect, refusal,
 };
+pub use overload::capacity::NON_PLAYERS_STOP_AT_PERCENT;
 pub use prefetch::Upcoming;
 pub use sweep::SWEEP;
 
-use ironfield_protocol::ticket::{Grant, TicketKeys};
-use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, PassGeneration, Time};
+use catch_up::{pages, snapshots};
+use client::{advice, alternatives, conn, standby};
+use ironfield_protocol::ticket::TicketKeys;
+use ironfield_protocol::{CellId, NodeId, Time};
+use overload::{capacity, debts, gate, pairing, scheduler, strain};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use upstream::{connection, routing};
 
 /// The whole state of one edge thread. Each module of this crate adds the methods for one subject.
 pub struct Edge {
@@ -76,10 +55,7 @@ pub struct Edge {
     /// Connections that have been sent `Bye` and have not closed yet, in the order of eviction.
     lingering: BTreeSet<conn::Lingerer>,
     capacity: capacity::Capacity,
-    /// The standby that is using each ticket. A ticket is good for one standby at a time.
-    standbys: BTreeMap<(MatchId, Grant, PassGeneration), ConnId>,
-    /// When this edge last began to push turns to the standbys of each node's players.
-    pushed_at: BTreeMap<NodeId, Time>,
+    standbys: standby::Standbys,
     debts: debts::Debts,
     next_serial: u64,
     /// The time spent on tasks other than players' inputs and turns, and when the present one began.
@@ -90,24 +66,11 @@ pub struct Edge {
     pages: pages::Pages,
     snapshots: snapshots::Snapshots,
 
-    upstreams: BTreeMap<NodeId, upstream::Upstream>,
-    leaders: BTreeMap<(CellId, GroupId), routing::Leader>,
-    /// The groups that clients are waiting for and that have had no leader for a while. The hosts
-    /// are asked about them at the end of the sweep.
-    leaderless: BTreeSet<(CellId, GroupId)>,
-    cut_off: cut_off::CutOff,
-    /// For each group, the follower that has relayed a turn ahead of the leader since the last
-    /// tick.
-    followers_ahead: BTreeMap<(CellId, GroupId), NodeId>,
-    /// Other cells that this edge has served a match of, and when it last did.
-    foreign_cells: BTreeMap<CellId, Time>,
-    /// Other cells in which a feed has lacked a leader since the driver last asked.
-    awaited_cells: BTreeSet<CellId>,
+    upstreams: BTreeMap<NodeId, connection::Upstream>,
+    routing: routing::Routing,
 
     /// How far the current sweep has got.
     sweep: sweep::Sweep,
-    /// Whether some host of this edge's own cell answers, and hears from the other hosts.
-    is_cell_reachable: bool,
     strain: strain::Strain,
     pairing: pairing::Pairing,
     alternatives: alternatives::Alternatives,
@@ -131,24 +94,17 @@ impl Edge {
             reading: None,
             lingering: BTreeSet::new(),
             capacity: capacity::Capacity::new(&settings),
-            standbys: BTreeMap::new(),
+            standbys: standby::Standbys::default(),
             debts: debts::Debts::default(),
             sheddable: Duration::ZERO,
             sheddable_since: None,
-            pushed_at: BTreeMap::new(),
             next_serial: u64::from(seed) << 16,
             feeds: feed::Feeds::default(),
             pages: pages::Pages::new(settings.page_cache_bytes),
             snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),
             upstreams: BTreeMap::new(),
-            leaders: BTreeMap::new(),
-            leaderless: BTreeSet::new(),
-            cut_off: cut_off::CutOff::default(),
-            followers_ahead: BTreeMap::new(),
-            foreign_cells: BTreeMap::new(),
-            awaited_cells: BTreeSet::new(),
+            routing: routing::Routing::default(),
             sweep: sweep::Sweep::default(),
-            is_cell_reachable: false,
             strain: strain::Strain::default(),
             pairing: pairing::Pairing::default(),
             alternatives: alternatives::Alternatives::default(),
@@ -182,13 +138,13 @@ impl Edge {
 
     /// The cells whose hosts the driver should keep upstream connections to.
     pub fn cells(&self) -> impl Iterator<Item = CellId> {
-        std::iter::once(self.settings.cell).chain(self.foreign_cells.keys().copied())
+        std::iter::once(self.settings.cell).chain(self.routing.foreign_cells.keys().copied())
     }
 
     /// The other cells in which a feed has lacked a leader since the last call. The leader may be a
     /// host that has just returned, so the driver should not put off dialing their hosts.
     pub fn take_awaited_cells(&mut self) -> BTreeSet<CellId> {
-        std::mem::take(&mut self.awaited_cells)
+        std::mem::take(&mut self.routing.awaited_cells)
     }
 
     pub fn stats(&self) -> Stats {
@@ -196,14 +152,14 @@ impl Edge {
             players: self.capacity.all.players,
             spectators: self.capacity.all.spectators.len(),
             socket_clients: self.capacity.socket_clients(),
-            standbys: self.standbys.len(),
+            standbys: self.standbys.by_pass.len(),
             unauthenticated: self.gate.len(),
             feeds: self.feeds.len(),
             upstreams: self.upstreams.len(),
             cache_bytes: self.pages.bytes() + self.snapshots.bytes(),
             sheddable_us: self.sheddable.as_micros() as u64,
             turns_overdue: self.scheduler.turn_writes.overdue,
-            is_cell_reachable: self.is_cell_reachable,
+            is_cell_reachable: self.routing.is_cell_reachable,
             ..self.counts
         }
     }

@@ -1,7 +1,7 @@
 //! Loads the memory of the next few tasks or turns at once, before the first of them begins.
 
-use crate::conn::{Client, Conn, ConnState, Role};
-use crate::scheduler::Work;
+use crate::client::conn::{Client, Conn, ConnState, Role};
+use crate::overload::scheduler::Work;
 use crate::{ConnId, Edge};
 use ironfield_prefetch::{self as prefetch, Depth, GROUP};
 use ironfield_protocol::NodeId;

@@ -5,11 +5,11 @@
 //! reset for each turn. It also means that a missed wake-up can delay a client by one sweep at
 //! most.
 
-use crate::conn::{ConnState, Cursor, Role};
-use crate::cut_off::NO_LEADER;
+use crate::client::conn::{ConnState, Cursor, Role};
+use crate::client::leaving::{Disconnect, refused};
 use crate::feed::{FeedKey, FeedState};
-use crate::from_client::{Disconnect, refused};
-use crate::scheduler::{Class, TURN_WAIT_MAX, Work};
+use crate::overload::scheduler::{Class, TURN_WAIT_MAX, Work};
+use crate::upstream::cut_off::NO_LEADER;
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
 use ironfield_protocol::client::CloseReason;
@@ -92,7 +92,7 @@ impl Edge {
         let elapsed = (now - self.sweep.started_at).min(SWEEP);
         let share = |span: usize| (span as u128 * elapsed.as_nanos() / SWEEP.as_nanos()) as usize;
         let home = self.settings.cell;
-        self.is_cell_reachable =
+        self.routing.is_cell_reachable =
             self.upstreams.values().any(|t| t.cell == home && t.failing_since(now).is_none());
         self.follow_those_ahead(now);
         while self.sweep.next_feed < share(self.feeds.span()) {
@@ -108,7 +108,11 @@ impl Edge {
         }
         if elapsed == SWEEP {
             let took = now - self.sweep.started_at;
-            self.strain.note_sweep(took, self.scheduler.turn_writes, self.is_cell_reachable);
+            self.strain.note_sweep(
+                took,
+                self.scheduler.turn_writes,
+                self.routing.is_cell_reachable,
+            );
             self.sweep = Sweep { started_at: now, ..Sweep::default() };
             self.expire(now);
             self.ask_about_leaderless_groups(now);
@@ -120,10 +124,10 @@ impl Edge {
     fn expire(&mut self, now: Time) {
         self.gate.sweep();
         self.debts.expire(now);
-        self.cut_off.expire(now);
+        self.routing.cut_off.expire(now);
         self.pages.expire(now);
         self.snapshots.expire(now);
-        self.foreign_cells.retain(|_, &mut wanted| now - wanted < UNWANTED_CELL_KEPT_FOR);
+        self.routing.foreign_cells.retain(|_, &mut wanted| now - wanted < UNWANTED_CELL_KEPT_FOR);
         for upstream in self.upstreams.values_mut() {
             upstream.fetches.give_up(now, |id| self.feeds.of_id(id).is_some());
         }
@@ -162,7 +166,7 @@ impl Edge {
         let feed = &self.feeds[key];
         let (cell, route) = (feed.match_id.cell(), feed.route());
         let played_at = feed.players.values().any(Option::is_some).then_some(now);
-        self.foreign_cells.insert(cell, now);
+        self.routing.foreign_cells.insert(cell, now);
         let lacks_leader = match route {
             Some(route) => {
                 let upstream = self.upstream(route);
@@ -172,7 +176,7 @@ impl Edge {
             None => !matches!(feed.state, FeedState::Refused(_)),
         };
         if lacks_leader {
-            self.awaited_cells.insert(cell);
+            self.routing.awaited_cells.insert(cell);
         }
     }
 
@@ -205,12 +209,12 @@ impl Edge {
             return Err(refused(why));
         }
         if needs_host && let Some(since) = self.leaderless_since(now, client.feed) {
-            if !self.is_cell_reachable && feed.match_id.cell() == self.settings.cell {
+            if !self.routing.is_cell_reachable && feed.match_id.cell() == self.settings.cell {
                 return Err((CloseReason::Unreachable, "this edge is cut off from its cell"));
             }
             let timeout = if feed.is_relayed(now) { RELAYED_FOR_MAX } else { LEADERLESS_FOR_MAX };
             if now - since.max(client.since) >= timeout {
-                self.cut_off.sent_away_at.insert((feed.match_id, client.role.grant()), now);
+                self.routing.cut_off.sent_away_at.insert((feed.match_id, client.role.grant()), now);
                 return Err(NO_LEADER);
             }
         }

@@ -1,8 +1,8 @@
 //! The loop between an edge and its driver: the driver says what is ready, and the edge says what
 //! to do next. Every decision about load is made here, so the simulator runs them all.
 
-use crate::conn::{Conn, ConnState, Lingerer};
-use crate::scheduler::{Class, Work};
+use crate::client::conn::{Conn, ConnState, Lingerer};
+use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge, Job, SocketKind, Source, Task};
 use ironfield_protocol::Time;
 use std::time::Duration;

@@ -42,10 +42,23 @@ const OTHER_EDGES_EVERY: Duration = Duration::from_secs(1);
 /// take less, where there is room for them.
 const BEHIND_AFTER: Duration = Duration::from_millis(500);
 
+/// How long a thread may sleep after a pass.
+#[derive(Clone, Copy)]
+pub enum Wait {
+    Not,
+    Until(Time),
+    /// Until a host sends something, or it is this time and inputs must be forwarded.
+    ForHosts(Time),
+    /// Until any socket is ready, or it is this time. The thread has no clients.
+    ForAnybody(Time),
+}
+
 pub struct Worker {
     config: Config,
     shared: Arc<Shared>,
     poll: Poll,
+    /// What `poll` has reported and the edge has not been told yet.
+    events: Events,
     /// A poller within `poll`, so that the thread can wait for hosts alone.
     upstream_poll: Poll,
     upstream_events: Events,
@@ -59,6 +72,7 @@ pub struct Worker {
     sheddable: SheddableTime,
     /// When the thread last had nothing left to do.
     caught_up_at: Time,
+    is_caught_up: bool,
     maintenance_due: Time,
     other_edges_due: Time,
     keys_version: u64,
@@ -101,6 +115,8 @@ impl Worker {
             upstreams: PeerConnections::new(upstream_poll.registry(), upstreams)?,
             upstream_ids: UpstreamIds::default(),
             upstream_events: Events::with_capacity(EVENTS_MAX),
+            events: Events::with_capacity(EVENTS_MAX),
+            is_caught_up: true,
             out: Vec::new(),
             egress: Egress::default(),
             caught_up_at: clock::now(),
@@ -117,41 +133,59 @@ impl Worker {
 
     /// Returns when the thread is told to stop.
     pub fn run(mut self) {
-        let mut events = Events::with_capacity(EVENTS_MAX);
-        loop {
-            let is_idle = self.clients.is_empty() && !self.edge.has_backlog();
-            if let Some(udp) = self.clients.udp() {
-                udp.watch(self.poll.registry(), Token(UDP_TOKEN), is_idle);
-            }
-            let timeout = if is_idle { clock::until(self.maintenance_due) } else { Duration::ZERO };
-            wait_for_events(&mut self.poll, &mut events, Some(timeout));
-            self.config.faults.freeze_if_powered_off();
-            let began = clock::now();
-            if began >= self.maintenance_due && self.maintain(began).is_break() {
-                return;
-            }
-            let turns_before = self.edge.stats().turns_received;
-            let has_unread = self.report_what_is_ready(began, &events);
-            self.perform_tasks(began);
-            let took = clock::now() - began;
-            self.shared.note_slice(took);
-            self.sheddable.note_slice(took);
-            if !has_unread && !self.edge.has_backlog() && self.upstreams.deadline() > began {
-                self.sleep(began, self.edge.stats().turns_received > turns_before);
-                self.caught_up_at = clock::now();
-            }
+        while let ControlFlow::Continue(wait) = self.pass() {
+            self.wait(wait);
         }
     }
 
-    /// Sleeps after the time slice that began at `began`. If that slice received turns, more are
-    /// probably coming, so the thread sleeps for a whole tick and takes them together. Otherwise it
-    /// sleeps until a host sends something or it is time to forward inputs.
-    fn sleep(&mut self, began: Time, had_turns: bool) {
+    /// Polls the sockets and works for one time slice, without ever blocking. It breaks when the
+    /// thread is told to stop.
+    pub fn pass(&mut self) -> ControlFlow<(), Wait> {
+        if self.events.is_empty() {
+            wait_for_events(&mut self.poll, &mut self.events, Some(Duration::ZERO));
+        }
+        self.config.faults.freeze_if_powered_off();
+        let began = clock::now();
+        if std::mem::take(&mut self.is_caught_up) {
+            self.caught_up_at = began;
+        }
+        if began >= self.maintenance_due {
+            self.maintain(began)?;
+        }
+        let turns_before = self.edge.stats().turns_received;
+        let has_unread = self.report_what_is_ready(began);
+        self.perform_tasks(began);
+        let took = clock::now() - began;
+        self.shared.note_slice(took);
+        self.sheddable.note_slice(took);
+
+        self.is_caught_up =
+            !has_unread && !self.edge.has_backlog() && self.upstreams.deadline() > began;
+        let is_idle = self.clients.is_empty() && !self.edge.has_backlog();
+        if let Some(udp) = self.clients.udp() {
+            udp.watch(self.poll.registry(), Token(UDP_TOKEN), is_idle);
+        }
         let Tuning { tick, upstream_batch, .. } = self.config.tuning;
-        if had_turns {
-            std::thread::sleep(clock::until(began + tick));
+        ControlFlow::Continue(if !self.is_caught_up {
+            Wait::Not
+        } else if is_idle {
+            Wait::ForAnybody(self.maintenance_due)
+        } else if self.edge.stats().turns_received > turns_before {
+            // More turns are probably coming, and are taken together.
+            Wait::Until(began + tick)
         } else {
-            self.poll_upstreams(clock::until(began + upstream_batch.max(tick)));
+            Wait::ForHosts(began + upstream_batch.max(tick))
+        })
+    }
+
+    fn wait(&mut self, wait: Wait) {
+        match wait {
+            Wait::Not => {}
+            Wait::Until(time) => std::thread::sleep(clock::until(time)),
+            Wait::ForHosts(latest) => self.poll_upstreams(clock::until(latest)),
+            Wait::ForAnybody(latest) => {
+                wait_for_events(&mut self.poll, &mut self.events, Some(clock::until(latest)));
+            }
         }
     }
 
@@ -163,16 +197,21 @@ impl Worker {
     }
 
     /// Tells the edge what has arrived. Returns whether some packets had to be left unread.
-    fn report_what_is_ready(&mut self, now: Time, events: &Events) -> bool {
-        for event in events {
+    fn report_what_is_ready(&mut self, now: Time) -> bool {
+        let mut has_upstream_events = false;
+        for event in &self.events {
             match event.token().0 {
-                UPSTREAMS_TOKEN => self.poll_upstreams(Duration::ZERO),
+                UPSTREAMS_TOKEN => has_upstream_events = true,
                 token @ FIRST_LISTENER_TOKEN.. => {
                     self.listeners[token - FIRST_LISTENER_TOKEN].called_at.get_or_insert(now);
                 }
                 UDP_TOKEN => {}
                 _ => self.clients.ready(now, event, &mut self.edge),
             }
+        }
+        self.events.clear();
+        if has_upstream_events {
+            self.poll_upstreams(Duration::ZERO);
         }
         if self.faults_version != self.config.faults.version() {
             self.faults_version = self.config.faults.version();

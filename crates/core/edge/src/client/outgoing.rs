@@ -1,15 +1,15 @@
 //! Builds each write to a client. Only a few notices are ever queued for a client. Its turns and
 //! its snapshot are copied from shared caches at the moment that its socket can take them.
 
-use crate::conn::{Client, Conn, ConnState, Cursor, Lingerer, Role};
+use crate::catch_up::fetch_queue::{Asker, Fetch};
+use crate::catch_up::pages::Pages;
+use crate::catch_up::snapshot_lookups::Lookup;
+use crate::catch_up::snapshots::{CacheStatus, Snapshots};
+use crate::client::conn::{Client, Conn, ConnState, Cursor, Lingerer, Role};
 use crate::feed::{Feed, FeedState};
-use crate::fetch_queue::{Asker, Fetch};
-use crate::pages::Pages;
-use crate::scheduler::{Class, Work};
-use crate::snapshot_lookups::Lookup;
-use crate::snapshots::{CacheStatus, Snapshots};
+use crate::overload::scheduler::{Class, Work};
 use crate::sweep::{alive_after, silence_max};
-use crate::upstream::Upstream;
+use crate::upstream::connection::Upstream;
 use crate::{ConnId, Edge, Task};
 use ironfield_protocol::client::{
     ANY_SNAPSHOT, CloseReason, ServerMessage, Start, Welcome, cut_off_detail,

@@ -1,8 +1,8 @@
 //! The edge's end of its connection to one host. It batches the messages to be sent, and pings the
 //! host to learn whether it still answers.
 
-use crate::fetch_queue::FetchQueue;
-use crate::slow_path::Path;
+use crate::catch_up::fetch_queue::FetchQueue;
+use crate::upstream::slow_path::Path;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{EDGE_HEARTBEAT_INTERVAL, ToHost};
 use ironfield_protocol::{CellId, MatchId, Time, frame};

@@ -1,10 +1,10 @@
 //! Handles the messages that hosts send to an edge.
 
-use crate::conn::{Client, Cursor, Player};
+use crate::catch_up::fetch_queue::Fetch;
+use crate::catch_up::snapshots::Added;
+use crate::client::conn::{Client, Cursor, Player};
 use crate::feed::{Feed, FeedKey, FeedState, Route};
-use crate::fetch_queue::Fetch;
-use crate::scheduler::{Class, Work};
-use crate::snapshots::Added;
+use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{CloseReason, SUPERSEDED, ServerMessage, TURNS_LOST};
 use ironfield_protocol::frame::{self, Malformed};

@@ -13,7 +13,7 @@
 use crate::Edge;
 use crate::feed::{Feed, FeedKey};
 use crate::sweep::RELAYED_FOR_MAX;
-use crate::upstream::{PING_EVERY, Upstream};
+use crate::upstream::connection::{PING_EVERY, Upstream};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, RELAY_LEASE, ToHost};
 use ironfield_protocol::{NodeId, Time, TurnNumber};
@@ -54,7 +54,8 @@ impl Edge {
             return;
         }
         let match_id = feed.match_id;
-        let Some(leader) = self.leaders.get_mut(&(match_id.cell(), match_id.group())) else {
+        let Some(leader) = self.routing.leaders.get_mut(&(match_id.cell(), match_id.group()))
+        else {
             return;
         };
         let is_recent = matches!(
@@ -85,7 +86,7 @@ impl Edge {
             return;
         }
         feed.push_relayed(now, turn);
-        self.followers_ahead.insert((feed.match_id.cell(), feed.match_id.group()), host);
+        self.routing.followers_ahead.insert((feed.match_id.cell(), feed.match_id.group()), host);
         self.counts.turns_relayed += 1;
         self.pass_on_newest_turn(now, key);
     }
@@ -94,8 +95,8 @@ impl Edge {
     /// done at a tick, after every upstream connection has been read. An edge that was itself
     /// stalled may read a follower's turn first while the leader's is waiting unread.
     pub(crate) fn follow_those_ahead(&mut self, now: Time) {
-        while let Some(((cell, group), follower)) = self.followers_ahead.pop_first() {
-            let Some(leader) = self.leaders.get_mut(&(cell, group)) else { continue };
+        while let Some(((cell, group), follower)) = self.routing.followers_ahead.pop_first() {
+            let Some(leader) = self.routing.leaders.get_mut(&(cell, group)) else { continue };
             let is_recent = matches!(leader.relay_request, RelayRequest::AllMatches(at) if now - at < ASK_AGAIN_AFTER);
             if is_recent || !is_silent(now, &self.upstreams[&leader.host]) {
                 continue;

@@ -2,7 +2,7 @@
 //! by every client that needs it.
 
 use crate::feed::Feed;
-use crate::ring::Ring;
+use crate::feed::ring::Ring;
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::{MatchId, Time, TurnNumber};
 use std::collections::{BTreeMap, VecDeque};

@@ -1,7 +1,7 @@
 //! What each seat's closed connections still owe the meter. Its next connection starts with that,
 //! or a player could have a new allowance with every `Hello`.
 
-use crate::meter::Meter;
+use crate::overload::meter::Meter;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{MatchId, PassGeneration, Seat, Time};
 use std::collections::BTreeMap;

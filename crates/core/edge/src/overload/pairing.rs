@@ -6,7 +6,7 @@
 
 use crate::Edge;
 use crate::feed::FeedKey;
-use crate::scheduler::TURN_WAIT_MAX;
+use crate::overload::scheduler::TURN_WAIT_MAX;
 use crate::sweep::SWEEP;
 use ironfield_protocol::Time;
 use std::time::Duration;

@@ -7,20 +7,21 @@
 //! alarm does no harm. If the first connection stays silent, the player sends `Hello` here and the
 //! standby becomes an ordinary connection, with no handshake.
 
-use crate::capacity::{Claim, Kind};
-use crate::conn::ConnState;
-use crate::debts::Account;
+use crate::client::conn::ConnState;
+use crate::client::leaving::Disconnect;
+use crate::client::outgoing::PROMPT_WRITE_BYTES;
+use crate::client::unsaved::Unsaved;
 use crate::feed::{FeedKey, FeedState};
-use crate::from_client::Disconnect;
-use crate::scheduler::{Class, Work};
+use crate::overload::capacity::{Claim, Kind};
+use crate::overload::debts::Account;
+use crate::overload::scheduler::{Class, Work};
 use crate::sweep::SWEEP;
-use crate::to_client::PROMPT_WRITE_BYTES;
-use crate::unsaved::Unsaved;
 use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{MatchId, NodeId, PassGeneration, Seat, Time, TurnNumber};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// How long a standby stays on its match's feed after a suspicion or its last `Fetch`. By then the
@@ -50,6 +51,15 @@ pub(crate) enum Intent {
     Failover,
     /// To move here soon, because this is its home. That must wait until the edge is keeping up.
     Return,
+}
+
+/// All of the edge's standbys.
+#[derive(Default)]
+pub struct Standbys {
+    /// The standby that is using each ticket. A ticket is good for one standby at a time.
+    pub by_pass: BTreeMap<(MatchId, Grant, PassGeneration), ConnId>,
+    /// When this edge last began to push turns to the standbys of each node's players.
+    pushed_at: BTreeMap<NodeId, Time>,
 }
 
 pub struct Standby {
@@ -116,7 +126,7 @@ impl Edge {
             self.check_knows_leader(match_id)?;
             self.check_keeps_up(now, match_id, Duration::ZERO)?;
         }
-        if let Some(&older) = self.standbys.get(&(match_id, grant, generation)) {
+        if let Some(&older) = self.standbys.by_pass.get(&(match_id, grant, generation)) {
             self.disconnect(now, older, CloseReason::Displaced, "");
         }
         let kind = match grant {
@@ -124,7 +134,7 @@ impl Edge {
             Grant::View { .. } => Kind::SpectatorStandby,
         };
         let claim = self.claim_place(now, id, kind, Account::of(&ticket))?;
-        self.standbys.insert((match_id, grant, generation), id);
+        self.standbys.by_pass.insert((match_id, grant, generation), id);
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
         conn.state = ConnState::Standby(Standby {
             claim,
@@ -153,7 +163,7 @@ impl Edge {
         if self.strain.is_behind() {
             return Err((CloseReason::Overloaded, "this edge is not keeping up"));
         }
-        let leader = self.leaders.get(&(match_id.cell(), match_id.group()));
+        let leader = self.routing.leader_of(match_id);
         let Some(upstream) = leader.map(|it| &self.upstreams[&it.host]) else { return Ok(()) };
         let is_slow = upstream.slow_since(now).is_some_and(|since| now - since >= patience);
         if is_slow || upstream.path.is_worse_than_most() {
@@ -165,8 +175,7 @@ impl Edge {
     /// Fails if this edge has heard of no leader of the match. That is no sign of trouble in another
     /// cell, to which the edge connects only on demand.
     fn check_knows_leader(&self, match_id: MatchId) -> Result<(), Disconnect> {
-        let cell = match_id.cell();
-        if cell == self.settings.cell && !self.leaders.contains_key(&(cell, match_id.group())) {
+        if match_id.cell() == self.settings.cell && self.routing.leader_of(match_id).is_none() {
             return Err((CloseReason::Overloaded, "this edge hears from no leader of the match"));
         }
         Ok(())
@@ -211,15 +220,15 @@ impl Edge {
 
     /// Begins to push turns to the standbys of the players whose first connection is at `node`.
     pub(crate) fn on_suspected(&mut self, now: Time, node: NodeId) {
-        self.pushed_at.retain(|_, &mut at| now - at < PUSH_AGAIN_AFTER);
-        if self.pushed_at.contains_key(&node) {
+        self.standbys.pushed_at.retain(|_, &mut at| now - at < PUSH_AGAIN_AFTER);
+        if self.standbys.pushed_at.contains_key(&node) {
             return;
         }
-        for id in Vec::from_iter(self.standbys.values().copied()) {
+        for id in Vec::from_iter(self.standbys.by_pass.values().copied()) {
             let is_hit = |it: &&mut Standby| it.primary == Some(node) && it.active.is_none();
             let grant = self.conns.standby(id).filter(is_hit).map(|standby| standby.grant);
             let Some(Grant::Seat(seat)) = grant else { continue };
-            self.pushed_at.insert(node, now);
+            self.standbys.pushed_at.insert(node, now);
             self.counts.standby_pushes += 1;
             let newest = Start::Snapshot { before: TurnNumber::MAX };
             if let Err((why, detail)) = self.activate(now, id, seat, newest, Wanted::Pushed) {
@@ -379,7 +388,7 @@ impl Edge {
     pub(crate) fn release_standby(&mut self, id: ConnId) {
         self.leave_feed(id);
         if let Some(standby) = self.conns.standby(id) {
-            self.standbys.remove(&(standby.match_id, standby.grant, standby.generation));
+            self.standbys.by_pass.remove(&(standby.match_id, standby.grant, standby.generation));
             self.capacity.remove(standby.claim);
         }
     }

@@ -6,8 +6,8 @@
 //! move. That costs it no turn. The edge cannot tell which clients need it, because it does not know what their
 //! passes list.
 
-use crate::conn::Cursor;
-use crate::scheduler::{Class, Work};
+use crate::client::conn::Cursor;
+use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::ServerMessage;
 use ironfield_protocol::{EdgeAddress, NodeId, Time};

@@ -4,7 +4,7 @@
 //! players' turns are overdue, and while the edge has lost its cell. The short overload of a
 //! failover therefore does not count, and an edge that has just come back needs a few good seconds.
 
-use crate::scheduler::TurnWrites;
+use crate::overload::scheduler::TurnWrites;
 use std::time::Duration;
 
 /// An edge with this much strain is not keeping up.

@@ -6,9 +6,9 @@
 //! and it would only make handshake after handshake.
 
 use crate::Edge;
-use crate::from_client::Disconnect;
+use crate::client::leaving::Disconnect;
 use crate::sweep::{LEADERLESS_FOR_MAX, SWEEP};
-use crate::upstream::PING_EVERY;
+use crate::upstream::connection::PING_EVERY;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::{GroupId, MatchId, Time};
@@ -47,13 +47,13 @@ impl Edge {
         match_id: MatchId,
         grant: Grant,
     ) -> Result<(), Disconnect> {
-        let since = match self.leaders.get(&(match_id.cell(), match_id.group())) {
+        let since = match self.routing.leader_of(match_id) {
             Some(leader) => self.upstreams[&leader.host].failing_since(now),
-            None => self.cut_off.lost_at.get(&match_id.group()).copied(),
+            None => self.routing.cut_off.lost_at.get(&match_id.group()).copied(),
         };
         // A refusal in an earlier outage does not count.
         let is_refused = since.is_some_and(|since| now - since >= REFUSES_AFTER)
-            && self.cut_off.sent_away_at.insert((match_id, grant), now) < since;
+            && self.routing.cut_off.sent_away_at.insert((match_id, grant), now) < since;
         if is_refused { Err(NO_LEADER) } else { Ok(()) }
     }
 }

@@ -4,10 +4,10 @@
 //! be. So it tells the host that its pings are late, and the host says whose else are. Clients are
 //! asked to move only if most of the other edges have had no late ping, and only to those edges.
 
-use crate::alternatives::{MOVES_PER_SWEEP, OtherEdge, move_to};
-use crate::conn::Cursor;
-use crate::scheduler::{Class, Work};
-use crate::upstream::{PING_EVERY, SLOW_ROUND_TRIP};
+use crate::client::alternatives::{MOVES_PER_SWEEP, OtherEdge, move_to};
+use crate::client::conn::Cursor;
+use crate::overload::scheduler::{Class, Work};
+use crate::upstream::connection::{PING_EVERY, SLOW_ROUND_TRIP};
 use crate::{ConnId, Edge};
 use ironfield_protocol::{NodeId, Time};
 use std::time::Duration;

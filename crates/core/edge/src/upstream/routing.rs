@@ -1,15 +1,17 @@
 //! Keeps every feed open at its match's leader, as upstream connections and leaders come and go.
 
-use crate::conn::ConnState;
+use crate::catch_up::fetch_queue::Asker;
+use crate::client::conn::ConnState;
 use crate::feed::{FeedKey, FeedState, Route};
-use crate::fetch_queue::Asker;
-use crate::second_path::RelayRequest;
-use crate::upstream::Upstream;
+use crate::upstream::connection::Upstream;
+use crate::upstream::cut_off::CutOff;
+use crate::upstream::second_path::RelayRequest;
 use crate::{ConnId, Edge, UpstreamEffect};
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{SEALED_TERM, ToHost, Urgency};
-use ironfield_protocol::{CellId, GroupId, NodeId, Time};
+use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The host that claims to lead a group, with the highest term that this edge has heard of.
 #[derive(Clone, Copy)]
@@ -19,20 +21,47 @@ pub struct Leader {
     pub relay_request: RelayRequest,
 }
 
+/// What the edge knows of leaders, and of the cells that they are in.
+#[derive(Default)]
+pub struct Routing {
+    pub leaders: BTreeMap<(CellId, GroupId), Leader>,
+    /// The groups that clients are waiting for and that have had no leader for a while. The hosts
+    /// are asked about them at the end of the sweep.
+    pub leaderless: BTreeSet<(CellId, GroupId)>,
+    pub cut_off: CutOff,
+    /// For each group, the follower that has relayed a turn ahead of the leader since the last
+    /// tick.
+    pub followers_ahead: BTreeMap<(CellId, GroupId), NodeId>,
+    /// Other cells that this edge has served a match of, and when it last did.
+    pub foreign_cells: BTreeMap<CellId, Time>,
+    /// Other cells in which a feed has lacked a leader since the driver last asked.
+    pub awaited_cells: BTreeSet<CellId>,
+    /// Whether some host of this edge's own cell answers, and hears from the other hosts.
+    pub is_cell_reachable: bool,
+}
+
+impl Routing {
+    pub fn leader_of(&self, match_id: MatchId) -> Option<&Leader> {
+        self.leaders.get(&(match_id.cell(), match_id.group()))
+    }
+}
+
 impl Edge {
     pub fn upstream_opened(&mut self, now: Time, host: NodeId, cell: CellId, format: Format) {
         self.upstream_closed(now, host);
         self.upstreams.insert(host, Upstream::new(now, cell, format));
-        self.is_cell_reachable |= cell == self.settings.cell;
+        self.routing.is_cell_reachable |= cell == self.settings.cell;
     }
 
     pub fn upstream_closed(&mut self, now: Time, host: NodeId) {
         let Some(upstream) = self.upstreams.remove(&host) else { return };
         let failed_at = upstream.failing_since(now).unwrap_or(now);
-        for ((cell, group), _) in self.leaders.extract_if(.., |_, leader| leader.host == host) {
+        for ((cell, group), _) in
+            self.routing.leaders.extract_if(.., |_, leader| leader.host == host)
+        {
             // A connection to another cell is closed on purpose when it is no longer needed.
             if cell == self.settings.cell {
-                self.cut_off.lost_at.insert(group, failed_at);
+                self.routing.cut_off.lost_at.insert(group, failed_at);
             }
         }
         for key in self.feeds.of_host(host) {
@@ -76,12 +105,13 @@ impl Edge {
 
     pub(crate) fn on_leads(&mut self, now: Time, host: NodeId, group: GroupId, term: u64) {
         let cell = self.upstreams[&host].cell;
-        let known = self.leaders.get(&(cell, group)).map(|leader| leader.term);
+        let known = self.routing.leaders.get(&(cell, group)).map(|leader| leader.term);
         if known > Some(term) {
             return;
         }
-        self.cut_off.lost_at.remove(&group);
-        self.leaders
+        self.routing.cut_off.lost_at.remove(&group);
+        self.routing
+            .leaders
             .insert((cell, group), Leader { host, term, relay_request: RelayRequest::Nothing });
         for key in self.feeds.of_group(cell, group) {
             let feed = &mut self.feeds[key];
@@ -104,8 +134,8 @@ impl Edge {
     pub(crate) fn forget_sealed_replica(&mut self, key: FeedKey) {
         let match_id = self.feeds[key].match_id;
         let group = (match_id.cell(), match_id.group());
-        if self.leaders.get(&group).is_some_and(|leader| leader.term >= SEALED_TERM) {
-            self.leaders.remove(&group);
+        if self.routing.leaders.get(&group).is_some_and(|leader| leader.term >= SEALED_TERM) {
+            self.routing.leaders.remove(&group);
         }
     }
 
@@ -121,8 +151,7 @@ impl Edge {
     /// Opens a feed that has no route, if a leader is known, and takes its players' seats there.
     pub(crate) fn open_feed(&mut self, now: Time, key: FeedKey) {
         let match_id = self.feeds[key].match_id;
-        let Some(&Leader { host, .. }) = self.leaders.get(&(match_id.cell(), match_id.group()))
-        else {
+        let Some(&Leader { host, .. }) = self.routing.leader_of(match_id) else {
             return;
         };
         // What is written to a stalled upstream connection may arrive much later, and unseat a

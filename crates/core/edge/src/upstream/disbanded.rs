@@ -19,16 +19,18 @@ impl Edge {
         let feed = &self.feeds[key];
         let group = (feed.match_id.cell(), feed.match_id.group());
         let is_unrouted = matches!(feed.state, FeedState::Unrouted { .. });
-        if is_unrouted && now - feed.state_since >= ASK_AFTER && !self.leaders.contains_key(&group)
+        if is_unrouted
+            && now - feed.state_since >= ASK_AFTER
+            && !self.routing.leaders.contains_key(&group)
         {
-            self.leaderless.insert(group);
+            self.routing.leaderless.insert(group);
         }
     }
 
     /// Asks the hosts whether those groups still exist: once for each group in each sweep, however
     /// many of its matches have clients here.
     pub(crate) fn ask_about_leaderless_groups(&mut self, now: Time) {
-        for (cell, group) in std::mem::take(&mut self.leaderless) {
+        for (cell, group) in std::mem::take(&mut self.routing.leaderless) {
             let working = self.upstreams.values_mut().filter(|it| it.failing_since(now).is_none());
             for upstream in working.filter(|upstream| upstream.cell == cell) {
                 upstream.send(&ToHost::CheckGroup { group });
@@ -37,8 +39,8 @@ impl Edge {
     }
 
     pub(crate) fn on_disbanded(&mut self, now: Time, cell: CellId, group: GroupId) {
-        self.leaders.remove(&(cell, group));
-        self.cut_off.lost_at.remove(&group);
+        self.routing.leaders.remove(&(cell, group));
+        self.routing.cut_off.lost_at.remove(&group);
         for key in self.feeds.of_group(cell, group) {
             cov_mark::hit!(feed_of_a_disbanded_group_refused);
             self.close_feed(now, key);

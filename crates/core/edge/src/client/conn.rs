@@ -1,12 +1,12 @@
 //! The state of one client connection: who is on it, and what it is to be sent next.
 
-use crate::capacity::Claim;
-use crate::debts::Account;
+use crate::client::standby::Standby;
+use crate::client::unsaved::Unsaved;
 use crate::feed::FeedKey;
-use crate::meter::{Meter, Rates};
-use crate::scheduler::{Class, Scheduler, Work};
-use crate::standby::Standby;
-use crate::unsaved::Unsaved;
+use crate::overload::capacity::Claim;
+use crate::overload::debts::Account;
+use crate::overload::meter::{Meter, Rates};
+use crate::overload::scheduler::{Class, Scheduler, Work};
 use crate::{ConnId, SocketKind};
 use ironfield_protocol::client::{Action, ServerMessage, Start};
 use ironfield_protocol::format::{Format, Needs};

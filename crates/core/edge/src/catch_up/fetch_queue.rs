@@ -2,7 +2,7 @@
 //! at a time, because live turns share the upstream connection and would wait behind the answers.
 
 use crate::ConnId;
-use crate::upstream::ANSWER_TIMEOUT;
+use crate::upstream::connection::ANSWER_TIMEOUT;
 use ironfield_protocol::upstream::{FeedId, ToHost, Urgency};
 use ironfield_protocol::{PackedDigest, Time, TurnNumber};
 use rustc_hash::FxHashMap;

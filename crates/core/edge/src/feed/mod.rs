@@ -1,11 +1,13 @@
 //! A feed is an edge's subscription to one match, and holds all that the edge knows about that
 //! match. It outlives any one leader or upstream connection.
 
+pub mod ring;
+
 use crate::ConnId;
-use crate::ring::Ring;
-use crate::scheduler::TURN_WAIT_MAX;
-use crate::snapshot_lookups::SnapshotLookups;
-use crate::unsaved::FeedProgress;
+use crate::catch_up::snapshot_lookups::SnapshotLookups;
+use crate::client::unsaved::FeedProgress;
+use crate::feed::ring::Ring;
+use crate::overload::scheduler::TURN_WAIT_MAX;
 use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::turn::{Event, Item, Turn};

@@ -11,7 +11,7 @@
 //! There is no fixed rate for an address, because one carrier's NAT can hide thousands of honest
 //! players who all reconnect at once.
 
-use crate::scheduler::{Class, Scheduler, Work};
+use crate::overload::scheduler::{Class, Scheduler, Work};
 use crate::{ConnId, Source};
 use ironfield_protocol::Time;
 use std::cmp::Reverse;

@@ -6,8 +6,8 @@
 //! turns, or from a newer ticket: one is signed only after the revocation of those before it is saved.
 
 use crate::Edge;
+use crate::client::leaving::Disconnect;
 use crate::feed::FeedKey;
-use crate::from_client::Disconnect;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::{PassGeneration, Seat, Time};
@@ -52,7 +52,7 @@ impl Edge {
     /// reissue. An honest client reconnects, unless its pass has gone with that key too.
     pub(crate) fn doubt_unconfirmed_generations(&mut self, now: Time) {
         let mut doubted = Vec::new();
-        for (&(match_id, grant, generation), &conn) in &self.standbys {
+        for (&(match_id, grant, generation), &conn) in &self.standbys.by_pass {
             let Grant::Seat(seat) = grant else { continue };
             let feed = self.feeds.of_match(match_id).map(|key| &self.feeds[key]);
             let confirmed = feed.map(|feed| feed.confirmed_generations[seat]);

@@ -1,0 +1,256 @@
+//! Handles the messages that clients send.
+
+use crate::client::conn::{Client, ConnState, Role};
+use crate::client::greeting::Greeting;
+use crate::client::leaving::Disconnect;
+use crate::client::standby::Intent;
+use crate::feed::Route;
+use crate::overload::scheduler::{Class, Work};
+use crate::{ConnId, Edge};
+use ironfield_protocol::client::{
+    Action, Aside, ClientMessage, CloseReason, ServerMessage, VERSION, VERSION_FOR_LARGE_MATCHES,
+    version_for,
+};
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::limits::{CLIENT_FRAME_MAX, OUTCOME_BYTES_MAX};
+use ironfield_protocol::upstream::ToHost;
+use ironfield_protocol::{InputSeq, Link, Time, frame};
+
+const TOO_OLD_FOR_MATCH: &str =
+    "this match has more than eight seats, which needs protocol version 2: update the game's SDK";
+
+/// The most that is buffered for a connection that has shown no ticket. A `Hello` is about 100
+/// bytes.
+const HELLO_FRAME_MAX: usize = 512;
+
+impl Edge {
+    /// Takes the next bytes of a client's stream, which may be cut anywhere. `raw_len` is how many
+    /// bytes were read from the socket to get them, before TLS and WebSocket were taken off. All
+    /// their frames are handled before anything is written, so a `Loaded` that comes with its `Hello` is in time.
+    pub fn receive(&mut self, now: Time, id: ConnId, raw_len: usize, bytes: &[u8]) {
+        let Some(conn) = self.conns.get_mut(id) else { return };
+        conn.meter.charge_bytes(now, conn.rates(), raw_len);
+        if bytes.is_empty() {
+            return;
+        }
+        conn.heard_at = now;
+        let mut joined = std::mem::take(&mut conn.partial);
+        let mut stream = bytes;
+        if !joined.is_empty() {
+            joined.extend_from_slice(bytes);
+            stream = &joined;
+        }
+        while let Some(conn) = self.conns.get_mut(id) {
+            let frame_max = match conn.state {
+                ConnState::Unauthenticated { .. } => HELLO_FRAME_MAX,
+                ConnState::Admitted(_) | ConnState::Standby(_) => CLIENT_FRAME_MAX,
+                ConnState::Closing | ConnState::Lingering { .. } => return,
+            };
+            let outcome = match frame::take(&mut stream, frame_max) {
+                Ok(Some(body)) => self.on_frame(now, id, body, stream),
+                Ok(None) => return conn.partial.extend_from_slice(stream),
+                Err(_) => Err((CloseReason::Malformed, "a frame's length is invalid or too great")),
+            };
+            if let Err((why, detail)) = outcome {
+                return self.disconnect(now, id, why, detail);
+            }
+        }
+    }
+
+    /// Handles one message. `rest` is what has come after it.
+    fn on_frame(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        body: &[u8],
+        rest: &[u8],
+    ) -> Result<(), Disconnect> {
+        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        conn.meter.charge_message(now, conn.rates());
+        match (frame::decode(body), &mut conn.state) {
+            (Ok(ClientMessage::Hello { .. }), ConnState::Admitted(_)) => {
+                Err((CloseReason::Malformed, "a second Hello"))
+            }
+            (
+                Ok(
+                    ClientMessage::Hello { version, ticket, .. }
+                    | ClientMessage::Standby { version, ticket }
+                    | ClientMessage::Return { version, ticket },
+                ),
+                _,
+            ) if !(version_for(ticket)..=VERSION_FOR_LARGE_MATCHES).contains(&version) => {
+                let detail = if version == VERSION { TOO_OLD_FOR_MATCH } else { "" };
+                Err((CloseReason::BadVersion, detail))
+            }
+            (Ok(ClientMessage::Hello { ticket, start, .. }), _) => {
+                self.on_hello(now, id, ticket, start, Greeting::of(rest))
+            }
+            (Ok(ClientMessage::Standby { ticket, .. }), ConnState::Unauthenticated { .. }) => {
+                self.on_standby(now, id, ticket, Intent::Failover)
+            }
+            (Ok(ClientMessage::Return { ticket, .. }), ConnState::Unauthenticated { .. }) => {
+                self.on_standby(now, id, ticket, Intent::Return)
+            }
+            (_, ConnState::Unauthenticated { .. }) => match body {
+                // In every version of the protocol, `Hello` starts with a zero and the version.
+                [0, version, ..] if !(VERSION..=VERSION_FOR_LARGE_MATCHES).contains(version) => {
+                    Err((CloseReason::BadVersion, ""))
+                }
+                _ => Err((
+                    CloseReason::Malformed,
+                    "the first message must be Hello, Standby or Return",
+                )),
+            },
+            (Err(_), _) => Err((CloseReason::Malformed, "a frame holds no valid message")),
+            (Ok(ClientMessage::Ping { token }), _) => {
+                let class =
+                    conn.client().map_or(Class::Spectator, |client| client.role.write_class());
+                self.scheduler.push(class, Work::Write(id), now);
+                conn.notify(&ServerMessage::Pong { token });
+                Ok(())
+            }
+            (Ok(message), ConnState::Standby(_)) => self.on_standby_message(now, id, message),
+            (
+                Ok(ClientMessage::Act(action)),
+                ConnState::Admitted(Client { role: Role::Player(player), .. }),
+            ) => {
+                if matches!(action, Action::Upload { .. }) && player.upload_bytes >= body.len() {
+                    player.upload_bytes -= body.len();
+                    conn.meter.refund_bytes(body.len());
+                }
+                match Aside::of(ClientMessage::Act(action)) {
+                    Some(Aside::Played(turns)) => player.next_date = Some(turns),
+                    Some(Aside::Login(login)) => self.on_login(id, login),
+                    Some(Aside::Link(link)) => self.on_link(id, link),
+                    None => self.on_action(now, id, action),
+                }
+                Ok(())
+            }
+            (
+                Ok(
+                    message @ (ClientMessage::Outcome(outcome)
+                    | ClientMessage::EarlyOutcome(outcome)),
+                ),
+                ConnState::Admitted(Client { role: Role::Player(_), .. }),
+            ) => self.on_outcome(id, outcome, matches!(message, ClientMessage::EarlyOutcome(_))),
+            (Ok(ClientMessage::Loaded { turn }), ConnState::Admitted(client)) => {
+                (client.loaded, client.loaded_due) = (Some(turn), Time::ZERO);
+                Ok(())
+            }
+            (Ok(ClientMessage::WantAdvice), ConnState::Admitted(client)) => {
+                client.advice_heard.get_or_insert(0);
+                Ok(())
+            }
+            (
+                Ok(ClientMessage::WantReceipts),
+                ConnState::Admitted(Client { role: Role::Player(player), .. }),
+            ) => {
+                player.wants_receipts = true;
+                Ok(())
+            }
+            (
+                Ok(ClientMessage::WantDeparture),
+                ConnState::Admitted(Client { role: Role::Player(player), .. }),
+            ) => {
+                player.wants_departure = true;
+                Ok(())
+            }
+            (
+                Ok(
+                    ClientMessage::Act(_)
+                    | ClientMessage::Outcome(_)
+                    | ClientMessage::EarlyOutcome(_)
+                    | ClientMessage::WantReceipts
+                    | ClientMessage::WantDeparture,
+                ),
+                _,
+            ) => Err((CloseReason::Malformed, "only players act")),
+            (Ok(_), _) => Err((CloseReason::Malformed, "only a standby sends that message")),
+        }
+    }
+
+    fn on_action(&mut self, now: Time, id: ConnId, action: Action) {
+        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        let client = conn.client().expect("only admitted clients act");
+        let feed = &self.feeds[client.feed];
+        let player = client.role.player().expect("only players act");
+        let seat = player.seat;
+        if matches!(action, Action::Leave) {
+            player.leave_date = player.next_date.take();
+        }
+        let is_crowded = |route: Route| self.upstreams[&route.host].is_crowded();
+        if player.unsaved.has_burst() && feed.route().is_some_and(is_crowded) {
+            player.unsaved.hold();
+        }
+        // An upload is not kept, and may overtake anything.
+        let is_held = player.unsaved.is_held()
+            && !matches!(action, Action::Upload { .. } | Action::CannotUpload { .. });
+        match (player.unsaved.take(feed.seen(seat), action), action) {
+            (Ok(true), _) => {
+                self.counts.inputs_taken += u64::from(matches!(action, Action::Input { .. }));
+                if let Some(route) = feed.route().filter(|_| !is_held) {
+                    let upstream = self.upstreams.get_mut(&route.host);
+                    let upstream = upstream.expect("a route ends with its upstream connection");
+                    upstream.send(&player.act(route.id, upstream.format, action));
+                }
+            }
+            (Err(why), Action::Input { seq, .. }) => {
+                self.counts.inputs_refused += 1;
+                conn.notify(&ServerMessage::Refused { seq, why });
+                self.scheduler.push(Class::Turn, Work::Write(id), now);
+            }
+            _ => {}
+        }
+    }
+
+    /// Tells the leader of a login that did not come with the `Hello`. Each `Attach` repeats it.
+    fn on_login(&mut self, id: ConnId, login: InputSeq) {
+        let client = self.conns.client(id).expect("its bytes are being read");
+        let (route, player) = (self.feeds[client.feed].route(), client.role.player());
+        let player = player.expect("only players log in");
+        let (seat, is_news) = (player.seat, player.login.replace(login).is_none());
+        if let Some(route) = route.filter(|_| is_news)
+            && let Some(needs) = Needs::met_by(self.upstream(route).format)
+        {
+            self.upstream(route).send(&ToHost::Login { needs, feed: route.id, seat, login });
+        }
+    }
+
+    /// Tells the leader of a link that did not come in one read with the `Hello`.
+    fn on_link(&mut self, id: ConnId, link: Link) {
+        let client = self.conns.client(id).expect("its bytes are being read");
+        let (route, player) = (self.feeds[client.feed].route(), client.role.player());
+        let player = player.expect("only players name a link");
+        let Some((next_turn, None)) = player.came_with else { return };
+        player.came_with = Some((next_turn, Some(link)));
+        let seat = player.seat;
+        if let Some(route) = route
+            && let Some(needs) = Needs::met_by(self.upstream(route).format)
+        {
+            let feed = route.id;
+            self.upstream(route).send_now(&ToHost::LateLink { needs, feed, seat, next_turn, link });
+        }
+    }
+
+    fn on_outcome(&mut self, id: ConnId, outcome: &[u8], is_early: bool) -> Result<(), Disconnect> {
+        if outcome.len() > OUTCOME_BYTES_MAX {
+            return Err((CloseReason::Malformed, "an outcome is over 1,024 bytes"));
+        }
+        let client = self.conns.client(id).expect("its bytes are being read");
+        let (route, player) = (self.feeds[client.feed].route(), client.role.player());
+        let player = player.expect("only players have an outcome");
+        let (date, is_first) = (player.next_date.take(), player.outcome.is_none());
+        if is_first {
+            (player.outcome, player.outcome_date) = (Some(outcome.into()), date);
+        }
+        if is_first || (player.is_outcome_early && !is_early) {
+            player.is_outcome_early = is_early;
+            if let Some(route) = route.filter(|_| !player.unsaved.is_held())
+                && let Some(message) = player.outcome(route.id)
+            {
+                self.upstreams.entry(route.host).and_modify(|upstream| upstream.send(&message));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,13 @@
+//! A client's connection: joining, what it sends, what it is sent, its standby, and leaving.
+
+pub mod advice;
+pub mod alternatives;
+pub mod conn;
+mod greeting;
+mod incoming;
+mod joining;
+pub mod leaving;
+mod outgoing;
+mod revocation;
+pub mod standby;
+pub mod unsaved;

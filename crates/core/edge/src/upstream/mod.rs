@@ -1,0 +1,9 @@
+//! The connections to the hosts: what they send, and which of them each feed comes from.
+
+pub mod connection;
+pub mod cut_off;
+mod disbanded;
+mod incoming;
+pub mod routing;
+mod second_path;
+mod slow_path;
