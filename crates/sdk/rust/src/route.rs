@@ -32,7 +32,8 @@ const RACE_WHEN_LATE: Duration = ms(1400);
 const WELCOME_WHEN_LATE: Duration = ms(1700);
 const ATTEMPT_ROUND_TRIPS: u32 = 4;
 /// How long a session's first attempt runs alone. Nobody is missing a turn yet, and thousands of clients
-/// may be joining at once, so an edge that is slow to answer is more likely busy than dead.
+/// may be joining at once, so an edge that is slow to answer is more likely busy than dead. A
+/// spectator waits that long only once it has connected, since a `Hello` that loses costs it no seat.
 const FIRST_STAGGER: Duration = ms(900);
 /// How long an attempt runs alone after each answer from its edge. That edge is working through
 /// handshakes or waiting for a leader election, and any other edge would be too.
@@ -124,6 +125,7 @@ pub(crate) struct Conn {
 pub(crate) struct Route {
     edges: Vec<Candidate>,
     next_edge: usize,
+    is_spectator: bool,
     /// Whether a working connection has ever been displaced.
     was_displaced: bool,
     /// When the next turn is due. While none is expected, it is when the edge was last heard.
@@ -180,15 +182,16 @@ pub(crate) struct Route {
 }
 
 impl Route {
-    pub fn new(now: Time, edges: Vec<EdgeAddress>, seed: u64) -> Route {
+    pub fn new(now: Time, edges: Vec<EdgeAddress>, is_spectator: bool, seed: u64) -> Route {
         let mut route = Route {
             edges: Vec::new(),
             next_edge: 0,
+            is_spectator,
             was_displaced: false,
             turn_due: now,
             expects_turn: false,
             last_heard: now,
-            race_from: now + FIRST_STAGGER,
+            race_from: now + if is_spectator { STAGGER } else { FIRST_STAGGER },
             next_dial: now,
             current: None,
             attempts: Vec::new(),
@@ -287,7 +290,10 @@ impl Route {
         if let Some(conn) = self.conn(id) {
             let sample = now - conn.dialed;
             conn.expires = now + ANSWER_TIMEOUT + path_allowance(sample);
-            let is_answered = conn.is_answered;
+            let (is_answered, dialed) = (conn.is_answered, conn.dialed);
+            if self.is_joining_spectator() {
+                self.next_dial = self.next_dial.max(dialed + FIRST_STAGGER);
+            }
             self.measured(id, sample);
             if is_answered {
                 self.answered(now, id);
@@ -295,6 +301,10 @@ impl Route {
             // A frozen edge accepts connections too, so this counts only in an outage.
             self.hold_off(now, Duration::ZERO);
         }
+    }
+
+    fn is_joining_spectator(&self) -> bool {
+        self.is_spectator && self.silence.is_zero()
     }
 
     /// Begins no other attempt for `stagger`, or for longer in an outage.
@@ -661,9 +671,10 @@ impl Route {
         }
         let (node, id) = (edge.node, out.dial(edge));
         let mut attempt = Conn::new(now, id, node, start);
-        // A session's first attempt waits longer, in case the path is just slow. So do some others, once
-        // their edge has failed often.
-        let is_first = self.silence.is_zero() && !self.has_tried_one;
+        // A session's first attempt waits longer, in case the path is just slow. So does a joining
+        // spectator's first at each edge, and so do some others, once their edge has failed often.
+        let is_first = (self.silence.is_zero() && !self.has_tried_one)
+            || (self.is_joining_spectator() && self.edges[at].backoff == BACKOFF_MIN);
         if is_first || (self.edges[at].backoff == BACKOFF_MAX && self.rng.u8(..4) == 0) {
             attempt.expires = now + ANSWER_TIMEOUT;
         }

@@ -160,7 +160,7 @@ impl Session {
             cut_off_at: None,
             standby: Standby::new(&pass.edges, pass.seat.is_some(), seed),
             hedge: Hedge::default(),
-            route: Route::new(now, pass.edges, seed),
+            route: Route::new(now, pass.edges, pass.seat.is_none(), seed),
             outbox: Outbox::new(),
             playback: Playback::default(),
             jitter: Jitter::default(),

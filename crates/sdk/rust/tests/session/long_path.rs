@@ -67,3 +67,24 @@ fn a_slow_handshake_on_a_short_path_does_not_slow_the_next_failover() {
     let dialed = Vec::from_iter(rig.conns[first..].iter().map(|it| it.dialed_ms - died_ms));
     assert_eq!(dialed, [450, 1100, 1500]);
 }
+
+#[test]
+fn a_joining_spectator_soon_dials_other_edges_and_keeps_every_slow_attempt() {
+    let mut rig = Rig::new(None);
+    rig.wait(2000);
+    assert_eq!(Vec::from_iter(rig.conns.iter().map(|it| it.dialed_ms)), [0, 250, 500]);
+    assert!(rig.conns.iter().all(|it| it.open));
+    rig.welcome(1);
+    assert_eq!(Vec::from_iter(rig.conns.iter().map(|it| it.open)), [false, true, false]);
+}
+
+#[test]
+fn a_joining_player_waits_for_its_first_edge_and_so_does_a_spectator_that_has_reached_it() {
+    let (mut player, mut spectator) = (Rig::new(Some(SEAT)), Rig::new(None));
+    spectator.wait(20);
+    spectator.session.connected(spectator.now, spectator.conns[0].id);
+    for rig in [&mut player, &mut spectator] {
+        rig.wait(1000);
+        assert_eq!(Vec::from_iter(rig.conns.iter().map(|it| it.dialed_ms)), [0, 900]);
+    }
+}
