@@ -35,6 +35,11 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// filled up since its last status, while others still have room.
 const RETRIES_WHEN_FULL: u32 = 2;
 
+/// How often a slow search for a key tells the key's home which cells need not be asked again. A new
+/// cluster's first search asks every cell. This way its tries share that work, and an abandoned one
+/// loses little.
+const REPORT_SEARCH_EVERY: Duration = Duration::from_millis(500);
+
 /// The match that a caller wants.
 #[derive(Clone, Debug)]
 pub struct NewMatch {
@@ -132,6 +137,7 @@ pub struct Creation {
     /// The cells to ask for the key before its home is asked again, and the answers so far.
     to_ask: Vec<CellId>,
     asked: BTreeMap<CellId, OtherKeys>,
+    report_search_at: Time,
     retired: BTreeSet<CellId>,
 }
 
@@ -161,6 +167,7 @@ impl Creation {
             cell_began: now,
             to_ask: Vec::new(),
             asked: BTreeMap::new(),
+            report_search_at: Time::NEVER,
             retired: BTreeSet::new(),
         };
         let step = creation.enter(awaiting);
@@ -183,11 +190,17 @@ impl Creation {
 
             (FindKey { cell, .. }, Ok(Reply::Id(id))) => self.on_key_tied(id, cell),
             (ClaimAtHome(candidate), Ok(Reply::AskFirst(cells))) => {
-                self.to_ask = cells;
+                (self.to_ask, self.report_search_at) = (cells, now + REPORT_SEARCH_EVERY);
+                // Each key has its own order, so that tries ask different cells.
+                let key = self.key_request().key;
+                self.to_ask.sort_by_cached_key(|&cell| idempotency::rank(key, cell));
                 self.ask_next_cell(candidate)
             }
             (FindKey { candidate, cell }, Ok(Reply::NoKey(others))) => {
                 self.asked.insert(cell, others);
+                if others == OtherKeys::HasNone && now >= self.report_search_at {
+                    self.to_ask.clear();
+                }
                 self.ask_next_cell(candidate)
             }
             // This node's list of cells is out of date, unless the cell in question has retired.

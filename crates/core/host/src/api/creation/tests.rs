@@ -110,6 +110,30 @@ fn a_key_finds_its_match_after_cells_are_added_and_the_search_ends_after_an_hour
     assert_eq!(cluster.key_searches, 0);
 }
 
+/// Each call takes 300 ms, and the caller gives a try up after 3 s.
+#[test]
+fn abandoned_tries_add_up_to_a_new_clusters_first_search() {
+    let mut cluster = Cluster::of(200);
+    for _ in 0..100 {
+        let mut it = cluster.begin(1, cluster.list());
+        for call in 1..=10 {
+            cluster.advance(&mut it, Time::ZERO + Duration::from_millis(300 * call));
+        }
+    }
+    assert_eq!(cluster.matches.get("1").map(BTreeSet::len), Some(1));
+}
+
+#[test]
+fn tries_with_one_home_share_a_slow_first_search() {
+    let mut cluster = Cluster::of(50);
+    let mut tries: Vec<_> = (0..500).map(|key| cluster.begin(key, cluster.list())).collect();
+    for call in 1..=110 {
+        tries.retain_mut(|it| cluster.advance(it, Time::ZERO + Duration::from_millis(300 * call)));
+    }
+    assert_eq!(cluster.matches.len(), 500);
+    assert!(cluster.key_searches < 3 * 50 * 49, "{}", cluster.key_searches);
+}
+
 #[test]
 fn a_key_outlives_its_home_if_its_match_is_elsewhere() {
     let mut cluster = Cluster::of(4);
