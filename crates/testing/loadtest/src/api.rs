@@ -128,6 +128,13 @@ impl Api {
         self.json(Method::POST, "/v1/matches", |it| it.header("Idempotency-Key", label).json(&body))
     }
 
+    /// Creates a match under this idempotency key, in a cell of the cluster's choosing.
+    pub fn create_anywhere(&self, key: &str) -> Result<Created, ApiError> {
+        self.json(Method::POST, "/v1/matches", |it| {
+            it.header("Idempotency-Key", key).json(&CreateMatch::default())
+        })
+    }
+
     pub fn create_from(&self, label: &str, replay: Vec<u8>) -> Result<Created, ApiError> {
         let path = format!("/v1/matches/from-replay?cell={}", self.cell()?);
         self.json(Method::POST, &path, |it| {

@@ -21,6 +21,7 @@ mod context;
 mod histogram;
 mod history;
 mod inputs;
+mod keyed_creates;
 mod lag;
 mod late_turns;
 mod local;

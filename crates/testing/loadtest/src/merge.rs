@@ -36,6 +36,9 @@ pub struct Options {
     /// The faults that were injected: see deploy/league/README.md
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// Machines that were lost for good, though no fault was injected. Each is judged as a fault
+    #[arg(long, value_name = "K,K", value_delimiter = ',')]
+    lost: Vec<u32>,
 }
 
 #[derive(Deserialize)]
@@ -69,7 +72,7 @@ impl Default for Faults {
 }
 
 pub fn run(options: &Options) -> Result<bool> {
-    let faults = options.faults.as_deref().map(read_faults).transpose()?.unwrap_or_default();
+    let mut faults = options.faults.as_deref().map(read_faults).transpose()?.unwrap_or_default();
     let mut found = BTreeMap::new();
     for file in find_files(&options.shards, TALLY_FILE)? {
         let shard: ShardFile = tally::read_packed(&file)?;
@@ -81,6 +84,14 @@ pub fn run(options: &Options) -> Result<bool> {
     ensure!(found.values().all(|(_, it)| same_run(it)), "the shards are not all from one run");
     let workload: Workload = serde_json::from_str(&first.workload)?;
 
+    let records = read_records(&options.shards, start_unix_s)?;
+    let testimony = Testimony { layout: layout.clone(), records };
+    for &machine in &options.lost {
+        ensure!(machine < layout.shards, "there is no machine {machine} among {}", layout.shards);
+        let at_unix_s = start_unix_s + testimony.last_heard_ms(machine).unwrap_or(0.0) / 1e3;
+        let (kind, machines) = ("loss".into(), vec![machine]);
+        faults.fault.push(Fault { kind, at_unix_s, until_unix_s: None, machines, nodes: vec![] });
+    }
     let mut failed: BTreeSet<_> = faults.fault.iter().flat_map(|it| it.machines.clone()).collect();
     let mut violations = Violations::default();
     for index in (0..layout.shards).filter(|index| !found.contains_key(index)) {
@@ -111,7 +122,6 @@ pub fn run(options: &Options) -> Result<bool> {
         violations,
         history_files,
     };
-    let testimony = Testimony { layout, records: read_records(&options.shards, start_unix_s)? };
     testimony.correct_times(&mut results.injected_faults);
     for position in 0..results.shards.len() {
         let Shard { index, is_lost, .. } = results.shards[position];

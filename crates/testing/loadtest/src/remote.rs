@@ -8,6 +8,7 @@ use crate::api::{Access, Api};
 use crate::clock;
 use crate::context::{Assignment, Edges, Ramp, ShardContext};
 use crate::history::Clock;
+use crate::keyed_creates;
 use crate::monitor::ServerMonitor;
 use crate::placement::Layout;
 use crate::progress_line::ProgressLine;
@@ -62,6 +63,9 @@ pub struct Options {
     /// same, and keep a standby
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
     roaming_percent: u32,
+    /// This often, also create a match that has an idempotency key and names no cell
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u16).range(1..))]
+    keyed_create_every_s: Option<u16>,
     /// Shards whose machines will be made to fail. Sampled matches are near them but have no bot
     /// there
     #[arg(long, value_name = "K,K", value_delimiter = ',')]
@@ -158,6 +162,10 @@ pub fn run(run: RunOptions, (index, shards): (u32, u32), options: &Options) -> R
     let tally = std::thread::scope(|scope| {
         let (servers, bots) =
             (scope.spawn(|| monitor.run()), scope.spawn(|| shard::run(&context, history)));
+        let creates = scope.spawn(|| {
+            let period = options.keyed_create_every_s.map(|it| Duration::from_secs(it.into()));
+            period.map_or(Vec::new(), |period| keyed_creates::run(&context, period))
+        });
         let mut line = ProgressLine::default();
         while !bots.is_finished() {
             let run_s = (clock::now() >= start).then(|| (clock::now() - start).as_secs_f64());
@@ -165,7 +173,9 @@ pub fn run(run: RunOptions, (index, shards): (u32, u32), options: &Options) -> R
             std::thread::sleep(Duration::from_millis(500));
         }
         let servers = servers.join().expect("a panic has been reported already");
-        anyhow::Ok(Tally { servers, ..bots.join().expect("a panic has been reported already")? })
+        let keyed_creates = creates.join().expect("a panic has been reported already");
+        let tally = bots.join().expect("a panic has been reported already")?;
+        anyhow::Ok(Tally { servers, keyed_creates, ..tally })
     })?;
     let violations = tally.populations.iter().flat_map(|counts| &counts.violations.first);
     let held = violations.inspect(|violation| eprintln!("VIOLATION {violation}")).count() == 0;

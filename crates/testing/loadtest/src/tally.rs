@@ -28,6 +28,20 @@ pub struct Tally {
     pub lag: Lag,
     /// The measurements of the servers that this shard monitored, if any.
     pub servers: ServerLog,
+    pub keyed_creates: Vec<KeyedCreate>,
+}
+
+/// One create that had an idempotency key and named no cell.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct KeyedCreate {
+    pub at_ms: RunMs,
+    pub took_ms: u32,
+    /// Whether its key had been given a match before.
+    pub is_repeat: bool,
+    pub was_retried: bool,
+    pub has_failed: bool,
+    /// Whether it was a repeat that got a different match.
+    pub is_duplicate: bool,
 }
 
 /// The totals of one population of matches.

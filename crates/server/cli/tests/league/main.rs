@@ -114,7 +114,7 @@ fn shards_meet_through_the_api_and_go_on_when_one_dies() {
             "workloads/smoke.toml --set fault=[] --set expect={{}} --set duration_s=12 \
              --set matches.0.length_turns=[700,720] --set matches.0.age_turns=[650,650] \
              --set matches.0.players={{2=1}} --set spectators=[{{count=8,join_s=[0,2]}}] \
-             --shard {index}/4 --failing 3 --start-at {start} --ramp-s 5"
+             --shard {index}/4 --failing 3 --start-at {start} --ramp-s 5 --keyed-create-every-s 2"
         );
         let mut shard = league(&arguments, &path(&format!("shards/{index}")));
         shard.arg("--hosts").arg(path("hosts")).arg("--keys").arg(path("cluster/keys"));
@@ -135,6 +135,9 @@ fn shards_meet_through_the_api_and_go_on_when_one_dies() {
     let merged = path("merged");
     let text = expect_exit(1, league("merge", &merged).arg(path("shards")).output());
     assert!(text.contains("shard 3 left no tally"));
+    league("merge --lost 3", &merged).arg(path("shards")).output().unwrap();
+    assert_eq!(report(&merged)["faults"][0]["fault"], "loss of machine 3 (node 4)");
+    assert!(!report(&merged)["first_violations"].to_string().contains("left no tally"));
     let faults = format!("[[fault]]\nkind = 'kill'\nmachines = [3]\nat_unix_s = {}", start + 1);
     std::fs::write(path("faults"), faults).unwrap();
     let mut merge = league("merge", &merged);
@@ -146,6 +149,9 @@ fn shards_meet_through_the_api_and_go_on_when_one_dies() {
     assert_eq!(report["clients_dropped"], 0);
     assert!(report["machines"]["bots_left_out"].as_u64() > Some(5));
     assert_eq!(report["machines"]["each"].as_object().unwrap().len(), 3);
+    assert!(report["keyed_creates"]["repeated"].as_u64() >= Some(3));
+    assert_eq!(report["keyed_creates"]["failed"], 0);
+    assert!(std::fs::read(merged.join("turn-gaps.svg")).unwrap().starts_with(b"<svg xmlns"));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use super::failover::FaultMetrics;
 use super::results::Machines;
 use super::witnesses::Witnesses;
 use super::{audit, chains, scope};
+use crate::keyed_creates;
 use crate::metrics::Metrics;
 use serde::Serialize;
 use std::collections::BTreeMap;
@@ -21,6 +22,8 @@ pub struct Report {
     /// The players that dialled the edge of their choice and kept a standby, and their share of all.
     pub roaming_players: u64,
     pub roaming_share: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keyed_creates: Option<keyed_creates::Summary>,
     pub populations: BTreeMap<String, Metrics>,
     pub first_violations: Vec<String>,
     pub bounds: Vec<BoundCheck>,
@@ -111,6 +114,7 @@ impl Report {
         if self.machines.is_some() {
             println!("{}", self.roaming());
         }
+        self.keyed_creates.iter().for_each(|it| println!("{}", it.sentence()));
         println!("{}", audit::summary(&self.history_check));
         self.witnesses.iter().flat_map(Witnesses::sentences).for_each(|it| println!("{it}"));
         self.first_violations.iter().for_each(|violation| println!("VIOLATION {violation}"));

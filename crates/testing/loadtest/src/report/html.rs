@@ -11,7 +11,9 @@ const STYLE: &str = "\
     h2{font-size:1.1em;margin:1.8em 0 .4em}table{border-collapse:collapse}\
     td,th{padding:2px 12px;border-bottom:1px solid #e3e6ec;text-align:right;font-variant-numeric:tabular-nums}\
     td:first-child,th:first-child{text-align:left;padding-left:0}.bad{color:#c02626}.good{color:#187a3d}\
-    svg{width:100%}svg text{font-size:12px;fill:#5a6475}";
+    svg{width:100%}";
+
+pub const PLOT_FILES: [&str; 2] = ["command-latency.svg", "turn-gaps.svg"];
 
 const WIDTH: f64 = 1000.0;
 const HEIGHT: f64 = 260.0;
@@ -26,9 +28,8 @@ struct Series {
     values: Vec<Option<f64>>,
 }
 
-pub fn page(report: &Report, scope: &Scope) -> String {
-    let (class, verdict) =
-        if report.ok { ("good", "every promise and bound held") } else { ("bad", "failed") };
+/// Draws the plots that [`PLOT_FILES`] names.
+pub fn plots(scope: &Scope) -> [String; 2] {
     let (commands, gaps) = timeline(scope);
     let quantile = |share| commands.iter().map(|second| second.quantile_ms(share)).collect();
     let latency = [
@@ -36,6 +37,12 @@ pub fn page(report: &Report, scope: &Scope) -> String {
         Series { name: "p99", colour: "#1f5fd0", values: quantile(0.99) },
     ];
     let gaps = [Series { name: "longest", colour: "#1f5fd0", values: gaps }];
+    [chart(&latency, scope), chart(&gaps, scope)]
+}
+
+pub fn page(report: &Report, [latency, gaps]: &[String; 2]) -> String {
+    let (class, verdict) =
+        if report.ok { ("good", "every promise and bound held") } else { ("bad", "failed") };
     let witnessed = report.witnesses.iter().flat_map(|it| it.sentences());
     let violations =
         report.first_violations.iter().map(|it| format!("<li class=bad>{}", escape(it)));
@@ -47,13 +54,11 @@ pub fn page(report: &Report, scope: &Scope) -> String {
         format!("<p>{}</p>", escape(&audit::summary(&report.history_check))),
         witnessed.map(|it| format!("<p>{}</p>", escape(&it))).collect(),
         format!("<ul>{}</ul>", violations.collect::<String>()),
-        format!("<h2>From command to turn, each second</h2>{}", chart(&latency, scope)),
-        format!(
-            "<h2>Wait between turns, over all players, each second</h2>{}",
-            chart(&gaps, scope)
-        ),
+        format!("<h2>From command to turn, each second</h2>{latency}"),
+        format!("<h2>Wait between turns, over all players, each second</h2>{gaps}"),
         faults(report),
         report.machines.iter().map(|_| format!("<p>{}</p>", report.roaming())).collect(),
+        report.keyed_creates.iter().map(|it| format!("<p>{}</p>", it.sentence())).collect(),
         unexplained(report),
         metrics(report),
         machines(report),
@@ -90,14 +95,22 @@ fn chart(series: &[Series], scope: &Scope) -> String {
     let duration_s = scope.results.workload.duration_s;
     let x = |run_s: f64| LEFT + (run_s / duration_s).min(1.0) * (WIDTH - LEFT - 20.0);
     let y = |ms: f64| TOP + (high / ms.max(low)).ln() / (high / low).ln() * (HEIGHT - TOP - BOTTOM);
-    let mut svg = format!("<svg viewBox='0 0 {WIDTH} {HEIGHT}'>");
-    for (index, fault) in scope.faults.iter().filter(|it| !it.witnessed).enumerate() {
+    let mut svg = format!(
+        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 {WIDTH} {HEIGHT}' \
+         font-family='sans-serif' font-size='12' fill='#5a6475'>\
+         <rect width='{WIDTH}' height='{HEIGHT}' fill='#fff'/>"
+    );
+    let mut faults: Vec<_> = scope.faults.iter().filter(|it| !it.witnessed).enumerate().collect();
+    // Machines that fail together get one band, or their numbers could not be read.
+    faults
+        .dedup_by(|(_, a), (_, b)| a.until_s == b.until_s && (x(a.at_s) - x(b.at_s)).abs() < 14.0);
+    for (index, fault) in faults {
         let (from, until) = (x(fault.at_s), x(fault.until_s.unwrap_or(duration_s)));
         let (width, height, title) =
             ((until - from).max(2.0), HEIGHT - TOP - BOTTOM, escape(&fault.fault));
         svg += &format!(
-            "<rect x={from:.1} y={TOP} width={width:.1} height={height} fill=#e5484d opacity=.13>\
-             <title>{title}</title></rect><text x={from:.1} y={}>{}</text>",
+            "<rect x='{from:.1}' y='{TOP}' width='{width:.1}' height='{height}' fill='#e5484d' opacity='.13'>\
+             <title>{title}</title></rect><text x='{from:.1}' y='{}'>{}</text>",
             TOP - 4.0,
             index + 1
         );
@@ -107,7 +120,7 @@ fn chart(series: &[Series], scope: &Scope) -> String {
     for ms in round_numbers().filter(|ms| (low..high).contains(ms)) {
         let (y, right) = (y(ms), x(duration_s));
         svg += &format!(
-            "<path d='M{LEFT} {y:.1}H{right}' stroke=#e3e6ec /><text x={} y={:.1} text-anchor=end>{ms} ms</text>",
+            "<path d='M{LEFT} {y:.1}H{right}' stroke='#e3e6ec'/><text x='{}' y='{:.1}' text-anchor='end'>{ms} ms</text>",
             LEFT - 4.0,
             y + 4.0
         );
@@ -115,7 +128,7 @@ fn chart(series: &[Series], scope: &Scope) -> String {
     let step_s = round_numbers().find(|step| duration_s / step <= 12.0).unwrap_or(duration_s);
     for run_s in (0..).map(|it| f64::from(it) * step_s).take_while(|&it| it <= duration_s) {
         svg += &format!(
-            "<text x={:.1} y={} text-anchor=middle>{run_s} s</text>",
+            "<text x='{:.1}' y='{}' text-anchor='middle'>{run_s} s</text>",
             x(run_s),
             HEIGHT - 4.0
         );
@@ -126,8 +139,8 @@ fn chart(series: &[Series], scope: &Scope) -> String {
         };
         let points: String = values.iter().enumerate().filter_map(point).collect();
         svg += &format!(
-            "<polyline points='{points}' fill=none stroke={colour} stroke-width=1.6 />\
-             <text x={} y=12 style=fill:{colour}>&#9632; {name}</text>",
+            "<polyline points='{points}' fill='none' stroke='{colour}' stroke-width='1.6'/>\
+             <text x='{}' y='12' fill='{colour}'>&#9632; {name}</text>",
             LEFT + 70.0 * index as f64
         );
     }

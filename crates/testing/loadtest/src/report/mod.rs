@@ -1,5 +1,5 @@
-//! Judges the results of a run, and writes `report.json`, `report.html` and the history's file of
-//! faults.
+//! Judges the results of a run, and writes `report.json`, `report.html`, its plots and the history's
+//! file of faults.
 
 mod audit;
 mod chains;
@@ -21,6 +21,7 @@ pub use results::{InjectedFault, Machines, RunResults, Shard, Source};
 pub use witnesses::Witnesses;
 
 use crate::cluster::disk;
+use crate::keyed_creates;
 use crate::metrics::{Metrics, spread};
 use crate::tally::Violations;
 use crate::workload::{Bound, Workload};
@@ -39,7 +40,7 @@ const WITNESSED_LISTED_MAX: usize = 100;
 pub fn clear(out: &Path) -> Result<()> {
     let clear = || {
         disk::wipe(&out.join("history"))?;
-        for name in ["report.json", "report.html"] {
+        for name in ["report.json", "report.html"].iter().chain(&html::PLOT_FILES) {
             let _ = std::fs::remove_file(out.join(name));
         }
         std::fs::create_dir_all(out.join("history"))
@@ -55,6 +56,7 @@ pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -
     let chains = chains::compare(results, &mut late);
     let (history_check, mut violations) = audit::run(&out.join("history"));
     violations.add(&results.violations);
+    let keyed_creates = judge_keyed_creates(results, &mut violations);
 
     let scope = |population| Scope::new(results, &groups, population, &late);
     let whole = scope(None);
@@ -69,6 +71,7 @@ pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -
         roaming_players,
         roaming_share: roaming_players as f64 / metrics.players.max(1) as f64,
         ok: violations.count == 0 && bounds.iter().all(|bound| bound.held),
+        keyed_creates,
         populations,
         first_violations: violations.first,
         faults: listed(&whole.faults),
@@ -81,9 +84,27 @@ pub fn publish(results: &RunResults, witnesses: Option<Witnesses>, out: &Path) -
         history_check,
     };
     std::fs::write(out.join("report.json"), serde_json::to_string_pretty(&report)? + "\n")?;
-    std::fs::write(out.join("report.html"), html::page(&report, &whole))?;
+    let plots = html::plots(&whole);
+    std::fs::write(out.join("report.html"), html::page(&report, &plots))?;
+    for (name, plot) in html::PLOT_FILES.iter().zip(plots) {
+        std::fs::write(out.join(name), plot + "\n")?;
+    }
     report.print(out);
     Ok(report.ok)
+}
+
+/// Of the creates that a failed machine asked for, only those that got a wrong answer count.
+fn judge_keyed_creates(
+    results: &RunResults,
+    violations: &mut Violations,
+) -> Option<keyed_creates::Summary> {
+    let counted = results.shards.iter().flat_map(|shard| {
+        shard.tally.keyed_creates.iter().filter(|it| !shard.is_lost || it.is_duplicate)
+    });
+    for it in counted.clone().filter(|it| it.is_duplicate) {
+        violations.note(format!("a repeated create made a second match, at {} ms", it.at_ms));
+    }
+    keyed_creates::Summary::of(counted)
 }
 
 /// Judges the workload's bounds: `min` and `max` for the whole run, and `over_period` for each population.

@@ -20,6 +20,7 @@ pub fn count_from(results: &mut RunResults, position: usize, back_ms: f64) {
     let from_ms = ((back_ms + SETTLE_MS) as RunMs).next_multiple_of(1000);
     let mut tally = std::mem::take(&mut results.shards[position].tally);
     tally.lag = Default::default();
+    tally.keyed_creates.retain(|it| it.at_ms >= from_ms || it.is_duplicate);
     tally.populations.iter_mut().for_each(|counts| restart_counts(counts, from_ms));
     for client in &mut tally.clients {
         forget_before(client, from_ms);

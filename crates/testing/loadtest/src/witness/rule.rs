@@ -34,6 +34,13 @@ impl Testimony {
         self.records.range(self.layout.members(cell, self.layout.shards))
     }
 
+    /// Returns when the last of a machine's peers stopped hearing it for good, if any did.
+    pub fn last_heard_ms(&self, machine: u32) -> Option<f64> {
+        let silences = self.of_cell(self.layout.cell_of(machine)).flat_map(|it| &it.1.silences);
+        let endless = silences.filter(|(peer, span)| *peer == machine && span.end.is_infinite());
+        endless.map(|(_, span)| span.start).reduce(f64::max)
+    }
+
     /// Gives each injected fault the times at which its machine's peers saw it, where most did.
     pub fn correct_times(&self, faults: &mut [InjectedFault]) {
         let seen: Vec<_> = faults.iter().map(|it| self.silence_of(it, faults)).collect();

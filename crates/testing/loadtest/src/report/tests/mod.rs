@@ -232,3 +232,18 @@ fn each_population_is_judged_against_its_own_period() {
     let verdicts: Vec<_> = checks.iter().map(|it| (it.max, it.held)).collect();
     assert_eq!(verdicts, [(Some(46.7), false), (Some(130.0), true)]);
 }
+
+#[test]
+fn a_second_match_for_a_key_is_a_violation_even_if_a_failed_machine_asked() {
+    let mut results = results(Vec::new(), Vec::new());
+    let made = crate::tally::KeyedCreate { took_ms: 20, ..Default::default() };
+    let (mut failed, mut duplicate) = (made, made);
+    (failed.has_failed, duplicate.is_repeat, duplicate.is_duplicate) = (true, true, true);
+    results.shards[0].tally.keyed_creates = vec![made, failed, duplicate];
+    for (is_lost, expected) in [(false, [1, 1, 1]), (true, [0, 0, 1])] {
+        results.shards[0].is_lost = is_lost;
+        let mut violations = Violations::default();
+        let summary = judge_keyed_creates(&results, &mut violations).unwrap();
+        assert_eq!([summary.made, summary.failed, violations.count], expected);
+    }
+}
