@@ -98,6 +98,7 @@ before the first release.
 | [snapshots](snapshots.md) | A snapshot is uploaded only when a joiner needs it. |
 | [control-plane](control-plane.md) | Any node answers any request, and waits out a failover. |
 | [idempotency](idempotency.md) | Idempotency keys survive when cells are added or retired. |
+| [large-tables](large-tables.md) | Old keys move into immutable tablets, so no compaction grows with their number. |
 | [overflow](overflow.md) | A large audience is shared with the gateways, and then the hosts, of other cells. |
 | [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
 | [forged-snapshots](forged-snapshots.md) | Snapshots are held under their digest, and served only while they are the winner. |

@@ -14,6 +14,7 @@ pub mod replay;
 pub mod sealed;
 mod standing;
 pub mod state;
+pub mod tablets;
 mod vintage;
 
 use crate::api::call::{GroupView, RECENT_ELECTIONS, Role};
@@ -65,8 +66,8 @@ impl Group {
     pub fn found(id: GroupId, members: Members, cx: &mut Context) -> Option<Group> {
         let key_group = cx.cell.register.key_group_id() == Some(id);
         let (at, state) = (Position::FOUNDING, cx.formats.in_use.tagged(&State::default()).into());
-        let (lineage, segments) = Default::default();
-        let checkpoint = Checkpoint { at, members, lineage, key_group, segments, state };
+        let (lineage, segments, tablets) = Default::default();
+        let checkpoint = Checkpoint { at, members, lineage, key_group, segments, state, tablets };
         let hard_state = HardState { term: at.term, vote: 0, commit: at.index };
         let log = Log::from_image(Image { hard_state, checkpoint, entries: Vec::new() })?;
         Group::resume(id, log, cx).ok()

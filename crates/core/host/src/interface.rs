@@ -52,6 +52,8 @@ pub struct Config {
     pub replace_after: Duration,
     /// How long turns stay in the shared log before they are compacted into a segment.
     pub compact_every: Duration,
+    /// A compaction moves a table's rows out of the checkpoint, and into a tablet, once it has this many.
+    pub tablet_rows_min: u32,
     /// How long an ended match stays on its replicas, even once it is archived, so that every
     /// client can get its last turns. It counts from when the last client that was catching up has gone.
     pub linger: Duration,
@@ -87,6 +89,7 @@ impl Config {
             failure_timeout: Duration::from_millis(100),
             replace_after: Duration::from_secs(60),
             compact_every: Duration::from_secs(30),
+            tablet_rows_min: 2048,
             linger: Duration::from_secs(60),
             disband_after: Duration::from_secs(2 * 3600),
             match_bytes_max: ironfield_protocol::replay::MATCH_BYTES_MAX as u64,

@@ -248,8 +248,20 @@ impl Recovery {
     }
 
     /// Takes the log that this replica asked a peer for.
-    pub fn on_log_copy(&mut self, nonce: u64, image: Image, cx: &mut Context) {
+    pub fn on_log_copy(&mut self, nonce: u64, mut image: Image, cx: &mut Context) {
         let Some(requested) = self.requested.filter(|_| nonce == self.copy_nonce) else { return };
+        let known_tablets = cx.wal.tablets.names(self.group).len();
+        cx.wal.add_tablets(cx.now, self.group, &image.checkpoint.tablets);
+        if !image.checkpoint.fill_in_tablets(|name| cx.wal.tablets.get(self.group, name)) {
+            // An answer that brings nothing new is a repeat, and a later request is under way.
+            if let Step::Transferring { until, .. } = &mut self.step
+                && cx.wal.tablets.names(self.group).len() > known_tablets
+            {
+                cov_mark::hit!(log_copied_in_several_parts);
+                (*until, self.timeout) = (None, (self.timeout / 2).max(TRANSFER_TIMEOUT_MIN));
+            }
+            return;
+        }
         // The peer may itself have restarted since it answered, and now hold less than it said.
         let Some(log) = Log::from_image(image).filter(|log| log.last() >= requested) else {
             return;
@@ -472,7 +484,8 @@ impl Recovery {
         } else if until.is_none() && cx.start_transfer(self.group, cx.now + self.timeout) {
             *until = Some(cx.now + self.timeout);
             self.timeout = TRANSFER_TIMEOUT_MAX.min(2 * self.timeout);
-            cx.out.group(*source, self.group, GroupMessage::RequestLog { nonce: self.copy_nonce });
+            let (nonce, known_tablets) = (self.copy_nonce, cx.wal.tablets.names(self.group));
+            cx.out.group(*source, self.group, GroupMessage::RequestLog { nonce, known_tablets });
         }
     }
 

@@ -4,6 +4,7 @@ pub mod cache;
 pub mod compaction;
 pub mod doubt;
 pub mod late_reports_job;
+pub mod logged_tablets;
 pub mod notes;
 pub mod refusals;
 pub mod restored;

@@ -19,7 +19,7 @@ use crate::storage::doubt::Loss;
 use crate::storage::late_reports_job::LateReportsJob;
 use ironfield_core_room::ScanResult;
 use ironfield_protocol::format::{Format, FormatError, Since};
-use ironfield_protocol::{FoundingId, GroupId, MatchId, NodeId};
+use ironfield_protocol::{Digest, FoundingId, GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +110,9 @@ pub enum GroupMessage {
     },
     RequestLog {
         nonce: u64,
+        /// The tablets that need not be sent.
+        #[serde(default, with = "Since::<2>")]
+        known_tablets: Vec<Digest>,
     },
     LogCopy {
         nonce: u64,

@@ -43,3 +43,17 @@ fn a_superseded_process_makes_no_majority_with_the_host_that_its_successor_left_
         ];
     });
 }
+
+/// A few matches never fill a tablet of the real size.
+#[test]
+fn seeds_whose_every_key_moves_into_a_tablet_keep_every_promise() {
+    cov_mark::check!(rows_moved_into_a_tablet);
+    for seed in 0..30 {
+        for mut scenario in [Scenario::from_seed(seed), Scenario::with_churn(seed)] {
+            scenario.config.tablet_rows_min = 1;
+            if let Err(violation) = run(&scenario) {
+                panic!("seed {seed}: {violation}");
+            }
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use crate::api::keys::{KeyRequest, OtherKeys};
 use crate::group::hold::{Claims, Hold, KnownTurns};
 use crate::ids::SegmentNumber;
-use ironfield_protocol::format::{Needs, REHEARSAL};
+use ironfield_protocol::format::{Needs, REHEARSAL, Since};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, CutOffReason, Digest, MatchId, MatchSpec, frame};
@@ -51,6 +51,9 @@ pub enum Command<'a> {
         elapsed_s: u32,
         /// The leader's wall clock, which only builds of format 1 read.
         unix_s: u64,
+        /// A table with this many rows moves them into a tablet.
+        #[serde(default, with = "Since::<2>")]
+        tablet_rows_min: Option<u32>,
     },
     /// Changes nothing. Once it is committed, the leader knows that it still led when it proposed
     /// it.

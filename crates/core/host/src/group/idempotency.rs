@@ -9,6 +9,7 @@
 
 use crate::api::call::{Refusal, Reply};
 use crate::api::keys::{KeyRequest, OtherKeys};
+use crate::group::tablets::{Row, Table, Tablets};
 use ironfield_protocol::{CellId, Digest, MatchId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,6 +43,9 @@ struct Claim {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Keys {
     claims: BTreeMap<Digest, Claim>,
+    /// The older claims. Each row's value is the request and the id.
+    #[serde(skip)]
+    pub(super) earlier: Tablets,
     /// Every cell that a caller has named, with the time until which keys whose home is that cell
     /// may be here.
     cells: BTreeMap<CellId, u32>,
@@ -54,7 +58,7 @@ pub struct Keys {
 
 impl Keys {
     pub fn is_empty(&self) -> bool {
-        self.claims.is_empty()
+        self.claims.is_empty() && self.earlier.all().is_empty()
     }
 
     /// Ties a key to `candidate`, unless it is tied already. This cell need not be the key's home.
@@ -66,7 +70,7 @@ impl Keys {
         now_s: u32,
     ) -> Result<Reply, Refusal> {
         self.foreign_keys_until_s = expiry(now_s);
-        self.find(key, request).unwrap_or_else(|| self.insert(key, request, candidate))
+        self.find(key, request, now_s).unwrap_or_else(|| self.insert(key, request, candidate))
     }
 
     /// Ties a key to `candidate` in its home cell, once every other cell that might have the key
@@ -106,10 +110,22 @@ impl Keys {
         self.claims.retain(|_, claim| now_s - *claim.made_by_s.get_or_insert(now_s) <= KEY_LIFE_S);
     }
 
+    /// Moves the recent claims into a tablet, if there are that many.
+    pub fn make_tablet(&mut self, rows_min: usize, now_s: u32) {
+        if self.claims.len() >= rows_min {
+            let rows = std::mem::take(&mut self.claims).into_iter().map(|(key, claim)| Row {
+                key: key.0.into(),
+                value: [&claim.request.0[..], &claim.id.0].concat(),
+                until_s: claim.made_by_s.unwrap_or(now_s).saturating_add(KEY_LIFE_S),
+            });
+            self.earlier.add(Table::Keys, rows);
+        }
+    }
+
     /// Takes note of the caller's list of cells. Returns the answer if the key is here, or if the
     /// list lacks a cell that this one knows, which may have the key.
     fn admit(&mut self, asking: &KeyRequest, now_s: u32) -> Option<Result<Reply, Refusal>> {
-        let until_s = if self.claims.is_empty() { 0 } else { expiry(now_s) };
+        let until_s = if self.is_empty() { 0 } else { expiry(now_s) };
         for &cell in &asking.cells {
             self.cells.entry(cell).or_insert(until_s);
         }
@@ -121,24 +137,24 @@ impl Keys {
                 .values_mut()
                 .for_each(|until_s| *until_s = foreign_keys_until_s.max(*until_s));
         }
-        self.find(asking.key, asking.request).or_else(|| {
+        self.find(asking.key, asking.request, now_s).or_else(|| {
             let known = self.cells.keys().copied();
             let unlisted: Vec<_> = known.filter(|cell| !asking.cells.contains(cell)).collect();
             (!unlisted.is_empty()).then_some(Ok(Reply::UnlistedCells(unlisted)))
         })
     }
 
-    fn find(&self, key: Digest, request: Digest) -> Option<Result<Reply, Refusal>> {
-        let claim = self.claims.get(&key)?;
-        Some(if claim.request == request {
-            Ok(Reply::Id(claim.id))
-        } else {
-            Err(Refusal::KeyReused)
-        })
+    fn find(&self, key: Digest, request: Digest, now_s: u32) -> Option<Result<Reply, Refusal>> {
+        let recent = self.claims.get(&key).map(|claim| (claim.request, claim.id));
+        let (first_request, id) = recent.or_else(|| {
+            let (request, id) = self.earlier.find(&key.0, now_s)?.split_first_chunk()?;
+            Some((Digest(*request), MatchId(id.try_into().ok()?)))
+        })?;
+        Some(if first_request == request { Ok(Reply::Id(id)) } else { Err(Refusal::KeyReused) })
     }
 
     fn insert(&mut self, key: Digest, request: Digest, id: MatchId) -> Result<Reply, Refusal> {
-        if self.claims.len() >= KEYS_MAX {
+        if self.claims.len() + self.earlier.rows() >= KEYS_MAX {
             return Err(Refusal::Full);
         }
         self.claims.insert(key, Claim { request, id, made_by_s: None });

@@ -49,6 +49,7 @@ impl Host {
         let needed = self.cx.wal.notes.oldest_incarnation_needed();
         self.cx.cell.register.ages.trim(self.cx.config.id, needed);
         self.cx.wal.add_ages(&self.cx.cell.register.ages);
+        self.cx.wal.renew_tablets(now, now - self.cx.config.compact_every);
         self.report_status();
         self.shed_uploads();
         self.cx.failure_detector.follow(&self.cx.cell, now);

@@ -246,6 +246,7 @@ impl Replicas {
                     if cx.wal.holds(id) {
                         cx.wal.forget(id);
                     }
+                    cx.wal.tablets.forget(id);
                     cx.transfers.release(id);
                     return drop(self.remove(id));
                 }

@@ -74,8 +74,12 @@ impl Leading<'_> {
         if let Some(format) = Needs::met_by(self.cx.formats.in_use) {
             self.consensus.propose(&Command::Rehearse(format), self.cx);
         }
-        let compact =
-            Command::Compact { elapsed_s: elapsed.as_secs() as u32, unix_s: self.cx.unix_s };
+        let compact = Command::Compact {
+            elapsed_s: elapsed.as_secs() as u32,
+            unix_s: self.cx.unix_s,
+            tablet_rows_min: Needs::<2>::met_by(self.cx.formats.in_use)
+                .map(|_| self.cx.config.tablet_rows_min),
+        };
         if let Some(index) = self.consensus.propose(&compact, self.cx) {
             maintenance.compaction = index;
             (maintenance.last_compact, maintenance.next_compact) =

@@ -1,16 +1,20 @@
 //! One replica's copy of its group's log, in memory: a checkpoint, and the entries after it.
 
+use crate::group::tablets::Tablet;
 use crate::ids::SegmentNumber;
 use crate::raft::lineage::{Lineage, Losses};
 use crate::raft::members::{Change, Members};
 use crate::raft::position::{NUMBER_MAX, Position};
 use bytes::Bytes;
-use ironfield_protocol::NodeId;
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Since};
+use ironfield_protocol::{Digest, NodeId};
 use raft::eraftpb::{self, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
+
+/// How many bytes of tablets go with one copy of a log, give or take a tablet.
+const COPIED_TABLET_BYTES_MAX: usize = 1 << 20;
 
 /// The part of a replica's Raft state that must be on disk before it answers: its term, its vote in
 /// that term, and its commit index.
@@ -51,6 +55,25 @@ pub struct Checkpoint {
     pub segments: BTreeMap<SegmentNumber, Position>,
     /// The encoded `State`, tagged with the format of that `Compact`.
     pub state: Bytes,
+    /// The rest of that state.
+    #[serde(default, with = "Since::<2>")]
+    pub tablets: Vec<Tablet>,
+}
+
+impl Checkpoint {
+    /// Keeps only the names of the tablets that `is_left_out` picks.
+    pub fn leave_out_tablets(&mut self, mut is_left_out: impl FnMut(&Tablet) -> bool) {
+        self.tablets
+            .iter_mut()
+            .filter(|tablet| is_left_out(tablet))
+            .for_each(|it| it.bytes = Bytes::new());
+    }
+
+    /// Looks up the tablets that were left out, and returns whether it found them all.
+    pub fn fill_in_tablets(&mut self, find: impl Fn(Digest) -> Option<Bytes>) -> bool {
+        let mut left_out = self.tablets.iter_mut().filter(|tablet| tablet.bytes.is_empty());
+        left_out.all(|tablet| find(tablet.name).map(|bytes| tablet.bytes = bytes).is_some())
+    }
 }
 
 /// A whole log as one value, to be written to disk or copied to a peer.
@@ -90,6 +113,24 @@ impl Log {
     pub fn image(&self) -> Image {
         let entries = self.after(self.checkpoint.at.index).cloned().collect();
         Image { hard_state: self.hard_state, checkpoint: self.checkpoint.clone(), entries }
+    }
+
+    /// An image for a peer that has these tablets. If it lacks many others, the image has a few of them and
+    /// no entries, and the peer asks again.
+    pub fn image_for(&self, known_tablets: &[Digest]) -> Image {
+        let (mut image, mut bytes, mut is_whole) = (self.image(), 0, true);
+        image.checkpoint.leave_out_tablets(|tablet| {
+            if known_tablets.contains(&tablet.name) {
+                return true;
+            }
+            is_whole = bytes < COPIED_TABLET_BYTES_MAX;
+            bytes += tablet.bytes.len();
+            !is_whole
+        });
+        if !is_whole {
+            image.entries.clear();
+        }
+        image
     }
 
     /// Extends this log back to the checkpoint of `older`, if that log's entries lead to our

@@ -64,7 +64,8 @@ fn segments_of(
 ) -> Option<Vec<Compacted>> {
     let (mut state, mut segments) = replay(group, log, end, cx.formats.newest).ok()?;
     state.enter_term(number.term);
-    let last = state.apply(Command::Compact { elapsed_s: 0, unix_s: 0 }, |_, _| {}).ok()?;
+    let compact = Command::Compact { elapsed_s: 0, unix_s: 0, tablet_rows_min: None };
+    let last = state.apply(compact, |_, _| {}).ok()?;
     if let Outcome::Compacted(segment) = last {
         segments.push(segment);
     }

@@ -87,6 +87,7 @@ impl Compaction {
             key_group: log.checkpoint.key_group,
             segments: state.segments().into_iter().map(|number| (number, end(number))).collect(),
             state: format.tagged(state).into(),
+            tablets: state.tablets(),
         };
         let bytes = blocks.iter().map(|block| block.turns.len()).sum();
         let rooms = state.rooms().map(|(_, hosted)| hosted.id).collect();

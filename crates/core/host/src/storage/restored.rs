@@ -11,8 +11,9 @@ use crate::recovery::damage::{Damage, Extent};
 use crate::storage::doubt::{Doubt, Loss};
 use crate::storage::notes::{FoundNotes, Marker, Note};
 use crate::storage::wal::Record;
+use bytes::Bytes;
 use ironfield_protocol::format::{Format, FormatError, Unreadable};
-use ironfield_protocol::{GroupId, frame};
+use ironfield_protocol::{Digest, GroupId, frame};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What has been read of one group so far.
@@ -67,6 +68,7 @@ pub struct Restored {
     pub(crate) groups: BTreeMap<GroupId, Found>,
     pub(crate) segments: BTreeSet<SegmentId>,
     pub(crate) tombstones: Vec<GroupId>,
+    tablets: BTreeMap<Digest, Bytes>,
     /// The doubt that the host had when it last wrote.
     doubt: Option<Doubt>,
     /// Set if batches were lost without a trace since the last list of groups, and no start has
@@ -177,10 +179,15 @@ impl Restored {
     fn record(&mut self, record: Record) {
         match record {
             Record::Base(group, image) => {
-                if let Some(log) = Log::from_image(*image) {
+                let Some(mut log) = Log::from_image(*image) else { return };
+                if log.checkpoint.fill_in_tablets(|name| self.tablets.get(&name).cloned()) {
                     self.group(group).begin_again(log);
+                } else {
+                    // Without one of its tablets, it is no better than a `Base` that is damaged itself.
+                    self.group(group).rest.extent = Extent::of(&log);
                 }
             }
+            Record::Tablet(_, name, bytes) => _ = self.tablets.entry(name).or_insert(bytes),
             Record::Append(group, hard_state, previous, entries) => {
                 self.group(group).append(hard_state, previous, entries.into_owned());
             }

@@ -159,6 +159,8 @@ pub struct Segments {
     /// any other.
     damaged: BTreeSet<SegmentId>,
     missing: BTreeMap<SegmentId, Missing>,
+    /// Whether any of those may be lost. A blank host misses thousands, which a tick must not visit.
+    may_have_lost_some: bool,
     /// The segments whose loss an operator has accepted. Each group's leader saves these in its log.
     given_up: BTreeSet<SegmentId>,
     /// The files that are to be read, in case they are whole again.
@@ -184,6 +186,7 @@ impl Segments {
             present,
             damaged,
             missing,
+            may_have_lost_some: false,
             given_up,
             to_verify,
             fetches,
@@ -468,15 +471,8 @@ impl Segments {
             self.exports += 1;
             out.job(Job::ExportSegment { id, to: cell.me });
         }
-        for missing in self.missing.values_mut().filter(|it| it.is_lost()) {
-            missing.ask_new_incarnations(cell);
-        }
-        // A segment must stop counting as lost the moment that a host which may have it is back.
-        for missing in self.missing.values_mut().filter(|it| it.is_lost() && it.has_hope(now, cell))
-        {
-            cov_mark::hit!(holder_of_a_lost_segment_returned);
-            missing.begin_next_round(now, cell);
-            missing.retry_at = None;
+        if std::mem::take(&mut self.may_have_lost_some) {
+            self.review_lost(now, cell);
         }
         let fetches_max = if self.damaged.is_empty() { FETCHES_MAX } else { REPAIRS_MAX };
         for (&id, missing) in &mut self.missing {
@@ -500,9 +496,23 @@ impl Segments {
                 }
                 missing.rounds += 1;
                 missing.begin_next_round(now, cell);
+                self.may_have_lost_some |= missing.is_lost();
             }
         }
         self.give_refusals(cell, out);
+    }
+
+    fn review_lost(&mut self, now: Time, cell: &Cell) {
+        for missing in self.missing.values_mut().filter(|it| it.is_lost()) {
+            self.may_have_lost_some = true;
+            missing.ask_new_incarnations(cell);
+            // A segment must stop counting as lost the moment that a host which may have it is back.
+            if missing.has_hope(now, cell) {
+                cov_mark::hit!(holder_of_a_lost_segment_returned);
+                missing.begin_next_round(now, cell);
+                missing.retry_at = None;
+            }
+        }
     }
 
     /// Answers a peer that asks for a segment. `lack` says why the segment is not here, unless this

@@ -10,6 +10,7 @@
 use crate::cell::ages::{Age, Ages};
 use crate::cell::incarnation::Incarnation;
 use crate::cell::register::Register;
+use crate::group::tablets::Tablet;
 use crate::ids::BatchNumber;
 use crate::interface::Effect;
 use crate::outbox::Outbox;
@@ -19,9 +20,11 @@ use crate::recovery::answer::Tombstone;
 use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::{Damage, Extent};
 use crate::storage::doubt::{Doubt, Loss};
+use crate::storage::logged_tablets::{Logged, LoggedTablets};
 use crate::storage::notes::{Note, Notes, Stamp};
+use bytes::Bytes;
 use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::{GroupId, NodeId, Time, frame};
+use ironfield_protocol::{Digest, GroupId, NodeId, Time, frame};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
@@ -55,6 +58,8 @@ pub enum Record<'a> {
     Tombstones(Vec<GroupId>),
     /// The host is in doubt. This is in the summary too.
     Doubt(Doubt),
+    /// The name and the bytes of a tablet, for later `Base`s.
+    Tablet(Needs<2>, Digest, Bytes),
 }
 
 fn put_record(format: Format, out: &mut Vec<u8>, record: &Record) {
@@ -94,6 +99,7 @@ pub struct Wal {
     unlogged: VecDeque<Unlogged>,
     unlogged_bytes: usize,
     bases: BTreeMap<GroupId, (BatchNumber, Time)>,
+    pub tablets: LoggedTablets,
     /// The oldest batch that is needed for its tombstones, and when it was written.
     tombstones: Option<(BatchNumber, Time)>,
     /// A planned trim: the batches before the first number can go once the second is logged.
@@ -136,7 +142,10 @@ impl Wal {
     /// Writes a group's whole log, which makes its earlier records obsolete. Returns the batch that
     /// it is in. Each entry gets a record of its own, so that one flipped bit costs one entry.
     pub fn base(&mut self, now: Time, group: GroupId, log: &Log) -> BatchNumber {
-        let (hard_state, checkpoint) = (log.hard_state, log.checkpoint.clone());
+        let (hard_state, mut checkpoint) = (log.hard_state, log.checkpoint.clone());
+        self.add_tablets(now, group, &checkpoint.tablets);
+        self.tablets.on_base(group, &checkpoint.tablets);
+        checkpoint.leave_out_tablets(|_| true);
         let image = Box::new(Image { hard_state, checkpoint, entries: Vec::new() });
         let batch = self.write(group, &Record::Base(group, image), Some(Extent::of(log)));
         for entry in log.after(log.checkpoint.at.index) {
@@ -150,6 +159,29 @@ impl Wal {
         self.note_caveats(group);
         self.note_host();
         batch
+    }
+
+    /// Writes those of the tablets that have come with their bytes, and that the log lacks.
+    pub fn add_tablets(&mut self, now: Time, group: GroupId, tablets: &[Tablet]) {
+        for tablet in tablets.iter().filter(|it| !it.bytes.is_empty()) {
+            if self.tablets.get(group, tablet.name).is_none() {
+                self.write_tablet(now, group, tablet.name, tablet.bytes.clone());
+            }
+        }
+    }
+
+    /// Writes a few of the tablets from before `time` again, so that the log can be trimmed.
+    pub fn renew_tablets(&mut self, now: Time, time: Time) {
+        for (group, name, bytes) in self.tablets.stale(time, self.logged) {
+            self.write_tablet(now, group, name, bytes);
+        }
+    }
+
+    fn write_tablet(&mut self, now: Time, group: GroupId, name: Digest, bytes: Bytes) {
+        if let Some(needs) = Needs::met_by(self.format) {
+            self.put(&Record::Tablet(needs, name, bytes.clone()));
+            self.tablets.insert(group, name, Logged { bytes, batch: self.issued + 1, at: now });
+        }
     }
 
     /// Writes all that is left of a log, intact or not, in one batch, so that trimming destroys no
@@ -253,6 +285,7 @@ impl Wal {
     pub fn forget(&mut self, group: GroupId) {
         self.write(group, &Record::Forget(group), None);
         self.bases.remove(&group);
+        self.tablets.forget(group);
         self.notes.forget(group);
     }
 
@@ -500,7 +533,8 @@ impl Wal {
     /// Plans to trim the log up to the oldest `Base` that is still needed, once all that has been
     /// written so far is on disk.
     pub fn plan_trim(&mut self) {
-        let oldest = self.bases.values().chain(&self.tombstones).map(|base| base.0).min();
+        let bases = self.bases.values().chain(&self.tombstones).map(|base| base.0);
+        let oldest = bases.chain(self.tablets.needed_from()).min();
         if let (None, Some(oldest)) = (self.trim, oldest) {
             self.trim = Some((oldest, self.newest_batch()));
         }

@@ -18,6 +18,7 @@ mod late_reports;
 mod lingering;
 mod loading;
 mod lost_segments;
+mod many_keys;
 mod officials;
 mod placement;
 mod reach;

@@ -40,6 +40,7 @@ fn log(state: Vec<u8>, commands: &[Vec<u8>]) -> Log {
     let members = members();
     let (at, state) = (Position::FOUNDING, state.into());
     let checkpoint = Checkpoint {
+        tablets: Vec::new(),
         at,
         members,
         lineage: Default::default(),
@@ -64,7 +65,8 @@ fn start_on(batch: &[u8]) -> Host {
 
 #[test]
 fn a_committed_entry_that_cannot_be_read_stops_the_host() {
-    let compact = Format::FIRST.tagged(&Command::Compact { elapsed_s: 1, unix_s: 0 });
+    let compact =
+        Format::FIRST.tagged(&Command::Compact { elapsed_s: 1, unix_s: 0, tablet_rows_min: None });
     for (command, why) in [
         (vec![OLD.0, 99], FormatError::Mismatch(OLD)),
         (OLD.tagged(&Command::Records(&[0, 5, 0])), FormatError::Mismatch(OLD)),

@@ -35,6 +35,7 @@ pub fn log(checkpoint: Position, terms: &[u64]) -> Log {
     let hard_state = HardState { term, vote: 0, commit: checkpoint.index };
     let entries = entries(checkpoint.index + 1, terms);
     let checkpoint = Checkpoint {
+        tablets: Vec::new(),
         at: checkpoint,
         members: members(),
         lineage: Default::default(),

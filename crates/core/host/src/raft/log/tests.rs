@@ -16,6 +16,7 @@ fn image(start: u64, last: u64) -> Image {
     let members = crate::raft::consensus::rig::members();
     let (segments, state) = Default::default();
     let checkpoint = Checkpoint {
+        tablets: Vec::new(),
         at: at(2, start),
         members,
         lineage: Default::default(),

@@ -25,6 +25,7 @@ fn log_from(start: Position) -> Log {
     let members = Members { voters: vec![NodeId(1)], ..Members::default() };
     let (segments, state) = Default::default();
     let checkpoint = Checkpoint {
+        tablets: Vec::new(),
         at: start,
         members,
         lineage: Default::default(),

@@ -13,8 +13,15 @@ fn second(count: u64) -> Time {
 fn log() -> Log {
     let members = Members { voters: vec![NodeId(1)], ..Members::default() };
     let (at, (segments, state)) = (Position::FOUNDING, Default::default());
-    let checkpoint =
-        Checkpoint { at, members, lineage: Default::default(), key_group: false, segments, state };
+    let checkpoint = Checkpoint {
+        at,
+        members,
+        lineage: Default::default(),
+        key_group: false,
+        segments,
+        state,
+        tablets: Vec::new(),
+    };
     Log::from_image(Image { hard_state: HardState::default(), checkpoint, entries: Vec::new() })
         .unwrap()
 }
