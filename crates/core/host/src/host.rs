@@ -91,6 +91,7 @@ impl Host {
             lookups: Lookups::default(),
             last_tick: now,
             has_owned_up: false,
+            disk_checked_by: Default::default(),
         }
     }
 

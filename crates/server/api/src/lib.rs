@@ -77,7 +77,7 @@ pub struct HostConfig {
     pub core: ironfield_server_host::Handle,
     /// The most replicas of rooms that the core takes.
     pub rooms_max: usize,
-    pub archive: Archive,
+    pub archive: Arc<Archive>,
     pub archive_jobs: mpsc::Receiver<ArchiveJob>,
 }
 
@@ -114,7 +114,7 @@ pub struct Node {
 struct Host {
     core: ironfield_server_host::Handle,
     rooms_max: usize,
-    archive: Archive,
+    archive: Arc<Archive>,
 }
 
 /// Starts the API and its background tasks, which run for as long as the current Tokio runtime.

@@ -43,11 +43,6 @@ pub trait Cell: Sync {
         std::future::ready(Vec::new())
     }
 
-    /// Whether other hosts have shown, in this run, that this one's disk is old.
-    fn has_old_disk(&self) -> bool {
-        false
-    }
-
     /// The retired cells whose objects this one has taken over.
     fn inherited(&self) -> Vec<CellId> {
         Vec::new()

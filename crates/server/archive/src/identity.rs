@@ -12,6 +12,7 @@
 mod absence;
 mod acceptance;
 mod backups;
+mod exposure;
 mod failures;
 mod news;
 mod restores;
@@ -29,17 +30,18 @@ use crate::store::{FOLDERS, Standing};
 use crate::{Archive, Cell, Keeper, Lookup, Result, Store, blocking, checksum};
 use absence::Absence;
 use anyhow::bail;
+use exposure::{Checkers, have_checked_each_other};
 use failures::Failures;
 use futures_util::future::join_all;
 use ironfield_protocol::NodeId;
 use restores::Restore;
 use roster::{History, Roster};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -82,6 +84,8 @@ pub struct Identity {
     state: Mutex<State>,
     /// Held while the record is written, so that an older one never replaces a newer.
     saving: tokio::sync::Mutex<()>,
+    /// How many reminders this run has left. A record clears none that is newer than itself.
+    reminders: Arc<Mutex<u64>>,
     /// Held while the others are asked for news, so that readers share one round of that.
     asked: tokio::sync::Mutex<Option<news::Asked>>,
     /// Begins the next round at once.
@@ -122,6 +126,8 @@ struct State {
     /// The id of a folder that held no object at that stage.
     empty_at: Option<(u64, Stage)>,
     comparers: Comparers,
+    /// The hosts that have told this run how far its disk had come.
+    checked_by: BTreeSet<NodeId>,
     began_with_record: bool,
     /// When this run began, until other hosts have had their say on the record that it began with.
     unconfirmed_since: Option<Instant>,
@@ -162,6 +168,7 @@ impl Identity {
             is_beside_lost_host: false,
             is_beside_old_disk: false,
             comparers: Comparers::All,
+            checkers: Checkers::All,
             restore: backups::recall_restore(&home.data, saved.as_ref().and_then(|it| it.restore))
                 .filter(|_| store.is_folder()),
             awaits_order: false,
@@ -172,6 +179,7 @@ impl Identity {
         let comparers = saved.as_ref().map_or(Comparers::unrecorded(), |it| it.comparers.clone());
         let state = State {
             comparers: backups::recall(&home.data, comparers),
+            checked_by: BTreeSet::new(),
             began_with_record: saved.is_some(),
             unconfirmed_since: (saved.is_some() && !store.is_folder()).then(Instant::now),
             is_restored_in_this_run: false,
@@ -189,8 +197,8 @@ impl Identity {
             absence: Absence::default(),
             empty_at: None,
         };
-        let (saving, asked, wake) = Default::default();
-        Identity { home, state: Mutex::new(state), saving, asked, wake }
+        let (saving, reminders, asked, wake) = Default::default();
+        Identity { home, state: Mutex::new(state), saving, reminders, asked, wake }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -302,7 +310,8 @@ impl Archive {
         }
         let sees_token = self.store.has_token(token).await;
         let state = self.identity.state();
-        Whereabouts { sees_token, comparers: state.comparers.clone(), ..state.own.clone() }
+        let (comparers, checkers) = (state.comparers.clone(), state.checkers());
+        Whereabouts { sees_token, comparers, checkers, ..state.own.clone() }
     }
 
     async fn look_at_store(&self) {
@@ -450,6 +459,7 @@ impl Archive {
                 members.iter().any(|it| it.id != cell.me() && lost.contains(&it.id));
             state.own.is_beside_old_disk =
                 hosts.values().any(|it| it.comparers.is_old() && !it.comparers.include(cell.me()));
+            state.own.checkers = state.checkers();
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();
@@ -522,7 +532,7 @@ impl Archive {
     }
 
     /// Whether the folder has been filled. What a lost folder had may now be only on a silent host, even
-    /// one that has been given up.
+    /// one that has been given up. Or its other copy was on a backup that has yet to be exposed.
     fn may_mark(
         &self,
         cell: &impl Cell,
@@ -536,7 +546,10 @@ impl Archive {
         let is_filled = self.monitor.is_filled(cell);
         let history = self.identity.state().own.history;
         let is_accounted_for = |host| heard.contains_key(&host) || lost.contains(&host);
-        is_filled && (history != History::Used || members.iter().all(|it| is_accounted_for(it.id)))
+        let checkers = heard.iter().map(|(&host, it)| (host, &it.checkers));
+        let is_sure = members.iter().all(|it| is_accounted_for(it.id))
+            && have_checked_each_other(checkers, lost);
+        is_filled && (history != History::Used || is_sure)
     }
 
     fn setting(&self, cell: &impl Cell, state: &State) -> Setting<'_> {
@@ -659,6 +672,8 @@ impl Archive {
 
     async fn save_record(&self) -> Result<()> {
         let _alone = self.identity.saving.lock().await;
+        let reminders = self.identity.reminders.clone();
+        let covered = *reminders.lock().expect("no holder panics");
         let record = {
             let state = self.identity.state();
             // An endpoint that was a slip must not replace the one that was right.
@@ -679,7 +694,15 @@ impl Archive {
         };
         let Some(record) = record else { return Ok(()) };
         let (data, copy) = (self.identity.home.data.clone(), record.clone());
-        blocking(move || save(&data, &copy)).await?;
+        blocking(move || {
+            save(&data, &copy)?;
+            let left = reminders.lock().expect("no holder panics");
+            if *left == covered {
+                backups::clear_reminders(&data);
+            }
+            Ok(())
+        })
+        .await?;
         let mut state = self.identity.state();
         (state.own.roster, state.saved) = (record.roster.clone(), Some(record));
         Ok(())
@@ -693,7 +716,5 @@ fn save(data: &Path, record: &Saved) -> io::Result<()> {
     io::copy(&mut file.reader(), &mut draft)?;
     draft.as_file().sync_all()?;
     draft.persist(data.join(RECORD_FILE))?;
-    File::open(data)?.sync_all()?;
-    backups::clear_reminders(data);
-    Ok(())
+    File::open(data)?.sync_all()
 }

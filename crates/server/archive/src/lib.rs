@@ -100,7 +100,6 @@ impl Archive {
             self.keep_ingesting(cell),
             self.keep_monitoring(cell),
             self.keep_watching_folder(),
-            self.watch_for_old_disk(cell),
             self.keep_scrubbing(cell),
             self.keep_reading_back(cell),
             self.keep_expiring(cell),

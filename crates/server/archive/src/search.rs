@@ -53,7 +53,9 @@ impl Archive {
 
     /// Whether an object that neither this host nor `others` has is nowhere.
     pub(crate) async fn has_asked_all(&self, cell: &impl Cell, others: &[NodeId]) -> bool {
-        !self.store.is_folder() || cell.is_nobody_left_out(others).await
+        !self.store.is_folder()
+            || tokio::join!(cell.is_nobody_left_out(others), self.are_disks_checked(cell, others))
+                == (true, true)
     }
 
     /// Finds the version of an object that most hosts have, of this one and `others`. Hosts can

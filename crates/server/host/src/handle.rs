@@ -114,11 +114,6 @@ impl Handle {
         self.board.is_admitted()
     }
 
-    /// Whether other hosts have shown, in this run, that this one's disk is old.
-    pub fn has_owned_up(&self) -> bool {
-        self.board.has_owned_up()
-    }
-
     /// The processor time that the replica thread has used, other than for listings and overviews.
     pub fn processor_time(&self) -> std::time::Duration {
         self.board.processor_time()

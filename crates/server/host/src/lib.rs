@@ -26,11 +26,13 @@ pub use archive::{ArchiveJob, Question, Receipt};
 pub use handle::Handle;
 
 use ironfield_core_host::{Host, Marker, Restored};
+use ironfield_protocol::NodeId;
 use ironfield_server_membership::Membership;
 use ironfield_server_net::{Faults, Keys, clock};
 use ironfield_server_storage::wal::{Found, Wal};
 use ironfield_server_storage::{DataDir, Disk, OpenError, Switches};
 use marker::MarkerFile;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -88,9 +90,12 @@ pub enum StartError {
 /// `archiver` is called on a background thread with each job for the archive, and may take its time.
 /// `on_unproven_disk` is called if the disk may be a backup, before anything is written that would hide that.
 /// It is told whether the disk is known to be one. If it fails, so does the start.
+/// `on_disk_checked` is called likewise, on the replica thread, whenever more hosts have said how far the disk had come.
+/// It is told all those so far, and whether they have shown it to be old.
 pub fn start(
     config: Config,
     on_unproven_disk: impl FnOnce(bool) -> io::Result<()>,
+    on_disk_checked: impl Fn(&BTreeSet<NodeId>, bool) -> io::Result<()> + Send + 'static,
     archiver: impl Fn(ArchiveJob) + Send + Sync + 'static,
 ) -> Result<Handle, StartError> {
     let Config { mut replica, data, listener, membership, keys, faults, tuning } = config;
@@ -123,7 +128,13 @@ pub fn start(
     let board = stats::Board::new();
     let scrubbed = jobs.scrubbed.clone();
     let network = driver::Network { listener, membership, keys, faults };
-    let helpers = driver::Helpers { inbox, log, jobs, board: board.clone() };
+    let helpers = driver::Helpers {
+        inbox,
+        log,
+        jobs,
+        board: board.clone(),
+        on_disk_checked: Box::new(on_disk_checked),
+    };
     let driver = driver::Driver::new(core, poll, network, helpers)?;
 
     let thread = std::thread::Builder::new().name("replica".into()).spawn(move || {

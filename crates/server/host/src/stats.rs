@@ -35,7 +35,6 @@ pub struct Board {
     given_up: Arc<Mutex<Vec<NodeId>>>,
     recorded_hosts: Arc<Mutex<Option<Vec<NodeId>>>>,
     is_admitted: Arc<AtomicBool>,
-    has_owned_up: Arc<AtomicBool>,
     /// What the replica thread had used when it last published.
     processor_time: Arc<Mutex<Duration>>,
     levels: Arc<[(metrics::Gauge, Read)]>,
@@ -50,7 +49,6 @@ impl Board {
             given_up: Arc::default(),
             recorded_hosts: Arc::default(),
             is_admitted: Arc::default(),
-            has_owned_up: Arc::default(),
             processor_time: Arc::default(),
             levels: LEVELS.iter().map(|&(name, read)| (metrics::gauge!(name), read)).collect(),
             counts: COUNTS.iter().map(|&(name, read)| (metrics::counter!(name), read)).collect(),
@@ -100,14 +98,6 @@ impl Board {
 
     pub fn is_admitted(&self) -> bool {
         self.is_admitted.load(Relaxed)
-    }
-
-    pub fn publish_owned_up(&self, has_owned_up: bool) {
-        self.has_owned_up.store(has_owned_up, Relaxed);
-    }
-
-    pub fn has_owned_up(&self) -> bool {
-        self.has_owned_up.load(Relaxed)
     }
 
     pub fn latest(&self) -> Stats {

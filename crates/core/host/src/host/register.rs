@@ -7,6 +7,7 @@ use crate::host::state::{Host, UnsavedOrder};
 use crate::storage::doubt::Doubt;
 use crate::wire::{PeerMessage, Sender};
 use ironfield_protocol::NodeId;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How long the answer to an operator's order waits for the disk. After that the host answers
@@ -43,6 +44,7 @@ impl Host {
         register.incarnations.merge([(from, sender.incarnation)]);
         register.first_heard.entry(from).or_insert(sender.incarnation);
         register.decisions.on_heard(from);
+        self.disk_checked_by.extend(matches!(message, PeerMessage::Register(_)).then_some(from));
         // A blank host may have passed over the last copy, while it could not tell which cell to join.
         if matches!(message, PeerMessage::Status(..)) && sender.founding < register.founding {
             self.cx.out.peer(from, &PeerMessage::Register(Box::new(register.clone())));
@@ -77,6 +79,11 @@ impl Host {
             self.on_tombstones(former.into_iter().collect());
             self.join_key_group();
         }
+    }
+
+    /// The hosts that have told this run how far its disk had come.
+    pub fn disk_checked_by(&self) -> &BTreeSet<NodeId> {
+        &self.disk_checked_by
     }
 
     /// Begins a new incarnation if the register names a later one than this process's own. That one

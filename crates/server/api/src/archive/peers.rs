@@ -63,10 +63,6 @@ impl Cell for Node {
         self.lost_hosts().await.unwrap_or_default()
     }
 
-    fn has_old_disk(&self) -> bool {
-        self.host.as_ref().is_some_and(|host| host.core.has_owned_up())
-    }
-
     fn inherited(&self) -> Vec<CellId> {
         self.membership.view().inherited_cells()
     }

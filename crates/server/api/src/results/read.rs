@@ -131,6 +131,7 @@ impl ReadResults {
             }
             ensure_nothing_is_hidden(node, &silent).await?;
             ensure_others_are_current(node, &silent, &lists).await?;
+            ensure_disks_are_checked(node, &asked, &lists).await?;
         }
         Ok((events, streams))
     }
@@ -157,6 +158,27 @@ pub fn narrow(page: &[u8], search: &str) -> Result<Bytes> {
         }
     });
     Ok(serde_json::to_vec(&page).expect("events serialise").into())
+}
+
+/// Fails if a host that gave a listing may yet be shown by another to be on a backup.
+async fn ensure_disks_are_checked(
+    node: &Node,
+    asked: &[NodeId],
+    lists: &[Result<Listing>],
+) -> Result<()> {
+    let archive = &node.host()?.archive;
+    let listed = || asked.iter().zip(lists).filter_map(|(&id, it)| Some((id, it.as_ref().ok()?)));
+    let hosts = Vec::from_iter(listed().map(|(id, _)| id));
+    // A host counts as having compared folders only once it has checked the disk too.
+    let are_compared = listed()
+        .all(|(id, list)| hosts.iter().all(|&other| other == id || list.comparers.include(other)));
+    if are_compared || !archive.store().is_folder() || archive.are_disks_checked(node, &hosts).await
+    {
+        return Ok(());
+    }
+    Err(Error::unavailable(
+        "a host has rebooted, and has yet to hear from the others that its disk is no backup",
+    ))
 }
 
 /// Fails if a host that gave no listing could have shared a batch with one that may be on a backup of its whole

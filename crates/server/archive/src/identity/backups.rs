@@ -12,12 +12,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
-
-/// How often a host whose folder is in doubt asks whether a witness has shown its disk to be old.
-const OLD_DISK_GAP: Duration = Duration::from_millis(20);
-/// And how often once every host has compared folders with it, since a witness may reach its core later.
-const LATE_WITNESS_GAP: Duration = Duration::from_millis(500);
+use std::sync::Mutex;
 
 /// The hosts that have compared their folders with this one since it may have been restored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +73,12 @@ pub(super) fn recall_restore(data: &Path, saved: Option<Restore>) -> Option<Rest
     reminder(data, true).exists().then(|| Restore::new(true)).or(saved)
 }
 
+/// Leaves a reminder while records may be being saved, and adds it to the count of those `left`.
+pub(super) fn remind_of_restore(data: &Path, left: &Mutex<u64>) -> io::Result<()> {
+    *left.lock().expect("no holder panics") += 1;
+    leave_reminder(data, true)
+}
+
 /// Call it once the record has been saved. A reminder that stays only causes another comparison.
 pub(super) fn clear_reminders(data: &Path) {
     [true, false].into_iter().for_each(|is_old| drop(fs::remove_file(reminder(data, is_old))));
@@ -100,6 +101,7 @@ impl Archive {
         if save(data, &saved).is_err() {
             return leave_reminder(data, is_old);
         }
+        clear_reminders(data);
         state.saved = Some(saved);
         Ok(())
     }
@@ -108,27 +110,14 @@ impl Archive {
         self.identity.state().comparers.clone()
     }
 
-    /// Saves a witness's word that the disk is old as soon as it comes, since no later run would hear it again.
-    pub(crate) async fn watch_for_old_disk(&self, cell: &impl Cell) {
-        if self.comparers() == Comparers::All {
-            return;
-        }
-        while !cell.has_old_disk() {
-            let is_compared = self.comparers() == Comparers::All;
-            tokio::time::sleep(if is_compared { LATE_WITNESS_GAP } else { OLD_DISK_GAP }).await;
-        }
-        self.own_up();
-        // If this fails, each round of asking tries again.
-        self.save_record().await.ok();
-    }
-
     /// Notes that these hosts have found enough copies of their objects since this one started.
     pub(crate) fn note_comparers(&self, cell: &impl Cell, new: Vec<NodeId>) {
         let keepers = cell.keepers();
-        let State { comparers, .. } = &mut *self.identity.state();
+        let State { comparers, checked_by, .. } = &mut *self.identity.state();
         let Comparers::Only { hosts, .. } = comparers else { return };
         let known = hosts.len();
-        hosts.extend(new);
+        // A host that may yet expose the disk is not done with it.
+        hosts.extend(new.into_iter().filter(|it| *it == cell.me() || checked_by.contains(it)));
         if hosts.len() > known {
             self.identity.wake.notify_one();
         }

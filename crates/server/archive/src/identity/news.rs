@@ -7,6 +7,7 @@
 //! A minority of a cell cannot rule out that the rest has gone on without it, in another bucket. So it says of
 //! nothing that it is absent. Folders need no such rule, since they must nearly all answer in any case.
 
+use super::exposure::Checkers;
 use super::{Record, Roster, State, Whereabouts};
 use crate::store::Standing;
 use crate::{Archive, Cell, Keeper};
@@ -14,6 +15,7 @@ use futures_util::TryFutureExt;
 use futures_util::future::join_all;
 use ironfield_core_archive::is_majority;
 use ironfield_protocol::NodeId;
+use ironfield_protocol::format::OptionalSince;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,6 +38,8 @@ pub struct News {
     roster: Roster,
     /// Whether it has yet to hear of the asker's folder, which may have last copies.
     lacks_folder: bool,
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub(super) checkers: Checkers,
 }
 
 /// The last time that this host asked.
@@ -69,7 +73,13 @@ impl Archive {
     pub fn news_for(&self, host: NodeId) -> News {
         let lacks_folder = self.store.is_folder() && self.identity.lacks_folder_of(host);
         let state = self.identity.state();
-        News { record: state.own.record.clone(), roster: state.roster.clone(), lacks_folder }
+        let checkers = self.checkers_of_denials(&state);
+        News {
+            record: state.own.record.clone(),
+            roster: state.roster.clone(),
+            lacks_folder,
+            checkers,
+        }
     }
 
     /// Takes in what another host has recorded. It may be able to call this one, though this one cannot call it.

@@ -5,6 +5,7 @@
 //! host then denies nothing until an operator's order has named the number. So an order covers only a restore
 //! that came before it.
 
+use super::exposure::have_checked_each_other;
 use super::verdict::Verdict;
 use super::{State, Whereabouts};
 use crate::store::Standing;
@@ -77,8 +78,12 @@ impl State {
                 return Verdict::Unheard;
             }
         }
-        let is_made_up =
-            self.is_old() && members.len() > 1 && awaited.all(|it| self.comparers.include(it.id));
+        // Another disk may yet be exposed, and its host must then find this restore.
+        let checkers = heard.iter().map(|(&host, it)| (host, &it.checkers));
+        let is_made_up = have_checked_each_other(checkers, lost)
+            && self.is_old()
+            && members.len() > 1
+            && awaited.all(|it| self.comparers.include(it.id));
         self.made_up_at = is_made_up.then(|| self.made_up_at.unwrap_or_else(Instant::now));
         if self.made_up_at.is_some_and(|at| at.elapsed() >= LINGER) {
             self.own.restore = None;
@@ -93,17 +98,18 @@ impl State {
 
 impl Archive {
     /// Acts on a witness's word that the disk is old. What was compared before that proves nothing.
-    pub(super) fn own_up(&self) {
+    /// Returns whether a restore begins.
+    pub(super) fn own_up(&self) -> bool {
         let mut state = self.identity.state();
         if state.is_restored_in_this_run {
-            return;
+            return false;
         }
         if !self.store.is_folder() || !state.began_with_record {
             // A blank disk is no backup, though it may stand beside an earlier copy of its folder.
             if let Comparers::Only { is_old, .. } = &mut state.comparers {
                 *is_old = true;
             }
-            return;
+            return false;
         }
         let restore = Restore::new(true);
         state.begin_restore(restore);
@@ -116,7 +122,7 @@ impl Archive {
         }
         drop((standing, state));
         self.monitor.renew_epoch();
-        self.identity.wake.notify_one();
+        true
     }
 
     /// The end of a sentence that begins "Host 1", while the others have yet to make up for a restore.

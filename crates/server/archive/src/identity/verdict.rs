@@ -1,11 +1,13 @@
 //! Whether a host's store is its cell's archive, given what every host that answers has found.
 
 use super::Comparers;
+use super::exposure::Checkers;
 use super::restores::Restore;
 use super::roster::{History, Roster};
 use crate::store::{FOLDERS, FOREIGN_FOLDER};
 use crate::{COPIES_NEEDED, Lookup};
 use ironfield_protocol::NodeId;
+use ironfield_protocol::format::OptionalSince;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -43,6 +45,8 @@ pub struct Whereabouts {
     /// Whether a host is on a backup of its whole disk, and has not been sent what this one had.
     pub(super) is_beside_old_disk: bool,
     pub(super) comparers: Comparers,
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub(super) checkers: Checkers,
     /// Its disk's last restore, until the other hosts have made up for that.
     pub(super) restore: Option<Restore>,
     /// Whether they cannot.
@@ -232,6 +236,7 @@ mod tests {
             is_beside_lost_host: false,
             is_beside_old_disk: false,
             comparers: Comparers::All,
+            checkers: Checkers::All,
             restore: None,
             awaits_order: false,
             roster,

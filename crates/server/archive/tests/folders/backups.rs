@@ -1,6 +1,6 @@
 //! Folders that are restored with their data directories, and so have the right stamps.
 
-use crate::cell::{Cell, ID, open_archive, until};
+use crate::cell::{Cell, ID, check_disk, open_archive, until};
 use ironfield_protocol::NodeId;
 use ironfield_server_archive::{Archive, Comparers, Lookup, Name};
 use std::fs;
@@ -138,7 +138,7 @@ fn a_disk_that_a_witness_shows_to_be_old_saves_that_without_waiting_for_other_ho
     finish(Cell::run_at_once(root, suffer(root, Harm::default()), async |cell| {
         // The hosts have yet to begin, so no round of probes ever ends.
         cell.drops_probes.store(true, Relaxed);
-        cell.old.lock().unwrap().insert(1);
+        cell.expose(1);
         let record = || fs::read_to_string(root.join("data-1/archive-id")).unwrap();
         until("it is saved", async || record().contains(r#""is_old":true"#)).await;
     }));
@@ -192,11 +192,69 @@ fn two_disks_that_a_late_witness_shows_to_be_old_deny_no_replay_from_then_on() {
     let root = tempfile::tempdir().unwrap();
     let archives = suffer(root.path(), Harm { is_old: false, ..TWO_OLD_DISKS });
     finish(Cell::run_with(root.path(), archives, async |cell| {
-        cell.old.lock().unwrap().extend([1, 2]);
+        (1..3).for_each(|index| cell.expose(index));
         let old = cell.host(1);
         let waits = || old.archive().problem(&old).is_some_and(|it| it.contains("accept-archive"));
         until("it asks for an order", async || waits()).await;
         assert_it_takes_an_order(cell).await;
+    }));
+}
+
+const BACKUP_BESIDE_EMPTY_FOLDER: Harm =
+    Harm { restored: &["1", "data-1"], emptied: &["2"], is_old: false, is_after_loss: false };
+
+/// It outlasts the comparison of the folders, and the time for which a restore lingers.
+async fn assert_nothing_is_denied_for_a_while(cell: &Cell) {
+    let (host, began) = (cell.host(0), Instant::now());
+    while began.elapsed() < Duration::from_secs(7) {
+        let found = host.archive().find(&host, Name::Replay(ID)).await;
+        assert!(!matches!(found, Lookup::Absent), "a replay is denied with no order");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[test]
+fn an_empty_folder_denies_no_replay_before_a_host_that_knows_of_a_backup_has_said_so() {
+    // The host that lost its folder may be the one that knows.
+    for ignorant in [0, 2] {
+        let root = tempfile::tempdir().unwrap();
+        let archives = suffer(root.path(), BACKUP_BESIDE_EMPTY_FOLDER);
+        for (archive, hosts) in archives.iter().zip([&[1, 2][..], &[ignorant], &[0, 1]]) {
+            check_disk(archive, hosts, false);
+        }
+        finish(Cell::run_unchecked(root.path(), archives, async |cell| {
+            assert_nothing_is_denied_for_a_while(cell).await;
+            cell.expose(1);
+            assert_nothing_is_denied_for_a_while(cell).await;
+            accept_archive(cell).await;
+        }));
+    }
+}
+
+#[test]
+fn two_backups_deny_no_replay_before_each_has_been_exposed() {
+    let root = tempfile::tempdir().unwrap();
+    let archives = suffer(root.path(), Harm { is_old: false, ..TWO_OLD_DISKS });
+    archives.iter().for_each(|archive| check_disk(archive, &[1, 2], false));
+    finish(Cell::run_unchecked(root.path(), archives, async |cell| {
+        for index in [1, 2] {
+            assert_nothing_is_denied_for_a_while(cell).await;
+            cell.expose(index);
+        }
+        assert_it_takes_an_order(cell).await;
+    }));
+}
+
+#[test]
+fn a_host_that_crashes_as_its_disk_is_exposed_denies_no_replay() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    check_disk(&suffer(root, BACKUP_BESIDE_EMPTY_FOLDER)[1], &[0], true);
+    // Its log has taken the other's word in, so the next run is shown nothing.
+    let archives = [0, 1, 2].map(|index| open_archive(root, index, 0));
+    finish(Cell::run_at_once(root, archives, async |cell| {
+        assert_nothing_is_denied_for_a_while(cell).await;
+        accept_archive(cell).await;
     }));
 }
 
@@ -285,7 +343,7 @@ fn a_lost_host_that_reboots_on_a_backup_needs_no_further_order() {
             cell.silent.lock().unwrap().insert(2);
             let record = || fs::read_to_string(root.join("data-1/archive-id")).unwrap();
             until("it is back", async || record().contains(r#""1":[1,"Used"]"#)).await;
-            cell.old.lock().unwrap().insert(1);
+            cell.expose(1);
             until("it knows", async || record().contains(r#""is_late":true"#)).await;
             cell.silent.lock().unwrap().clear();
             until("all is well", async || cell.is_well()).await;

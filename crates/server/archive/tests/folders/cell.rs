@@ -29,8 +29,6 @@ pub struct Cell {
     pub apart: Mutex<BTreeSet<usize>>,
     /// The hosts whose machines are off, and whose loss is accepted.
     pub off: Mutex<BTreeSet<usize>>,
-    /// The hosts whose disks a witness has shown to be old.
-    pub old: Mutex<BTreeSet<usize>>,
     /// Whether probes hang, with neither an answer nor an error.
     pub drops_probes: AtomicBool,
 }
@@ -107,7 +105,17 @@ pub fn open_archive(root: &Path, index: usize, reserve_bytes: u64) -> Archive {
     Archive::new(open_store(root, index), Home { cluster: "c1".into(), data, reserve_bytes }, None)
 }
 
+/// These hosts say how far the archive's disk had come.
+pub fn check_disk(archive: &Archive, hosts: &[u32], is_old: bool) {
+    archive.note_disk_checked(&hosts.iter().copied().map(NodeId).collect(), is_old).unwrap();
+}
+
 impl Cell {
+    /// The other hosts show that this one's disk is old.
+    pub fn expose(&self, index: usize) {
+        check_disk(&self.archives[index], &[0, 1, 2], true);
+    }
+
     pub async fn run(root: &Path, story: impl AsyncFnOnce(&Cell)) {
         Cell::run_with(root, [0, 1, 2].map(|index| open_archive(root, index, 0)), story).await;
     }
@@ -124,13 +132,22 @@ impl Cell {
     }
 
     pub async fn run_at_once(root: &Path, archives: [Archive; 3], story: impl AsyncFnOnce(&Cell)) {
+        archives.iter().for_each(|archive| check_disk(archive, &[0, 1, 2], false));
+        Cell::run_unchecked(root, archives, story).await;
+    }
+
+    /// No host has yet told another how far its disk had come.
+    pub async fn run_unchecked(
+        root: &Path,
+        archives: [Archive; 3],
+        story: impl AsyncFnOnce(&Cell),
+    ) {
         let cell = &Cell {
             root: root.into(),
             archives,
             silent: Mutex::default(),
             apart: Mutex::default(),
             off: Mutex::default(),
-            old: Mutex::default(),
             drops_probes: false.into(),
         };
         let hosts = [0, 1, 2].map(|index| cell.host(index));
@@ -200,10 +217,6 @@ impl ironfield_server_archive::Cell for Host<'_> {
 
     async fn lost(&self) -> Vec<NodeId> {
         self.cell.off.lock().unwrap().iter().map(|&index| NodeId(index as u32)).collect()
-    }
-
-    fn has_old_disk(&self) -> bool {
-        self.cell.old.lock().unwrap().contains(&self.index)
     }
 
     fn keepers(&self) -> Vec<Keeper> {

@@ -231,7 +231,7 @@ fn start_host(
     let (cluster, reserve_bytes) =
         (keys.cluster()?.to_string(), host.tuning(node).disk_reserve_bytes);
     let home = Home { cluster, data: data.clone(), reserve_bytes };
-    let archive = Archive::new(store, home, host.retention_days);
+    let archive = Arc::new(Archive::new(store, home, host.retention_days));
     let listener = listen("peer-address", host.peer_address)?;
     let has_ipv6 = TcpListener::bind((Ipv6Addr::LOCALHOST, 0)).is_ok();
     let local = advertise::from_this_machine(listener.local_addr()?, has_ipv6);
@@ -247,10 +247,12 @@ fn start_host(
     };
     let rooms_max = config.replica.rooms_max;
     let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
+    let checked = archive.clone();
     // A job that cannot be sent is dropped, which reports it as failed.
     let core = ironfield_server_host::start(
         config,
         |is_old| archive.doubt_folder(is_old),
+        move |hosts, is_old| checked.note_disk_checked(hosts, is_old),
         move |job| drop(jobs.blocking_send(job)),
     )?;
     Ok(HostConfig { core, rooms_max, archive, archive_jobs })
