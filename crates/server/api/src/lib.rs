@@ -68,6 +68,8 @@ pub struct Config {
     pub edge: Arc<ironfield_server_edge::Handle>,
     /// A folder for the unnamed temporary files that hold large replays in transit.
     pub scratch: PathBuf,
+    /// Whether admission control is off.
+    pub admits_all: bool,
     /// This is `None` on a gateway.
     pub host: Option<HostConfig>,
 }
@@ -104,6 +106,7 @@ pub struct Node {
     preloading: Pacer,
     audiences: passes::Audiences,
     wanted_cells: wanted_cells::WantedCells,
+    admits_all: bool,
     reservations: Mutex<admission::Reservations>,
     effort: Mutex<admission::EffortMeter>,
     ratchet: Mutex<admission::Ratchet>,
@@ -130,6 +133,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         metrics,
         edge,
         scratch,
+        admits_all,
         host,
     } = config;
     listener.set_nonblocking(true)?;
@@ -159,6 +163,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         preloading: Default::default(),
         audiences: Default::default(),
         wanted_cells: Default::default(),
+        admits_all,
         reservations: Default::default(),
         effort: Default::default(),
         ratchet: Default::default(),

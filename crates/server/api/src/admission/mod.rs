@@ -97,6 +97,9 @@ impl Rpc for Reserve {
     type Response = ();
 
     async fn handle(self, node: &Node) -> Result<()> {
+        if node.admits_all {
+            return Ok(());
+        }
         let nodes = node.cell_loads();
         let Some(mut capacity) = Capacity::of(&nodes) else { return Ok(()) };
         node.ratchet.lock().unwrap().apply(Instant::now(), &nodes, &mut capacity.headroom);

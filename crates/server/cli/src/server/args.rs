@@ -113,6 +113,11 @@ pub struct NodeArgs {
     // ms; over TCP it changed nothing. Turn it on only to measure (journal/burst.md).
     #[arg(long, help_heading = "Testing")]
     pub no_budgets: bool,
+    /// Refuse no match or spectator for lack of room, in order to measure what a cell can carry
+    // Off by default, since a cell must keep room to lose a machine. It lets a cell of three take at
+    // least half as many matches again. Turn it on only to measure (journal/admission.md).
+    #[arg(long, help_heading = "Testing")]
+    pub admit_all: bool,
     /// Take commands that inject faults on this Unix socket
     // Off by default, since whoever can write to the socket can make the node lose data. It lets a
     // test cut links and power, and gains a running cluster nothing. Turn it on only in tests; the

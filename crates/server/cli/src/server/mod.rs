@@ -152,6 +152,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         metrics,
         edge,
         scratch: args.data.clone().unwrap_or_else(std::env::temp_dir),
+        admits_all: args.admit_all,
         host,
     };
     let node = ironfield_server_api::start(config)?;
