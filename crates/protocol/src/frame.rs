@@ -26,7 +26,36 @@ const PREFIX_MAX: usize = 5;
 
 /// Appends `value` with no frame around it.
 pub fn put_value<T: Serialize + ?Sized>(out: &mut Vec<u8>, value: &T) {
-    postcard::to_io(value, out).expect("a value holds nothing of a later format than its own");
+    postcard::serialize_with_flavor(value, Appender(out))
+        .expect("a value holds nothing of a later format than its own");
+}
+
+/// Nearly all that postcard writes is a number of one or two bytes, for which a call to `memcpy`
+/// would cost more than the rest.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [only] => self.0.push(only),
+            [first, second] => self.0.extend([first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Appends `body` as one frame.
@@ -57,6 +86,7 @@ pub fn put_with(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
 }
 
 /// Takes the first frame's body off `stream`, or leaves it alone if that frame is not all there.
+#[inline]
 pub fn take<'a>(stream: &mut &'a [u8], max: usize) -> Result<Option<&'a [u8]>, Malformed> {
     let (len, rest) = match postcard::take_from_bytes::<u32>(stream) {
         Ok((len, rest)) => (len as usize, rest),

@@ -2,7 +2,7 @@
 
 use ironfield_protocol::client::{CloseReason, ServerMessage};
 use ironfield_protocol::ticket::Grant;
-use ironfield_protocol::{CellId, MatchId, PassGeneration, frame};
+use ironfield_protocol::{CellId, MatchId, NodeId, PassGeneration, frame};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -81,6 +81,8 @@ pub fn refusal() -> Vec<u8> {
 pub enum UpstreamEffect {
     /// Send the frames in the caller's buffer.
     Send,
+    /// The same, for frames that the edge's own host need not be woken for.
+    Queue,
     /// The host has stopped answering, and the edge has forgotten the upstream connection. Close it
     /// and dial again.
     Reset,
@@ -90,6 +92,8 @@ pub enum UpstreamEffect {
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub cell: CellId,
+    /// The host in the same process. Writing to it costs nothing, so its messages are not batched.
+    pub own_host: Option<NodeId>,
     /// The most players, spectators and standbys together.
     pub clients_max: usize,
     /// The most of those that may have a socket of their own.
@@ -113,6 +117,7 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             cell: CellId(0),
+            own_host: None,
             sockets_max: 20_000,
             socket_clients_max: 16_384,
             clients_max: 16_384,

@@ -32,7 +32,7 @@ use crate::raft::log::Log;
 use crate::recovery::Recovery;
 use crate::storage::restored::Restored;
 use ironfield_protocol::format::{Format, Unreadable};
-use ironfield_protocol::{FoundingId, Time};
+use ironfield_protocol::{FoundingId, GroupId, Time};
 use std::time::Duration;
 
 /// A gap this long between two ticks means that this process was not running, since the periodic
@@ -203,6 +203,11 @@ impl Host {
         self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline()).min(heartbeats)
     }
 
+    /// When a cohort will next close its turns, as far as that is known.
+    pub fn next_close(&self) -> Time {
+        self.cx.cohorts.next_close(self.cx.now)
+    }
+
     /// The replicas that have finished recovery, for tests that check invariants. See
     /// [`crate::inspect`].
     pub fn active_replicas(&self) -> impl Iterator<Item = ActiveReplica<'_>> {
@@ -230,9 +235,14 @@ impl Host {
         self.cx.stats
     }
 
-    /// The size of each group that this host has a working replica of. It visits every room.
-    pub fn group_sizes(&self) -> Vec<GroupSize> {
-        let sizes = self.replicas.active().map(|group| {
+    /// The groups that this host has a replica of.
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.replicas.iter().map(|(id, _)| id).collect()
+    }
+
+    /// The size of a group that this host has a working replica of. It visits every room.
+    pub fn group_size(&self, id: GroupId) -> Option<GroupSize> {
+        self.replicas.get(id)?.active().map(|group| {
             let (mut seats, mut seat_turns, mut seat_turns_sent) = (0, 0, 0);
             for (_, hosted) in group.state.rooms().filter(|(_, hosted)| !hosted.is_over()) {
                 let spec = hosted.room.spec();
@@ -241,9 +251,7 @@ impl Host {
                 seat_turns += u32::from(spec.seats) * each;
                 seat_turns_sent += hosted.room.seats_at_play() as u32 * each;
             }
-            let (id, rooms) = (group.consensus.group, group.state.len() as u32);
-            GroupSize { id, rooms, seats, seat_turns, seat_turns_sent }
-        });
-        sizes.collect()
+            GroupSize { id, rooms: group.state.len() as u32, seats, seat_turns, seat_turns_sent }
+        })
     }
 }

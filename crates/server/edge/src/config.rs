@@ -3,7 +3,7 @@
 use crate::Addresses;
 use ironfield_core_edge::{OtherEdge, Settings};
 use ironfield_server_membership::{Membership, Status};
-use ironfield_server_net::{Descriptors, Faults, Keys};
+use ironfield_server_net::{Descriptors, Faults, Keys, LocalHost};
 use std::time::Duration;
 
 #[derive(Clone)]
@@ -12,6 +12,8 @@ pub struct Config {
     pub membership: Membership,
     pub keys: Keys,
     pub faults: Faults,
+    /// The host in this process, if there is one.
+    pub own_host: Option<LocalHost>,
     pub threads: usize,
     pub listen: Addresses,
     /// Whether upstream connections and WebSockets go without TLS.
@@ -21,8 +23,8 @@ pub struct Config {
 
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// How often a busy thread wakes, instead of waking for each packet. This is the longest that a
-    /// turn waits for a sleeping thread.
+    /// How often a gateway's busy thread wakes, instead of waking for each host's turns. This is the
+    /// longest that a turn waits for it.
     pub tick: Duration,
     /// The least time between two writes of inputs to one upstream connection.
     pub upstream_batch: Duration,
@@ -87,6 +89,7 @@ impl Config {
         let memory_bytes = self.tuning.memory_bytes / self.threads;
         let edge = Settings {
             cell: self.membership.me().cell,
+            own_host: self.own_host.as_ref().map(|_| self.membership.me().id),
             clients_max: less_reserve(connections_max),
             socket_clients_max: less_reserve(sockets_max),
             sockets_max,

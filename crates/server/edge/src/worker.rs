@@ -18,7 +18,7 @@ use crate::{Config, Tuning};
 use ironfield_core_edge::{Edge, Job, SWEEP, Stats, Task, UpstreamEffect};
 use ironfield_protocol::Time;
 use ironfield_server_net::{
-    PeerConfig, PeerConnections, PeerEvent, Purpose, UDP_BATCH, clock, wait_for_events,
+    PeerConfig, PeerConnections, PeerEvent, Purpose, Timer, UDP_BATCH, clock, wait_for_events,
 };
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token};
@@ -32,6 +32,12 @@ use std::time::Duration;
 const UDP_TOKEN: usize = 1 << 27;
 const FIRST_LISTENER_TOKEN: usize = 1 << 28;
 const UPSTREAMS_TOKEN: usize = 1 << 29;
+
+/// In the upstreams' poller, the first token that they do not use.
+const TIMER_TOKEN: Token = Token(PeerConnections::TOKENS);
+
+/// How long before its own host closes turns a thread wakes, to read the last inputs for them.
+const READ_BEFORE_CLOSE: Duration = Duration::from_micros(700);
 
 const EVENTS_MAX: usize = 8192;
 
@@ -62,6 +68,7 @@ pub struct Worker {
     /// A poller within `poll`, so that the thread can wait for hosts alone.
     upstream_poll: Poll,
     upstream_events: Events,
+    timer: Timer,
     edge: Edge,
     listeners: Vec<Listener>,
     clients: Clients,
@@ -103,6 +110,10 @@ impl Worker {
             listener: None,
             first_token: 0,
         };
+        let mut upstreams = PeerConnections::new(upstream_poll.registry(), upstreams)?;
+        if let Some(host) = &config.own_host {
+            upstreams.dial_locally(host.clone())?;
+        }
         Ok(Worker {
             keys_version: config.keys.version(),
             faults_version: config.faults.version(),
@@ -112,7 +123,8 @@ impl Worker {
                 config.keys.tickets(),
                 getrandom::u32().map_err(|it| io::Error::other(it.to_string()))?,
             ),
-            upstreams: PeerConnections::new(upstream_poll.registry(), upstreams)?,
+            upstreams,
+            timer: Timer::new(upstream_poll.registry(), TIMER_TOKEN)?,
             upstream_ids: UpstreamIds::default(),
             upstream_events: Events::with_capacity(EVENTS_MAX),
             events: Events::with_capacity(EVENTS_MAX),
@@ -170,6 +182,9 @@ impl Worker {
             Wait::Not
         } else if is_idle {
             Wait::ForAnybody(self.maintenance_due)
+        } else if let Some(host) = &self.config.own_host {
+            let last_read = Some(host.next_close() - READ_BEFORE_CLOSE).filter(|&it| it > began);
+            Wait::ForHosts(last_read.unwrap_or(Time::NEVER).min(began + upstream_batch.max(tick)))
         } else if self.edge.stats().turns_received > turns_before {
             // More turns are probably coming, and are taken together.
             Wait::Until(began + tick)
@@ -182,15 +197,18 @@ impl Worker {
         match wait {
             Wait::Not => {}
             Wait::Until(time) => std::thread::sleep(clock::until(time)),
-            Wait::ForHosts(latest) => self.poll_upstreams(clock::until(latest)),
+            Wait::ForHosts(latest) => {
+                let timeout = self.timer.timeout_for(latest);
+                self.poll_upstreams(timeout);
+            }
             Wait::ForAnybody(latest) => {
                 wait_for_events(&mut self.poll, &mut self.events, Some(clock::until(latest)));
             }
         }
     }
 
-    fn poll_upstreams(&mut self, timeout: Duration) {
-        wait_for_events(&mut self.upstream_poll, &mut self.upstream_events, Some(timeout));
+    fn poll_upstreams(&mut self, timeout: Option<Duration>) {
+        wait_for_events(&mut self.upstream_poll, &mut self.upstream_events, timeout);
         for event in &self.upstream_events {
             self.upstreams.ready(event);
         }
@@ -211,7 +229,7 @@ impl Worker {
         }
         self.events.clear();
         if has_upstream_events {
-            self.poll_upstreams(Duration::ZERO);
+            self.poll_upstreams(Some(Duration::ZERO));
         }
         if self.faults_version != self.config.faults.version() {
             self.faults_version = self.config.faults.version();
@@ -303,6 +321,7 @@ impl Worker {
             };
             match effect {
                 UpstreamEffect::Send => self.upstreams.send(connection, &self.out),
+                UpstreamEffect::Queue => self.upstreams.send_without_waking(connection, &self.out),
                 UpstreamEffect::Reset => self.upstreams.close(connection),
             }
         }

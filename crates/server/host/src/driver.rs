@@ -1,12 +1,12 @@
 //! The replica thread. It passes frames from sockets and messages from other threads to the core,
 //! and carries out the core's effects.
 
+use crate::census::Census;
 use crate::jobs::Jobs;
 use crate::listings::Listings;
 use crate::log_thread::Order;
 use crate::mailbox::{Caller, DiskError, Message};
 use crate::stats::Board;
-use crate::timer::Timer;
 use crossbeam_channel::Receiver;
 use ironfield_core_host::{
     BatchNumber, Call, CallId, EdgeId, Effect, Host, Input, Member, PeerChannel,
@@ -14,8 +14,8 @@ use ironfield_core_host::{
 use ironfield_protocol::{NodeId, NodeInfo, Time};
 use ironfield_server_membership::Membership;
 use ironfield_server_net::{
-    ConnectionId, Faults, Keys, PeerConfig, PeerConnections, PeerEvent, Purpose, clock,
-    wait_for_events,
+    ConnectionId, Faults, Keys, LocalHost, LocalListener, PeerConfig, PeerConnections, PeerEvent,
+    Purpose, Timer, clock, wait_for_events,
 };
 use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
@@ -45,6 +45,8 @@ const _: () = assert!(ironfield_core_host::PEER_FRAME_MAX <= ironfield_server_ne
 /// What the replica thread needs to connect to peers and accept edges.
 pub struct Network {
     pub listener: std::net::TcpListener,
+    pub local_host: LocalHost,
+    pub local_listener: LocalListener,
     pub membership: Membership,
     pub keys: Option<Keys>,
     pub faults: Faults,
@@ -67,6 +69,7 @@ pub struct Driver {
     poll: Poll,
     timer: Timer,
     peer_connections: PeerConnections,
+    local_host: LocalHost,
     faults: Faults,
     membership: Membership,
     membership_generation: u64,
@@ -87,11 +90,12 @@ pub struct Driver {
     disk_checks: (usize, bool),
     publish_due: Time,
     count_groups_due: Time,
+    census: Option<Census>,
 }
 
 impl Driver {
     pub fn new(core: Host, poll: Poll, network: Network, helpers: Helpers) -> io::Result<Driver> {
-        let Network { listener, membership, keys, faults } = network;
+        let Network { listener, local_host, local_listener, membership, keys, faults } = network;
         let peer_connections = PeerConfig {
             membership: membership.clone(),
             keys,
@@ -100,12 +104,14 @@ impl Driver {
             listener: Some(listener),
             first_token: FIRST_PEER_TOKEN,
         };
-        let peer_connections = PeerConnections::new(poll.registry(), peer_connections)?;
+        let mut peer_connections = PeerConnections::new(poll.registry(), peer_connections)?;
+        peer_connections.listen_locally(local_listener);
         Ok(Driver {
             core,
             knows_founding: membership.view().me().founding.is_some(),
             timer: Timer::new(poll.registry(), TIMER)?,
             peer_connections,
+            local_host,
             poll,
             faults,
             membership,
@@ -121,6 +127,7 @@ impl Driver {
             disk_checks: (0, false),
             publish_due: Time::ZERO,
             count_groups_due: Time::ZERO,
+            census: None,
         })
     }
 
@@ -149,6 +156,7 @@ impl Driver {
             while let Some(effect) = self.core.poll() {
                 self.perform(effect);
             }
+            self.local_host.set_next_close(self.core.next_close());
             self.peer_connections.flush(now);
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;
@@ -175,7 +183,10 @@ impl Driver {
             if now >= self.count_groups_due {
                 self.count_groups_due = now + COUNT_GROUPS_EVERY;
                 self.core.handle(now, Input::ApiUnreachable(self.membership.is_api_unreachable()));
-                self.helpers.board.publish_group_sizes(self.core.group_sizes());
+                self.census.get_or_insert_with(|| Census::begin(&self.core));
+            }
+            if let Some(census) = self.census.take_if(|census| census.advance(&self.core)) {
+                self.helpers.board.publish_group_sizes(census.sizes);
             }
             self.wait(&mut events);
         }
@@ -191,7 +202,9 @@ impl Driver {
     }
 
     fn wait(&mut self, events: &mut Events) {
-        let deadline = match self.helpers.inbox.is_empty() && self.listings.is_empty() {
+        let is_idle =
+            self.helpers.inbox.is_empty() && self.listings.is_empty() && self.census.is_none();
+        let deadline = match is_idle {
             true => self.core.next_deadline().min(self.peer_connections.deadline()),
             false => Time::ZERO,
         };

@@ -5,6 +5,7 @@ use crate::mailbox::{Caller, Download, Mailbox, Message};
 use crate::stats::Board;
 use ironfield_core_host::{Call, GroupSize, Recording, Refusal, Reply, Stats};
 use ironfield_protocol::NodeId;
+use ironfield_server_net::LocalHost;
 use ironfield_server_storage::Blob;
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
@@ -26,6 +27,8 @@ pub struct Handle {
     mailbox: Mailbox,
     board: Board,
     scrubbed: Scrubbed,
+    /// How the edge threads of this process reach the host.
+    pub local_host: LocalHost,
     calls: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
     thread: Arc<Mutex<Option<JoinHandle<()>>>>,
@@ -38,12 +41,14 @@ impl Handle {
         mailbox: Mailbox,
         board: Board,
         scrubbed: Scrubbed,
+        local_host: LocalHost,
         thread: JoinHandle<()>,
     ) -> Handle {
         Handle {
             mailbox,
             board,
             scrubbed,
+            local_host,
             calls: Arc::new(Semaphore::new(CALLS_MAX)),
             downloads: Arc::new(Semaphore::new(DOWNLOADS_MAX)),
             thread: Arc::new(Mutex::new(Some(thread))),

@@ -10,6 +10,7 @@
 //! made here: all of those are the core's, where the simulator can reach them.
 
 mod archive;
+mod census;
 mod driver;
 mod handle;
 mod jobs;
@@ -20,7 +21,6 @@ mod marker;
 mod monitor;
 mod priority;
 mod stats;
-mod timer;
 
 pub use archive::{ArchiveJob, Question, Receipt};
 pub use handle::Handle;
@@ -28,7 +28,7 @@ pub use handle::Handle;
 use ironfield_core_host::{Host, Marker, Restored};
 use ironfield_protocol::NodeId;
 use ironfield_server_membership::Membership;
-use ironfield_server_net::{Faults, Keys, clock};
+use ironfield_server_net::{Faults, Keys, LocalHost, clock};
 use ironfield_server_storage::wal::{Found, Wal};
 use ironfield_server_storage::{DataDir, Disk, OpenError, Switches};
 use marker::MarkerFile;
@@ -119,6 +119,7 @@ pub fn start(
 
     let poll = mio::Poll::new()?;
     let waker = Arc::new(mio::Waker::new(poll.registry(), driver::WAKER)?);
+    let (local_host, local_listener) = LocalHost::new(waker.clone());
     let (mailbox, inbox) = mailbox::Mailbox::new(waker);
     let monitor = monitor::spawn(data.clone(), &tuning, &mailbox)?;
     let (log, log_thread) =
@@ -127,7 +128,14 @@ pub fn start(
         jobs::Jobs::start(dir.segments(), &data, &tuning, &mailbox, Arc::new(archiver))?;
     let board = stats::Board::new();
     let scrubbed = jobs.scrubbed.clone();
-    let network = driver::Network { listener, membership, keys, faults };
+    let network = driver::Network {
+        listener,
+        local_host: local_host.clone(),
+        local_listener,
+        membership,
+        keys,
+        faults,
+    };
     let helpers = driver::Helpers {
         inbox,
         log,
@@ -146,7 +154,7 @@ pub fn start(
         }
         drop(dir);
     })?;
-    Ok(Handle::new(mailbox, board, scrubbed, thread))
+    Ok(Handle::new(mailbox, board, scrubbed, local_host, thread))
 }
 
 fn open_marker(path: PathBuf, faults: &Faults) -> Option<(MarkerFile, Option<Marker>)> {

@@ -16,6 +16,7 @@ mod shares;
 mod socket_option;
 mod stream;
 pub mod text;
+mod timer;
 mod udp;
 mod wire_bytes;
 
@@ -23,10 +24,14 @@ pub use descriptors::Descriptors;
 pub use faults::{Faults, SLOW_SYNC, Traffic};
 pub use keys::{Keys, KeysError, Trust};
 pub use lookup::Lookup;
-pub use peers::{ConnectionId, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent, Purpose};
+pub use peers::{
+    ConnectionId, LocalHost, LocalListener, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent,
+    Purpose,
+};
 pub use polling::wait_for_events;
 pub use shares::{Share, Shares};
 pub use stream::{Stream, listen, round_trip, time_in_backlog};
+pub use timer::Timer;
 pub use udp::{BATCH as UDP_BATCH, Steering, UdpSocket};
 
 use std::net::{IpAddr, Ipv6Addr};

@@ -327,7 +327,9 @@ impl EdgeDriver {
             let upstream = &mut self.upstreams[machine_of(host)];
             let socket = upstream.expect("an edge writes to open upstream connections");
             match effect {
-                UpstreamEffect::Send => net.send(socket, self.buffer.clone(), events),
+                UpstreamEffect::Send | UpstreamEffect::Queue => {
+                    net.send(socket, self.buffer.clone(), events)
+                }
                 UpstreamEffect::Reset => {
                     net.close(socket, events);
                     *upstream = None;

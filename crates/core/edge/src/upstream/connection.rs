@@ -3,6 +3,7 @@
 
 use crate::catch_up::fetch_queue::FetchQueue;
 use crate::upstream::slow_path::Path;
+use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::upstream::{EDGE_HEARTBEAT_INTERVAL, ToHost};
 use ironfield_protocol::{CellId, MatchId, Time, frame};
@@ -51,6 +52,8 @@ pub struct Upstream {
     pub played_at: Option<Time>,
     out: Vec<u8>,
     urgent: bool,
+    /// Whether nothing in the batch matters to the host before it next closes turns or checks on its edges.
+    pub can_wait_for_a_close: bool,
     flushed_at: Time,
     pinged_at: Time,
     awaits_pong: bool,
@@ -77,6 +80,7 @@ impl Upstream {
             played_at: None,
             out: Vec::new(),
             urgent: false,
+            can_wait_for_a_close: true,
             flushed_at: now,
             pinged_at: now,
             awaits_pong: true,
@@ -93,6 +97,11 @@ impl Upstream {
     /// Sends `message` with the next batch.
     pub fn send(&mut self, message: &ToHost) {
         self.format.scope(|| frame::put(&mut self.out, message));
+        self.can_wait_for_a_close &= matches!(
+            message,
+            ToHost::Act { action: Action::Input { .. } | Action::Report { .. }, .. }
+                | ToHost::Heartbeat
+        );
     }
 
     /// Sends `message`, and all before it, without waiting for the batch to fill.
@@ -139,7 +148,7 @@ impl Upstream {
         if self.out.is_empty() || !(self.urgent || now - self.flushed_at >= batch) {
             return false;
         }
-        (self.urgent, self.flushed_at) = (false, now);
+        (self.urgent, self.can_wait_for_a_close, self.flushed_at) = (false, true, now);
         self.unread_bytes += self.out.len();
         out.clear();
         out.append(&mut self.out);

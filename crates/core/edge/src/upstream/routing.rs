@@ -12,6 +12,7 @@ use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{SEALED_TERM, ToHost, Urgency};
 use ironfield_protocol::{CellId, GroupId, MatchId, NodeId, Time};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// The host that claims to lead a group, with the highest term that this edge has heard of.
 #[derive(Clone, Copy)]
@@ -96,8 +97,14 @@ impl Edge {
                 upstream.beat(now, self.settings.cell);
             }
             upstream.ping(now, self.settings.cell);
-            if upstream.flush(now, self.settings.upstream_batch, out) {
-                return Some((host, UpstreamEffect::Send));
+            let is_own = Some(host) == self.settings.own_host;
+            let batch = if is_own { Duration::ZERO } else { self.settings.upstream_batch };
+            let effect = match is_own && upstream.can_wait_for_a_close {
+                true => UpstreamEffect::Queue,
+                false => UpstreamEffect::Send,
+            };
+            if upstream.flush(now, batch, out) {
+                return Some((host, effect));
             }
         }
         None

@@ -80,6 +80,14 @@ impl Cohorts {
         if has_idle_time { self.seats_max } else { 0 }
     }
 
+    /// The first close that is booked for after `now`.
+    pub fn next_close(&self, now: Time) -> Time {
+        let next = |cohorts: &BTreeMap<Time, Cohort>| {
+            cohorts.range(now..).map(|(&due, _)| due).find(|&due| due > now)
+        };
+        self.by_rate.values().filter_map(next).min().unwrap_or(Time::NEVER)
+    }
+
     /// The next close of the fullest cohort that has room for `seats` more. A new schedule can start
     /// there at no cost.
     pub fn vacancy(&self, now: Time, turn_hz: u8, seats: u32) -> Option<Time> {

@@ -130,7 +130,7 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let host =
         host_args.map(|host| start_host(args, host, &membership, &keys, &faults)).transpose()?;
     let core = host.as_ref().map(|host| host.core.clone());
-    let edge = Arc::new(start_edge(args, host.is_some(), &membership, &keys, &faults)?);
+    let edge = Arc::new(start_edge(args, host.as_ref(), &membership, &keys, &faults)?);
     if let Some(data) = &args.data {
         // This starts late, so that a host that refuses its data directory writes nothing to it.
         tokio::spawn(membership.clone().keep_saved(data.clone()));
@@ -261,7 +261,7 @@ fn start_host(
 
 fn start_edge(
     node: &NodeArgs,
-    is_host: bool,
+    host: Option<&HostConfig>,
     membership: &Membership,
     keys: &Keys,
     faults: &Faults,
@@ -270,7 +270,8 @@ fn start_edge(
         membership: membership.clone(),
         keys: keys.clone(),
         faults: faults.clone(),
-        threads: node.edge_threads(is_host),
+        own_host: host.map(|host| host.core.local_host.clone()),
+        threads: node.edge_threads(host.is_some()),
         listen: Addresses {
             tcp: node.tcp,
             tls: node.tls,

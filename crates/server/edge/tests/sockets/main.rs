@@ -40,6 +40,7 @@ fn site(change: impl FnOnce(&mut Config)) -> Site {
         faults: Faults::none(),
         threads: 2,
         listen: Addresses::default(),
+        own_host: None,
         plaintext: true,
         tuning: Tuning::default(),
     };

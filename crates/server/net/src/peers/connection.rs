@@ -21,7 +21,7 @@ pub const PEER_FRAME_MAX: usize = 256 << 20;
 
 /// A connection is closed when this many bytes are unsent, on top of one frame of the largest size.
 /// That is several seconds of the busiest connection's traffic.
-const BACKLOG_MAX: usize = 64 << 20;
+pub(super) const BACKLOG_MAX: usize = 64 << 20;
 
 const HANDSHAKE_STEPS: u32 = 3;
 
@@ -29,7 +29,7 @@ const HANDSHAKE_STEPS: u32 = 3;
 const HELLO_MAX: usize = 8 << 10;
 
 /// The most that one connection reads before the other connections and the timers are served.
-const READ_BUDGET: usize = 1 << 20;
+pub(super) const READ_BUDGET: usize = 1 << 20;
 
 /// The capacity to which a buffer shrinks once a burst has left it.
 const BUFFER_KEPT: usize = 1 << 20;

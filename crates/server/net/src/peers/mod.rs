@@ -4,30 +4,35 @@
 mod connection;
 mod dialer;
 mod handshake;
+mod local;
 mod priority;
 mod retransmission;
 mod rotation;
 
 pub use connection::PEER_FRAME_MAX;
+pub use local::{LocalHost, LocalListener};
 
 use crate::{Faults, Keys, Stream, Traffic, subscriber};
-use connection::{Connection, Control, Remote};
+use connection::{BACKLOG_MAX, Connection, Control, READ_BUDGET, Remote};
 use dialer::Dialer;
 use ironfield_prefetch::GROUP;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId, NodeInfo, Time};
 use ironfield_server_membership::Membership;
 use mio::net::{TcpListener, TcpStream};
-use mio::{Interest, Registry, Token, event::Event};
+use mio::{Interest, Registry, Token, Waker, event::Event};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-/// How often the timers below and the membership are checked, if nothing else wakes the thread.
+/// How often the timers below and the membership are checked.
 const PERIODIC_EVERY: Duration = Duration::from_millis(100);
+/// How long that may wait for something else to wake the thread.
+const PERIODIC_SLACK: Duration = Duration::from_millis(30);
 /// A connection that has sent nothing for this long sends a keep-alive.
 const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(750);
 
@@ -62,6 +67,11 @@ pub enum Purpose {
 pub struct ConnectionId(pub u64);
 
 impl ConnectionId {
+    fn next(made: &mut u64, slot: usize) -> ConnectionId {
+        *made += 1;
+        ConnectionId(*made * PeerConnections::TOKENS as u64 + slot as u64)
+    }
+
     fn slot(self) -> usize {
         self.0 as usize % PeerConnections::TOKENS
     }
@@ -112,6 +122,8 @@ pub struct PeerConnections {
     /// Whether connections may be waiting at the listener.
     may_accept: bool,
     connections: Slab<Connection>,
+    local_side: Option<local::Side>,
+    local_ends: Vec<(ConnectionId, local::End)>,
     connections_made: u64,
     dialers: BTreeMap<Remote, Dialer>,
     /// Cells besides its own whose hosts this side dials.
@@ -142,6 +154,8 @@ impl PeerConnections {
             config,
             may_accept: true,
             connections: Slab::new(),
+            local_side: None,
+            local_ends: Vec::new(),
             connections_made: 0,
             dialers: BTreeMap::new(),
             foreign_cells: Vec::new(),
@@ -152,6 +166,19 @@ impl PeerConnections {
             deadline: Time::ZERO,
             scratch: vec![0; 64 << 10].into(),
         })
+    }
+
+    /// Accepts the edge threads of this process there too.
+    pub fn listen_locally(&mut self, listener: LocalListener) {
+        self.local_side = Some(local::Side::Host(listener));
+    }
+
+    /// Reaches this node's own host through memory. The thread's poll must have no other waker.
+    pub fn dial_locally(&mut self, host: LocalHost) -> io::Result<()> {
+        let token = Token(self.config.first_token + PeerConnections::TOKENS - 1);
+        let waker = Arc::new(Waker::new(&self.registry, token)?);
+        self.local_side = Some(local::Side::Edge(host, waker));
+        Ok(())
     }
 
     /// Takes note of `event`, or returns false if its token is somebody else's.
@@ -170,7 +197,7 @@ impl PeerConnections {
         if self.may_accept {
             self.accept(now);
         }
-        let (mut unfinished, mut failed) = (false, Vec::new());
+        let (mut unfinished, mut failed) = (self.poll_local(&mut handle), Vec::new());
         let next_unauthenticated = self.next_unauthenticated();
         for (slot, connection) in &mut self.connections {
             let must_wait = connection.is_unauthenticated() && Some(slot) != next_unauthenticated;
@@ -201,7 +228,8 @@ impl PeerConnections {
             }
         }
         failed.into_iter().for_each(|slot| self.remove(now, slot, &mut handle));
-        if now >= self.deadline || self.config.membership.generation() != self.membership_generation
+        if now >= self.deadline.min(self.periodic_due)
+            || self.config.membership.generation() != self.membership_generation
         {
             self.deadline = Time::NEVER;
             self.follow_membership();
@@ -213,6 +241,33 @@ impl PeerConnections {
         if unfinished {
             self.deadline = now;
         }
+    }
+
+    /// Opens, reads and closes the connections within this process. Returns whether more is waiting.
+    fn poll_local(&mut self, handle: &mut impl FnMut(PeerEvent)) -> bool {
+        let Some(side) = &self.local_side else { return false };
+        let (node, purpose) = (self.config.membership.me(), Purpose::Edge);
+        let (dialed, mut unfinished) = (matches!(side, local::Side::Edge(..)), false);
+        while let Some(end) = side.open(self.local_ends.len()) {
+            // No socket has the listener's slot.
+            let connection =
+                ConnectionId::next(&mut self.connections_made, PeerConnections::TOKENS - 1);
+            self.local_ends.push((connection, end));
+            let format = self.config.membership.versions().newest();
+            handle(PeerEvent::Up { connection, node, purpose, dialed, format });
+        }
+        self.local_ends.retain_mut(|&mut (connection, ref mut end)| {
+            unfinished |= end.deliver((connection, node.id), READ_BUDGET, handle);
+            if end.is_closed {
+                handle(PeerEvent::Down { connection, node: node.id, purpose, dialed });
+            }
+            !end.is_closed
+        });
+        unfinished
+    }
+
+    fn local_end(&mut self, id: ConnectionId) -> Option<&mut local::End> {
+        self.local_ends.iter_mut().find(|(other, _)| *other == id).map(|(_, end)| end)
     }
 
     /// The one unauthenticated connection that may be read in this poll. Each may cost a TLS
@@ -228,6 +283,10 @@ impl PeerConnections {
     /// Writes everything that was queued since the last call, with one system call for each
     /// connection.
     pub fn flush(&mut self, now: Time) {
+        for (_, end) in self.local_ends.iter_mut().filter(|(_, end)| !end.outbox.is_empty()) {
+            end.flush();
+            end.is_closed |= end.backlog() > BACKLOG_MAX;
+        }
         for (_, connection) in
             self.connections.iter_mut().filter(|(_, connection)| connection.failure.is_none())
         {
@@ -270,13 +329,26 @@ impl PeerConnections {
     /// The buffer to which to append whole frames, none of them empty. Returns `None` once the
     /// connection is down.
     pub fn out(&mut self, id: ConnectionId) -> Option<&mut Vec<u8>> {
-        self.connection(id).map(|connection| &mut connection.outbox)
+        if self.connection(id).is_some() {
+            return self.connection(id).map(|connection| &mut connection.outbox);
+        }
+        let end = self.local_end(id)?;
+        end.must_wake = true;
+        Some(&mut end.outbox)
     }
 
     /// Queues whole frames. They are dropped if the connection is down.
     pub fn send(&mut self, id: ConnectionId, frames: &[u8]) {
         if let Some(out) = self.out(id) {
             out.extend_from_slice(frames);
+        }
+    }
+
+    /// The same, but a thread of this process finds them only when it next wakes.
+    pub fn send_without_waking(&mut self, id: ConnectionId, frames: &[u8]) {
+        match self.local_end(id) {
+            Some(end) => end.outbox.extend_from_slice(frames),
+            None => self.send(id, frames),
         }
     }
 
@@ -297,6 +369,9 @@ impl PeerConnections {
     fn fail(&mut self, id: ConnectionId, why: &str) {
         if let Some(connection) = self.connection(id) {
             connection.failure.get_or_insert_with(|| io::Error::other(why));
+            self.deadline = Time::ZERO;
+        } else if let Some(end) = self.local_end(id) {
+            end.is_closed = true;
             self.deadline = Time::ZERO;
         }
     }
@@ -363,8 +438,7 @@ impl PeerConnections {
         };
         let mut stream = stream.obeying(self.config.faults.clone(), Traffic::Peer);
         stream.register(&self.registry, Token(self.config.first_token + slot))?;
-        self.connections_made += 1;
-        let id = ConnectionId(self.connections_made * PeerConnections::TOKENS as u64 + slot as u64);
+        let id = ConnectionId::next(&mut self.connections_made, slot);
         self.connections.insert(Connection::new(id, stream, dialed, now));
         self.connections[slot].shown = shown;
         Ok(id)
@@ -411,6 +485,9 @@ impl PeerConnections {
         let view = self.config.membership.view();
         let cells = self.foreign_cells.iter().chain([&self.config.membership.me().cell]);
         for host in cells.flat_map(|&cell| view.hosts_to_dial(cell)) {
+            if self.local_side.is_some() && (host.cell, host.id) == (view.me().info.cell, me) {
+                continue;
+            }
             for &purpose in
                 self.config.dial.iter().filter(|&&p| p == Purpose::Edge || host.id != me)
             {
@@ -487,7 +564,7 @@ impl PeerConnections {
                 }
             }
         }
-        self.deadline = self.deadline.min(self.periodic_due);
+        self.deadline = self.deadline.min(self.periodic_due + PERIODIC_SLACK);
     }
 
     fn dial(&mut self, now: Time) {

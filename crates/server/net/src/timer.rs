@@ -1,11 +1,11 @@
-//! A precise timer for the replica thread.
+//! A precise timer for a thread that polls.
 //!
 //! A poll's own timeout is rounded up to a millisecond, which is a quarter of the lateness that a
 //! group's schedule tolerates. It is also armed again at every wait. This timer is exact, and is
 //! set only when its time changes.
 
+use crate::clock;
 use ironfield_protocol::Time;
-use ironfield_server_net::clock;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustix::time::{Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
@@ -13,7 +13,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
-/// A `timerfd` that is registered with the replica thread's poll.
+/// A `timerfd` that is registered with a thread's poll.
 pub struct Timer {
     fd: OwnedFd,
     set_for: Time,

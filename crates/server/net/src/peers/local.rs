@@ -1,0 +1,145 @@
+//! The connections between a host and the edge threads of its own process.
+//!
+//! They pass buffers of whole frames through memory, so they need no handshake and no encryption. A
+//! sender may also leave the other end asleep: inputs wait here until the host wakes to close turns.
+
+use super::{ConnectionId, PeerEvent, Purpose};
+use ironfield_prefetch::GROUP;
+use ironfield_protocol::{NodeId, Time, frame};
+use mio::Waker;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+
+/// The way to the host in this process, for its edge threads.
+#[derive(Clone, Debug)]
+pub struct LocalHost {
+    calls: Sender<End>,
+    waker: Arc<Waker>,
+    next_close: Arc<AtomicU64>,
+}
+
+/// Where that host accepts them.
+pub struct LocalListener {
+    calls: Receiver<End>,
+}
+
+impl LocalHost {
+    /// `waker` wakes the thread that will have the listener.
+    pub fn new(waker: Arc<Waker>) -> (LocalHost, LocalListener) {
+        let (calls, waiting) = mpsc::channel();
+        let next_close = Arc::new(AtomicU64::new(Time::NEVER.as_nanos()));
+        (LocalHost { calls, waker, next_close }, LocalListener { calls: waiting })
+    }
+
+    /// When the host will next close turns. Inputs that it gets later wait for a whole period.
+    pub fn next_close(&self) -> Time {
+        Time::from_nanos(self.next_close.load(Relaxed))
+    }
+
+    pub fn set_next_close(&self, time: Time) {
+        self.next_close.store(time.as_nanos(), Relaxed);
+    }
+
+    /// Connects the thread that `waker` wakes, unless the host has stopped.
+    fn dial(&self, waker: &Arc<Waker>) -> Option<End> {
+        let ((to_host, from_edge), (to_edge, from_host)) = (pipe(&self.waker), pipe(waker));
+        self.calls.send(End::new(to_edge, from_edge)).ok()?;
+        Some(End::new(to_host, from_host))
+    }
+}
+
+/// Which end of these connections a thread has.
+pub(super) enum Side {
+    Host(LocalListener),
+    Edge(LocalHost, Arc<Waker>),
+}
+
+impl Side {
+    /// The next new connection, for a thread that has this many.
+    pub fn open(&self, count: usize) -> Option<End> {
+        match self {
+            Side::Host(listener) => listener.calls.try_recv().ok(),
+            Side::Edge(host, waker) if count == 0 => host.dial(waker),
+            Side::Edge(..) => None,
+        }
+    }
+}
+
+struct Writer {
+    buffers: Sender<Vec<u8>>,
+    unread: Arc<AtomicUsize>,
+    reader: Arc<Waker>,
+}
+
+struct Reader {
+    buffers: Receiver<Vec<u8>>,
+    unread: Arc<AtomicUsize>,
+}
+
+fn pipe(reader: &Arc<Waker>) -> (Writer, Reader) {
+    let ((sender, buffers), unread) = (mpsc::channel(), Arc::<AtomicUsize>::default());
+    let writer = Writer { buffers: sender, unread: unread.clone(), reader: reader.clone() };
+    (writer, Reader { buffers, unread })
+}
+
+/// One end of a connection. Dropping it closes the connection.
+pub(super) struct End {
+    writer: Writer,
+    reader: Reader,
+    pub outbox: Vec<u8>,
+    /// Whether the other end is to be woken for what is in the outbox.
+    pub must_wake: bool,
+    pub is_closed: bool,
+}
+
+impl End {
+    fn new(writer: Writer, reader: Reader) -> End {
+        End { writer, reader, outbox: Vec::new(), must_wake: false, is_closed: false }
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.outbox.len() + self.writer.unread.load(Relaxed)
+    }
+
+    pub fn flush(&mut self) {
+        if !self.outbox.is_empty() {
+            self.writer.unread.fetch_add(self.outbox.len(), Relaxed);
+            self.is_closed |= self.writer.buffers.send(std::mem::take(&mut self.outbox)).is_err();
+        }
+        if std::mem::take(&mut self.must_wake) {
+            // Should this fail, that thread's own timer wakes it soon.
+            self.writer.reader.wake().ok();
+        }
+    }
+
+    /// Passes on about `budget` bytes of what has arrived, and returns whether there may be more.
+    pub fn deliver(
+        &mut self,
+        (connection, node): (ConnectionId, NodeId),
+        mut budget: usize,
+        handle: &mut impl FnMut(PeerEvent),
+    ) -> bool {
+        while budget > 0 && !self.is_closed {
+            let buffer = match self.reader.buffers.try_recv() {
+                Ok(buffer) => buffer,
+                Err(error) => {
+                    self.is_closed = error == TryRecvError::Disconnected;
+                    return false;
+                }
+            };
+            self.reader.unread.fetch_sub(buffer.len(), Relaxed);
+            budget = budget.saturating_sub(buffer.len());
+            let mut frames = frame::each(&buffer).flatten().peekable();
+            while frames.peek().is_some() {
+                let bodies: &[_; GROUP] =
+                    &std::array::from_fn(|_| frames.next().unwrap_or_default());
+                handle(PeerEvent::Upcoming { connection, node, bodies });
+                for body in bodies.iter().take_while(|body| !body.is_empty()) {
+                    handle(PeerEvent::Frame { connection, node, purpose: Purpose::Edge, body });
+                }
+            }
+        }
+        true
+    }
+}
