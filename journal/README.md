@@ -103,6 +103,7 @@ before the first release.
 | [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
 | [forged-snapshots](forged-snapshots.md) | Snapshots are held under their digest, and served only while they are the winner. |
 | [seats](seats.md) | A match has 1 to 250 seats, and one of up to eight keeps its bytes. |
+| [seats-change-hands](seats-change-hands.md) | One turn divides a seat between its occupants, and signals go through the leader. |
 | [season](season.md) | Results and officials use only the events that shipped clients know. |
 | [endings](endings.md) | One table ends a match, and an outcome is judged at its own turn. |
 | [scopes](scopes.md) | API keys have three nested scopes, and every change is logged with its key. |

@@ -72,6 +72,23 @@ namespace Ironfield
         public SendResult Send(byte[] payload, out uint sequence) =>
             Native.ironfield_send(handle, payload, (UIntPtr)payload.Length, out sequence);
 
+        /// <summary>
+        /// Sends up to 256 bytes to the players who now hold these seats, even in a pause or before the
+        /// start. A signal may be lost. The result is <c>Backlog</c> if this seat has sent over ten a
+        /// second, and <c>NotJoined</c> between connections.
+        /// </summary>
+        public SendResult Signal(byte[] seats, byte[] payload) =>
+            Native.ironfield_signal(handle, seats, (UIntPtr)seats.Length, payload, (UIntPtr)payload.Length);
+
+        /// <summary>Gets the oldest unread signal.</summary>
+        public bool TryNextSignal(out Signal signal)
+        {
+            bool found = Native.ironfield_next_signal(handle, out Native.Signal native) != 0;
+            signal = found ? new Signal(native) : default(Signal);
+            GC.KeepAlive(handle);
+            return found;
+        }
+
         /// <summary>Answers a <c>Hash</c> request with the world's hash after that turn.</summary>
         public void Report(uint turn, ulong hash) => Native.ironfield_report(handle, turn, hash);
 

@@ -62,6 +62,14 @@ namespace Ironfield
             public UIntPtr Length;
         }
 
+        [StructLayout(LayoutKind.Sequential)]
+        public struct Signal
+        {
+            public byte From;
+            public IntPtr Payload;
+            public UIntPtr Length;
+        }
+
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern ClientHandle ironfield_connect_with_flags(
             byte[] pass, ref Options options, uint flags);
@@ -90,6 +98,13 @@ namespace Ironfield
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern SendResult ironfield_send(
             ClientHandle client, byte[] payload, UIntPtr length, out uint sequence);
+
+        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
+        public static extern SendResult ironfield_signal(
+            ClientHandle client, byte[] seats, UIntPtr seatCount, byte[] payload, UIntPtr length);
+
+        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
+        public static extern byte ironfield_next_signal(ClientHandle client, out Signal signal);
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern void ironfield_report(ClientHandle client, uint turn, ulong hash);

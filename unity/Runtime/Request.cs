@@ -69,7 +69,7 @@ namespace Ironfield
         Started,
         /// <summary><c>Seat</c> has joined late, or has come back after being dropped.</summary>
         Joined,
-        /// <summary><c>Seat</c> has left for good.</summary>
+        /// <summary>The player of <c>Seat</c> has left for good.</summary>
         Left,
         /// <summary><c>Seat</c> has been away for too long. It may still come back.</summary>
         Dropped,
@@ -92,6 +92,10 @@ namespace Ironfield
         Ending,
         /// <summary>This is the match's last turn.</summary>
         Ended,
+        /// <summary>The backend has given <c>Seat</c> to a new player, whom <c>Payload</c> describes.</summary>
+        Assigned,
+        /// <summary>The backend sent <c>Payload</c>. No player can forge this.</summary>
+        BackendInput,
     }
 
     /// <summary>One input or event in a turn. Properties that its kind does not use are 0.</summary>

@@ -8,7 +8,13 @@ import { decodeWorld, encodeWorld, hashWorld } from "../game/state.js";
 import { newWorld, step } from "../game/world.js";
 import { FrameSplitter } from "../sdk/src/frames.js";
 import { SERVER_FRAME_MAX } from "../sdk/src/limits.js";
-import { decode, encode, versionFor, type ClientMessage } from "../sdk/src/messages.js";
+import {
+  decode,
+  encode,
+  SPEAKS_VERSION_2,
+  versionFor,
+  type ClientMessage,
+} from "../sdk/src/messages.js";
 import { claimOf, unpack } from "../sdk/src/packing.js";
 import { Malformed, Reader, Writer } from "../sdk/src/postcard.js";
 import { follows, formatHash, genesis, parseTurn } from "../sdk/src/turn.js";
@@ -24,7 +30,15 @@ const bytes = (value: string | number[]) =>
 /** How each field of the vectors is spelt in the SDK's types. */
 const FIELDS: Record<string, (value: any) => unknown> = {
   ...{ hash, link: hash, seed: BigInt, why: snake },
-  ...{ payload: bytes, bytes, outcome: bytes, digest: bytes, present: seats, minority: seats },
+  ...{
+    data: bytes,
+    payload: bytes,
+    bytes,
+    outcome: bytes,
+    digest: bytes,
+    present: seats,
+    minority: seats,
+  },
   hashes: (pairs: [number, string][]) => pairs.map(([seat, hex]) => ({ seat, hash: hash(hex) })),
 };
 
@@ -116,6 +130,14 @@ test("the turns parse, and chain from the seed", () => {
     assert.ok(follows(turn, link) && !follows(turn, link ^ 1n));
     assert.equal(formatHash((link = turn.link)), want.link);
   });
+});
+
+test("signals and the backend's events have the bytes of version 2", () => {
+  const { ping, turns, signal_sent: sent, signal_received: received } = vectors.version_2;
+  assert.equal(bytesToHex(encode({ kind: "ping", token: SPEAKS_VERSION_2 })), ping.frame);
+  assert.equal(bytesToHex(encode({ kind: "signal", ...typed(sent.message) })), sent.frame);
+  assert.deepEqual(decode(bytes(received.frame).subarray(1)), variant(received.message));
+  each(turns, (want) => assert.deepEqual(parseTurn(bytes(want.hex)).items, want.items.map(item)));
 });
 
 test("the events of a large match parse, in their one encoding", () => {

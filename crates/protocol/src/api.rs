@@ -1,5 +1,7 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
+mod seating;
+
 use crate::format::{Format, Needs, OptionalSince, Since};
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
@@ -9,6 +11,7 @@ use crate::{MatchSpec, NodeInfo};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 pub use crate::Pass;
+pub use seating::{AssignRequest, Assigned, InputRequest, InputSaved};
 
 /// A match as the API shows it: the answer to `GET /v1/matches/{id}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +69,9 @@ pub struct RoomStatus {
     /// What a referee needs besides the result.
     #[serde(default)]
     pub remarks: Remarks,
+    /// Whether only clients of version 2 can read the match's turns.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub needs_version_2: bool,
 }
 
 /// Why a match is paused.
@@ -106,28 +112,36 @@ impl Phase {
     pub fn is_over(self) -> bool {
         matches!(self, Phase::Ended | Phase::CutOff)
     }
+}
 
-    fn check_format(self, is_self_describing: bool) -> Result<Phase, String> {
-        if self == Phase::CutOff {
-            Needs::<2>::check(is_self_describing)?;
+/// Completes the serde traits of an enum with a variant of format 2, which can have no `Needs` because
+/// it is a plain string in JSON.
+macro_rules! with_variant_of_format_2 {
+    ($name:ident, $variant:pat) => {
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                if matches!(self, $variant) {
+                    Needs::<2>::check(to.is_human_readable()).map_err(ser::Error::custom)?;
+                }
+                $name::serialize(self, to)
+            }
         }
-        Ok(self)
-    }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(from: D) -> Result<$name, D::Error> {
+                let is_self_describing = from.is_human_readable();
+                let value = $name::deserialize(from)?;
+                if matches!(value, $variant) {
+                    Needs::<2>::check(is_self_describing).map_err(de::Error::custom)?;
+                }
+                Ok(value)
+            }
+        }
+    };
 }
 
-impl Serialize for Phase {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        self.check_format(to.is_human_readable()).map_err(ser::Error::custom)?;
-        Phase::serialize(self, to)
-    }
-}
-
-impl<'de> Deserialize<'de> for Phase {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Phase, D::Error> {
-        let is_self_describing = from.is_human_readable();
-        Phase::deserialize(from)?.check_format(is_self_describing).map_err(de::Error::custom)
-    }
-}
+with_variant_of_format_2!(Phase, Phase::CutOff);
+with_variant_of_format_2!(Presence, Presence::Open);
 
 /// One seat of a match's status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,11 +152,14 @@ pub struct SeatStatus {
     pub lagging: bool,
     /// The newest turn that the seat has reported a hash for.
     pub reported_turn: Option<TurnNumber>,
+    /// Whether the seat is open, or its player has left, been removed or been dropped. Only such a seat can be assigned.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub vacant: bool,
 }
 
 /// Whether a seat's player is in the match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(remote = "Self", rename_all = "snake_case")]
 pub enum Presence {
     /// The player has never connected.
     Expected,
@@ -154,6 +171,8 @@ pub enum Presence {
     Dropped,
     /// The player has gone for good.
     Left,
+    /// The seat has no player until the backend assigns one.
+    Open,
 }
 
 /// The body of `POST /v1/matches`.
@@ -164,9 +183,9 @@ pub struct CreateMatch {
     pub spec: MatchSpec,
     /// The matchmaker's own name for the match.
     pub label: String,
-    /// The backend's id for each seat's player, in order, to be repeated in the result.
+    /// The backend's id for each seat's player, in order, to be repeated in the result. A seat with none is open.
     #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub players: Vec<String>,
+    pub players: Vec<Option<String>>,
     /// How the match treats players who are not there.
     #[serde(skip_serializing_if = "Policy::is_default")]
     pub policy: Policy,
@@ -211,10 +230,11 @@ impl ResumeMatch {
 
 /// The answer to a request that creates a match.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "seating::CreatedInJson", into = "seating::CreatedInJson")]
 pub struct Created {
     /// The new match.
     pub status: MatchStatus,
-    /// One pass for each seat, in order.
+    /// One pass for each seat that is not open, in order.
     pub passes: Vec<Pass>,
 }
 

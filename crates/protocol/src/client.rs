@@ -10,15 +10,18 @@ use std::time::Duration;
 
 /// The version of the client protocol that a small match needs.
 pub const VERSION: u8 = 1;
-/// The version that a large match needs. It adds only the sets that have a seat above 7.
-pub const VERSION_FOR_LARGE_MATCHES: u8 = 2;
-/// How the tickets of a large match begin.
-pub const LARGE_MATCH_TICKET_PREFIX: &str = "2.";
+/// The version that adds signals, the backend's events, and sets that have a seat above 7.
+pub const VERSION_2: u8 = 2;
+/// How a ticket begins if its match needed version 2 when it was issued.
+pub const VERSION_2_TICKET_PREFIX: &str = "2.";
+/// The token of a `Ping` that goes with a `Hello` of version 1, and says that the client speaks version 2
+/// as well. It is the one message that every edge takes from a spectator too, and only an older edge answers.
+pub const SPEAKS_VERSION_2: u32 = 0xF1E1_D002;
 
 /// The version that a client names along with this ticket. It is the oldest that will do, so a small
 /// match can be played at an edge of any age.
 pub fn version_for(ticket: &str) -> u8 {
-    if ticket.starts_with(LARGE_MATCH_TICKET_PREFIX) { VERSION_FOR_LARGE_MATCHES } else { VERSION }
+    if ticket.starts_with(VERSION_2_TICKET_PREFIX) { VERSION_2 } else { VERSION }
 }
 
 /// The turn in a `Loaded` that stands for whichever snapshot the connection will be sent.
@@ -254,6 +257,14 @@ pub enum ServerMessage<'a> {
     /// The player keeps its seat, because its rivals came back after the turn by which it had dated
     /// its `Leave`. It comes only after [`Aside::Played`].
     LeaveRefused,
+    /// A player's signal for this seat. Only a player that speaks version 2 is sent one.
+    Signal {
+        /// The seat that sent it.
+        from: Seat,
+        /// The message, which only the game understands.
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
 }
 
 /// What a client learns when an edge accepts it.
@@ -327,6 +338,10 @@ pub const TURNS_LOST: &str = "turns lost:";
 /// The detail of a `Displaced` if a game that was started later has the seat, so that
 /// connecting again cannot help. Only a client that has sent [`Aside::Login`] is told so.
 pub const SUPERSEDED: &str = "superseded: a game that was started later has this seat";
+
+/// The detail of a `BadVersion` for a client that has not said that it speaks version 2.
+pub const NEEDS_VERSION_2: &str = "needs version 2: this match has more than eight seats, open or \
+    assigned seats, or inputs from its backend; update the game's SDK";
 
 /// How the detail of an `Ended` begins if the match was cut off. A space and the number of turns that
 /// were kept follow, and then a space and words for people.

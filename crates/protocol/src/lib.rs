@@ -18,10 +18,12 @@ pub mod frame;
 mod ids;
 pub mod limits;
 mod node;
+mod occupant;
 mod pass;
 pub mod replay;
 mod result;
 mod seat_set;
+pub mod signal;
 mod spec;
 mod time;
 pub mod turn;
@@ -57,6 +59,7 @@ pub use ids::{
 pub use node::EdgeAddress;
 #[cfg(feature = "internal")]
 pub use node::NodeInfo;
+pub use occupant::{Exit, Occupant};
 pub use pass::Pass;
 #[cfg(feature = "internal")]
 pub use per_seat::PerSeat;

@@ -15,7 +15,7 @@ pub const TIMEOUT_S_MAX: u32 = 86_400;
 /// A match's players and its policy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registration {
-    /// The backend's id for each seat's player, in order. It may be empty.
+    /// The backend's id for each seat's player, in order. There may be none. An open seat's is empty.
     pub players: Vec<String>,
     /// How the match treats players who are not there.
     pub policy: Policy,
@@ -60,7 +60,7 @@ impl Policy {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RegistrationError {
     /// There are players' ids, but not one for each seat.
-    #[error("`players` must have one id for each of the {0} seats")]
+    #[error("`players` must have one id, or null, for each of the {0} seats")]
     PlayerCount(u8),
     /// A player's id is empty or too long.
     #[error("a player's id, in `players` or `player`, must have 1 to {PLAYER_ID_BYTES_MAX} bytes")]
@@ -71,12 +71,24 @@ pub enum RegistrationError {
 }
 
 impl Registration {
+    /// The `players` of a request, which gives no id for an open seat.
+    pub fn players_of(asked: &[Option<String>]) -> Result<Vec<String>, RegistrationError> {
+        asked.iter().flatten().try_for_each(|id| check_player_id(id))?;
+        Ok(asked.iter().map(|id| id.clone().unwrap_or_default()).collect())
+    }
+
+    /// The seats that have no player until the backend assigns one.
+    pub fn open_seats(&self) -> SeatSet {
+        let seats = SeatSet::all(u8::MAX).iter().zip(&self.players);
+        seats.filter(|(_, id)| id.is_empty()).map(|(seat, _)| seat).collect()
+    }
+
     /// Checks that everything is within its limits, for a match with these settings.
     pub fn check(&self, spec: &MatchSpec) -> Result<(), RegistrationError> {
         if !self.players.is_empty() && self.players.len() != usize::from(spec.seats) {
             return Err(RegistrationError::PlayerCount(spec.seats));
         }
-        self.players.iter().try_for_each(|id| check_player_id(id))?;
+        self.players.iter().filter(|id| !id.is_empty()).try_for_each(|id| check_player_id(id))?;
         check_time("disconnect_pause_s", self.policy.disconnect_pause_s, 0)?;
         check_time("finish_timeout_s", self.policy.finish_timeout_s, 1)
     }

@@ -3,7 +3,7 @@
 //! The server never runs the game, so it cannot know who won. It records what the seats say, and
 //! whether they say the same. `docs/season.md` explains how a league settles a dispute.
 
-use crate::{PassGeneration, Seat, TurnNumber};
+use crate::{Occupant, PassGeneration, Seat, TurnNumber};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// What a match's status, the results feed and a replay say about how the match went.
@@ -31,7 +31,7 @@ pub struct MatchResult {
 pub struct SeatResult {
     /// The backend's id for the seat's player, if it gave one.
     pub player: Option<String>,
-    /// Whether the match has started, and the seat has never been in play.
+    /// Whether the match has started, and the seat's player has had time to come and has never been in play.
     pub no_show: bool,
     /// Whether the seat has said that the game is over.
     pub finished: bool,
@@ -44,6 +44,13 @@ pub struct SeatResult {
     /// How many turns the match had when the seat gave its outcome. The outcome is true only if
     /// those turns decide the game.
     pub turns_at_outcome: Option<TurnNumber>,
+    /// Whether the seat has never had a player.
+    #[serde(with = "crate::occupant::added")]
+    pub open: bool,
+    /// If the seat has been assigned or has had a substitute, everybody who has had it, in order. The
+    /// other fields are about the last of them.
+    #[serde(with = "crate::occupant::added")]
+    pub occupants: Vec<Occupant>,
 }
 
 /// What a referee needs to know about a match, and can see in neither its turns nor its result.

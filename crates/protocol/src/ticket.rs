@@ -2,8 +2,8 @@
 //! that match, until a set time. A client reads nothing of it but
 //! [which version](crate::client::version_for) the match needs.
 
-use crate::client::{CloseReason, LARGE_MATCH_TICKET_PREFIX};
-use crate::{MatchId, MatchSpec, PassGeneration, Seat, frame};
+use crate::client::{CloseReason, VERSION_2_TICKET_PREFIX};
+use crate::{MatchId, PassGeneration, Seat, frame};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use serde::{Deserialize, Serialize};
@@ -67,16 +67,16 @@ impl TicketKeys {
         BASE64.encode(bytes)
     }
 
-    /// The same, marked if its match is a large one. The mark is not signed: whoever takes it off is
+    /// The same, marked if its match needs version 2. The mark is not signed: whoever takes it off is
     /// only sent turns that an older client cannot read.
-    pub fn sign_for(&self, ticket: &Ticket, spec: &MatchSpec) -> String {
-        let mark = if spec.is_large() { LARGE_MATCH_TICKET_PREFIX } else { "" };
+    pub fn sign_for(&self, ticket: &Ticket, needs_version_2: bool) -> String {
+        let mark = if needs_version_2 { VERSION_2_TICKET_PREFIX } else { "" };
         format!("{mark}{}", self.sign(ticket))
     }
 
     /// Checks a ticket's signature and its expiry, and returns what it says.
     pub fn verify(&self, text: &str, now_unix_s: u64) -> Result<Ticket, CloseReason> {
-        let text = text.strip_prefix(LARGE_MATCH_TICKET_PREFIX).unwrap_or(text);
+        let text = text.strip_prefix(VERSION_2_TICKET_PREFIX).unwrap_or(text);
         let bytes = BASE64.decode(text).map_err(|_| CloseReason::BadTicket)?;
         let (claims, mac) = bytes.split_last_chunk::<32>().ok_or(CloseReason::BadTicket)?;
         // Comparing with a `blake3::Hash` takes constant time.

@@ -44,7 +44,7 @@ pub enum Event {
         /// That seat.
         seat: Seat,
     },
-    /// A seat gave up its place for good.
+    /// A seat's player gave up its place for good.
     Left {
         /// That seat.
         seat: Seat,
@@ -84,6 +84,40 @@ pub enum Event {
         /// Each seat's hash after the turn that held `Ending`.
         hashes: Vec<(Seat, StateHash)>,
     },
+    /// The backend has given an open seat, or one that has `Left`, to a new player. That player is in
+    /// play once `Started` or `Joined` says so.
+    Assigned {
+        /// That seat.
+        seat: Seat,
+        /// What the backend says about the player, which only the game understands.
+        #[serde(with = "only_in_json")]
+        data: Vec<u8>,
+    },
+    /// A command from the backend. No player can forge one.
+    BackendInput {
+        /// The command, which only the game understands.
+        #[serde(with = "only_in_json")]
+        payload: Vec<u8>,
+    },
+}
+
+/// For the bytes of an event that a turn holds as a kind of item of its own, and in no other way.
+mod only_in_json {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    const REFUSAL: &str = "a variant of format 2 is used, which a turn holds as a kind of item";
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { bytes.serialize(to) } else { Err(ser::Error::custom(REFUSAL)) }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+        if from.is_human_readable() {
+            Vec::deserialize(from)
+        } else {
+            Err(de::Error::custom(REFUSAL))
+        }
+    }
 }
 
 /// A turn after which the seats reported different hashes.
@@ -111,6 +145,9 @@ struct DivergenceInTurn {
 /// set's bytes after the first, and then the event with that first byte. So a turn is read without
 /// knowing how many seats its match has.
 const WIDE_EVENT: u8 = 2;
+/// The kinds of item that the backend causes.
+const ASSIGNED: u8 = 3;
+const BACKEND_INPUT: u8 = 4;
 
 impl Event {
     /// The event's set of seats. None has two.
@@ -127,14 +164,25 @@ impl Event {
 
 /// Takes one item off the front of a turn's items.
 pub fn take_item<'a>(items: &mut &'a [u8]) -> Result<Item<'a>, Malformed> {
-    let Some(rest) = items.strip_prefix(&[WIDE_EVENT]) else { return frame::take_value(items) };
+    let [kind @ WIDE_EVENT..=BACKEND_INPUT, rest @ ..] = *items else {
+        return frame::take_value(items);
+    };
     *items = rest;
+    let event = match *kind {
+        WIDE_EVENT => take_wide_event(items),
+        ASSIGNED => frame::take_value(items).map(|(seat, data)| Event::Assigned { seat, data }),
+        _ => frame::take_value(items).map(|payload| Event::BackendInput { payload }),
+    };
+    event.map(Item::Event)
+}
+
+fn take_wide_event(items: &mut &[u8]) -> Result<Event, Malformed> {
     let (higher, mut event): (&[u8], Event) = frame::take_value(items)?;
     let seats = event.seats_mut().ok_or(Malformed::BadMessage)?;
     let whole = SeatSet::from_bytes(&[&seats.to_bytes()[..1], higher].concat());
     let is_shortest = higher.last().is_some_and(|&byte| byte != 0);
     *seats = whole.filter(|_| is_shortest).ok_or(Malformed::BadMessage)?;
-    Ok(Item::Event(event))
+    Ok(event)
 }
 
 /// Why a match ended.
@@ -195,6 +243,15 @@ impl<'a> TurnWriter<'a> {
 
     /// Adds an event.
     pub fn event(&mut self, mut event: Event) {
+        match &event {
+            Event::Assigned { seat, data } => {
+                return frame::put_value(self.out, &(ASSIGNED, seat, data));
+            }
+            Event::BackendInput { payload } => {
+                return frame::put_value(self.out, &(BACKEND_INPUT, payload));
+            }
+            _ => {}
+        }
         let Some(seats) = event.seats_mut().filter(|seats| seats.bits().is_none()) else {
             return frame::put_value(self.out, &Item::Event(event));
         };
@@ -334,6 +391,19 @@ mod tests {
                 assert_eq!(crate::format::Format::NEWEST.scope(|| items_of(&event)), items);
                 assert_eq!(parse(&items), Ok(vec![event]));
             }
+        }
+    }
+
+    #[test]
+    fn what_the_backend_causes_has_one_encoding() {
+        let assigned = Event::Assigned { seat: Seat(200), data: vec![7, 200] };
+        let input = Event::BackendInput { payload: vec![200] };
+        for (event, items) in [(assigned, &[3, 200, 2, 7, 200][..]), (input, &[4, 1, 200])] {
+            assert_eq!(items_of(&event), items);
+            assert_eq!(parse(items), Ok(vec![event]));
+        }
+        for items in [&[1, 12, 0, 0][..], &[1, 13, 0], &[2, 1, 1, 13, 0], &[4, 2, 0], &[5]] {
+            assert_eq!(parse(items), Err(Malformed::BadMessage), "{items:?}");
         }
     }
 

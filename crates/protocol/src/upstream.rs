@@ -194,6 +194,15 @@ pub enum ToHost<'a> {
     SlowReader { needs: Needs<2>, feed: FeedId },
     /// The link of a player's last turn, if the network has parted it from the `Hello`. Only a held room heeds it.
     LateLink { needs: Needs<2>, feed: FeedId, seat: Seat, next_turn: TurnNumber, link: Link },
+    /// A player's signal. It is ignored unless this feed holds the seat.
+    Signal {
+        needs: Needs<2>,
+        feed: FeedId,
+        seat: Seat,
+        to: SeatSet,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
 }
 
 /// A message from a host to an edge.
@@ -296,6 +305,17 @@ pub enum ToEdge<'a> {
     Superseded { needs: Needs<2>, feed: FeedId, seat: Seat, conn: u64 },
     /// The connection's `DatedLeave` is void, because the seat's rivals have come back since its date.
     LeaveRefused { needs: Needs<2>, feed: FeedId, seat: Seat, conn: u64 },
+    /// A signal for these seats, each with the connection that holds it.
+    Signal {
+        needs: Needs<2>,
+        feed: FeedId,
+        from: Seat,
+        to: Vec<(Seat, u64)>,
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
+    /// Only clients of version 2 can read the match's turns. It is told as `Revoked` is, so it comes ahead of any such turn.
+    NeedsVersion2 { needs: Needs<2>, feed: FeedId },
 }
 
 /// Why a host closed a feed.

@@ -28,6 +28,8 @@ namespace Ironfield.Samples
         {
             while (client.TryNextRequest(out Request request)) Perform(request);
             while (client.TryNextNotice(out Notice notice)) Show(notice);
+            while (client.TryNextSignal(out Signal signal))
+                Console.WriteLine($"signal {signal.From} {Encoding.UTF8.GetString(signal.Payload)}");
             if (client.HasStandby && !hadStandby) Console.WriteLine("standby");
             hadStandby = client.HasStandby;
         }
@@ -67,6 +69,13 @@ namespace Ironfield.Samples
                 Absorb(input.Seat);
                 foreach (byte next in input.Payload) Absorb(next);
             }
+            foreach (Item item in turn.Items)
+            {
+                if (item.Kind == ItemKind.Assigned)
+                    Console.WriteLine($"assigned {item.Seat} {Encoding.UTF8.GetString(item.Payload)}");
+                if (item.Kind == ItemKind.BackendInput)
+                    Console.WriteLine($"backend {Encoding.UTF8.GetString(item.Payload)}");
+            }
             Console.WriteLine($"turn {turn.Turn}");
         }
 
@@ -84,6 +93,7 @@ namespace Ironfield.Samples
             switch (notice.Kind)
             {
                 case NoticeKind.Connected: Console.WriteLine("connected"); break;
+                case NoticeKind.CaughtUp: client.Signal(new byte[] { 0, 1 }, Encoding.UTF8.GetBytes("hello")); break;
                 case NoticeKind.InputSaved: Console.WriteLine($"saved {notice.Number}"); break;
                 case NoticeKind.InputLost: Console.WriteLine($"lost {notice.Number}"); break;
                 case NoticeKind.OutOfSync: Console.WriteLine($"out of sync {notice.Number}"); break;

@@ -28,6 +28,10 @@ function describe(event: MatchEvent): [Tone, string] | null {
       return ["idle", `seat ${event.seat} ${event.kind}`];
     case "dropped":
       return ["warn", `seat ${event.seat} was dropped`];
+    case "assigned":
+      return ["info", `seat ${event.seat} has a new player`];
+    case "backend_input":
+      return ["info", "the backend sent an input"];
     case "lagging":
       return event.seats.length > 0 ? ["warn", `${seatList(event.seats)} lagging`] : null;
     case "paused":

@@ -68,10 +68,13 @@ export interface SeatResult {
   /** The game's own bytes, in hexadecimal. */
   outcome: string | null;
   removed: boolean;
+  open: boolean;
+  occupants: { player: string | null; from_turn: number | null; exit: string | null }[];
 }
 
 export interface SeatStatus {
-  presence: "expected" | "connected" | "away" | "dropped" | "left";
+  presence: "expected" | "connected" | "away" | "dropped" | "left" | "open";
+  vacant: boolean;
   lagging: boolean;
   reported_turn: number | null;
 }

@@ -9,6 +9,7 @@ import { claimOf } from "./packing.js";
 import type { Request } from "./playback.js";
 import { checkU64 } from "./postcard.js";
 import { Session } from "./session.js";
+import { SignalError, type Signal } from "./signals.js";
 import { periodMs, type MatchSpec } from "./spec.js";
 
 /** Everything that a client needs in order to join. The matchmaker gets it from the HTTP API. */
@@ -182,6 +183,26 @@ export class Client {
     const seq = session.outbox.pushInput(payload);
     session.flush();
     return seq;
+  }
+
+  /**
+   * Sends up to 256 bytes to the players who now hold these seats, even in a pause or before the
+   * start, or throws a `SignalError`. A signal is in no turn and may be lost, so it must not change
+   * the game's world.
+   */
+  signal(seats: Iterable<number>, payload: Uint8Array): void {
+    const { hasNoSay, route, signals } = this.session;
+    if (this.seat === null) throw new SignalError("spectator");
+    if (hasNoSay) throw new SignalError("over");
+    if (!route.current) throw new SignalError("not_connected");
+    const to = [...new Set(seats)];
+    signals.admit(performance.now(), to, payload);
+    route.current.connection.send({ kind: "signal", to, payload });
+  }
+
+  /** Returns the oldest unread signal. If a thousand go unread, the oldest are dropped. */
+  nextSignal(): Signal | null {
+    return this.session.signals.unread.shift() ?? null;
   }
 
   /** Votes to pause the match, or to resume it. The other players must agree. */

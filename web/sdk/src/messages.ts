@@ -3,10 +3,13 @@
 import { Reader, Writer } from "./postcard.js";
 import { readSpec, type MatchSpec } from "./spec.js";
 
-/** The version of the protocol to name along with a ticket. Only a match of over eight seats needs 2. */
+/** The version of the protocol to name along with a ticket. It is the oldest that will do. */
 export function versionFor(ticket: string): number {
   return ticket.startsWith("2.") ? 2 : 1;
 }
+
+/** The token of a `ping` that follows a `hello` of version 1, to say that the client speaks 2 as well. */
+export const SPEAKS_VERSION_2 = 0xf1e1d002;
 
 /**
  * Where a client asks to start: at a given turn, or from the newest snapshot before a given turn.
@@ -42,7 +45,8 @@ export type Action =
 export type Aside =
   | { kind: "login"; firstSeq: number }
   | { kind: "played"; turns: number }
-  | { kind: "link"; link: bigint };
+  | { kind: "link"; link: bigint }
+  | { kind: "signal"; to: number[]; payload: Uint8Array };
 
 export type ClientMessage =
   | { kind: "hello"; version: number; ticket: string; start: Start }
@@ -94,6 +98,7 @@ export type ServerMessage =
   | { kind: "receipt"; reports: number }
   | { kind: "advice"; isCongested: boolean; down: number[] }
   | { kind: "alive" | "leave_refused" }
+  | { kind: "signal"; from: number; payload: Uint8Array }
   | { kind: "pong"; token: number }
   | { kind: "move"; edges: EdgeAddress[] }
   | { kind: "bye"; why: CloseReason; detail: string };
@@ -106,7 +111,7 @@ const ACTIONS = [
 const SERVER_MESSAGES = [
   ...["turn", "welcome", "snapshot", "chunk", "refused"],
   ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn", "receipt", "departure"],
-  ...["advice", "leave_refused"],
+  ...["advice", "leave_refused", "signal"],
 ] as const;
 const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
 const CLOSE_REASONS = [
@@ -160,6 +165,10 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     writeAside(to, new Writer().u32(1).u32(message.turns));
   } else if (message.kind === "link") {
     writeAside(to, new Writer().u32(2).hash(message.link));
+  } else if (message.kind === "signal") {
+    const seats = new Uint8Array((Math.max(-1, ...message.to) >> 3) + 1);
+    for (const seat of message.to) seats[seat >> 3]! |= 1 << (seat & 7);
+    writeAside(to, new Writer().u32(3).bytes(seats).bytes(message.payload));
   } else {
     writeAction(to.u32(1), message);
   }
@@ -225,6 +234,8 @@ function readMessage(from: Reader): ServerMessage {
     case "alive":
     case "leave_refused":
       return { kind };
+    case "signal":
+      return { kind, from: from.u8(), payload: from.bytes() };
     case "pong":
       return { kind, token: from.u32() };
     case "move":

@@ -3,7 +3,13 @@
 import { blake3 } from "@noble/hashes/blake3.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { equalBytes, Malformed, Reader } from "./postcard.js";
-import { readRemarks, readResult, type MatchResult, type Remarks } from "./result.js";
+import {
+  readOccupancies,
+  readRemarks,
+  readResult,
+  type MatchResult,
+  type Remarks,
+} from "./result.js";
 import { readSpec, type MatchSpec } from "./spec.js";
 import { follows, genesis, hasEvent, parseTurn, type Turn } from "./turn.js";
 
@@ -75,5 +81,6 @@ function open(file: Uint8Array): { body: Reader } & Pick<Replay, "result" | "rem
   const len = new DataView(Uint8Array.from(from.fixed(4)).buffer).getUint32(0, true);
   const preamble = new Reader(from.fixed(len));
   const [result, remarks] = [readResult(preamble), readRemarks(preamble)];
+  readOccupancies(preamble, result);
   return { result, ...(remarks && { remarks }), body: from };
 }

@@ -1,12 +1,13 @@
 // A match's result, as a replay of version 2 holds it, and the function that settles a dispute.
 
-import { equalBytes, type Reader } from "./postcard.js";
+import { equalBytes, Malformed, type Reader } from "./postcard.js";
 import type { Replay } from "./replay.js";
 import type { Game } from "./runner.js";
 import { hasEvent, isRequestedEnding, type SeatHash, type Turn } from "./turn.js";
 
 /** An entry's index is its tag in a replay. */
 const AGREEMENTS = ["disagreed", "no_show", "agreed", "unconfirmed"] as const;
+const EXITS = ["left", "dropped", "removed", "substituted"] as const;
 
 /** Who played a match, when, and what each seat says that the outcome was. */
 export interface MatchResult {
@@ -26,7 +27,7 @@ export interface MatchResult {
 export interface SeatResult {
   /** The backend's id for the seat's player, if it gave one. */
   player: string | null;
-  /** Whether the seat was never in play. */
+  /** Whether the seat's player had time to come, and was never in play. */
   noShow: boolean;
   /** Whether the seat said that the game was over. */
   finished: boolean;
@@ -38,6 +39,25 @@ export interface SeatResult {
   passGeneration: number;
   /** How many turns the match had when the seat gave its outcome. */
   turnsAtOutcome: number | null;
+  /** Whether the seat never had a player. */
+  open: boolean;
+  /**
+   * If the seat was assigned or had a substitute, everybody who had it, in order. The other fields are
+   * about the last of them.
+   */
+  occupants: Occupant[];
+}
+
+/** One of the players who have had a seat. */
+export interface Occupant {
+  /** The backend's id for the player, if it gave one. */
+  player: string | null;
+  /** The first turn in which the seat was this player's, or `null` if the match was created so. */
+  fromTurn: number | null;
+  /** How the player came to lose the seat, or `null` for the last occupant. */
+  exit: (typeof EXITS)[number] | null;
+  /** Whether the player was a no-show. */
+  noShow: boolean;
 }
 
 /** What a referee needs to know about a match, and can see in neither its turns nor its result. */
@@ -49,7 +69,10 @@ export interface Remarks {
   reissuedAt: { seat: number; turns: number }[];
 }
 
-/** What really happened in a match, and which seats said so. A silent seat is in neither list. */
+/**
+ * What really happened in a match, and which seats said so. A silent seat is in neither list. The
+ * lists of seats are about their last occupants.
+ */
 export interface Ruling {
   /** The true outcome, or `null` if the match ended before the game was decided. */
   outcome: Uint8Array | null;
@@ -69,6 +92,20 @@ export interface Ruling {
    * can bring that about.
    */
   resumeFrom: number | null;
+  /** The players whose seat was assigned to another, in the order of seats and then of time. */
+  formerOccupants: FormerOccupant[];
+}
+
+/** The ruling on a player whose seat was assigned to another. Neither answers for the other. */
+export interface FormerOccupant {
+  /** The seat that it had. */
+  seat: number;
+  /** The backend's id for it. */
+  player: string | null;
+  /** Whether it gave a false hash. */
+  dishonest: boolean;
+  /** Whether it loses whatever the outcome is, for the same reasons as a seat does. */
+  forfeits: boolean;
 }
 
 export function readResult(from: Reader): MatchResult {
@@ -86,6 +123,8 @@ export function readResult(from: Reader): MatchResult {
       removed: from.bool(),
       passGeneration: from.u32(),
       turnsAtOutcome: from.option(() => from.u32()),
+      open: false,
+      occupants: [],
     })),
   };
 }
@@ -94,6 +133,22 @@ export function readResult(from: Reader): MatchResult {
 export function readRemarks(from: Reader): Remarks | undefined {
   if (from.remaining === 0) return undefined;
   return { reissuedAt: from.list(() => ({ seat: from.u8(), turns: from.u32() })) };
+}
+
+/** Adds what follows the remarks to `result`, if anything does. */
+export function readOccupancies(from: Reader, result: MatchResult): void {
+  if (from.remaining === 0) return;
+  from.list(() => {
+    const seat = result.seats[from.u8()];
+    if (!seat) throw new Malformed("the occupants of a seat that the match does not have");
+    seat.open = from.bool();
+    seat.occupants = from.list(() => ({
+      player: from.option(() => from.string()),
+      fromTurn: from.option(() => from.u32()),
+      exit: from.option(() => from.oneOf(EXITS)),
+      noShow: from.bool(),
+    }));
+  });
 }
 
 /**
@@ -119,6 +174,7 @@ export function adjudicate<World>(
   }
   const [world, reported] = [game.begin(spec), reportedHashes(turns)];
   const [spoke, lied] = [new Set<number>(), new Set<number>()];
+  const formerLiars = new Set<Occupant>();
   let outcome: Uint8Array | null = null;
   let decidedAt = Infinity;
   for (const turn of turns) {
@@ -128,6 +184,10 @@ export function adjudicate<World>(
     if (answer) [outcome, decidedAt] = [Uint8Array.from(answer), turn.number];
     for (const { seat, hash } of reported.get(turn.number) ?? []) {
       if (remarks?.reissuedAt.some((it) => it.seat === seat && turn.number < it.turns)) continue;
+      const occupants = result.seats[seat]?.occupants ?? [];
+      const former = occupants.find((_, at) => turn.number < (occupants[at + 1]?.fromTurn ?? 0));
+      if (former && hash !== game.hash(world)) formerLiars.add(former);
+      if (former) continue;
       spoke.add(seat);
       if (hash !== game.hash(world)) lied.add(seat);
     }
@@ -147,10 +207,21 @@ export function adjudicate<World>(
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
     lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
   );
-  const contenders = result.seats.filter((it, seat) => !it.removed && !forfeits.includes(seat));
+  const contenders = result.seats.filter(
+    (it, seat) => !it.removed && !it.open && !forfeits.includes(seat),
+  );
   const isOpen = outcome === null && contenders.length >= 2;
   const resumeFrom = ending && isOpen && !isRequestedEnding(ending) ? ending.number : null;
-  return { outcome, honest, dishonest, forfeits, resumeFrom };
+  const formerOccupants = result.seats.flatMap(({ occupants = [] }, seat) =>
+    occupants
+      .filter(({ exit }) => exit !== null && exit !== "substituted")
+      .map((it) => {
+        const isAbsent = it.exit !== "removed" && (it.noShow || outcome === null);
+        const dishonest = formerLiars.has(it);
+        return { seat, player: it.player, dishonest, forfeits: dishonest || isAbsent };
+      }),
+  );
+  return { outcome, honest, dishonest, forfeits, resumeFrom, formerOccupants };
 }
 
 /**
@@ -161,16 +232,18 @@ export function adjudicate<World>(
 function quitters(turns: Turn[], result: MatchResult): number[] {
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
-  const [left, leftBeforeStart] = [new Set<number>(), new Array<number>()];
+  const [left, leftBeforeStart] = [new Set<number>(), new Set<number>()];
   for (const { number, items } of turns) {
     for (const item of items) {
       if (item.kind === "started") {
-        leftBeforeStart.push(...[...goneAt.keys()].filter((seat) => left.has(seat)));
+        for (const seat of goneAt.keys()) if (left.has(seat)) leftBeforeStart.add(seat);
         [playing, goneAt] = [new Set(item.present), new Map()];
       } else if (item.kind === "ending") ending = number;
       else if (item.kind === "joined") {
         playing.add(item.seat);
         goneAt.delete(item.seat);
+      } else if (item.kind === "assigned") {
+        for (const seats of [goneAt, left, leftBeforeStart]) seats.delete(item.seat);
       } else if (item.kind === "left" || item.kind === "dropped") {
         if (playing.delete(item.seat)) goneAt.set(item.seat, number);
         if (item.kind === "dropped") droppedAt.set(item.seat, number);
@@ -183,7 +256,7 @@ function quitters(turns: Turn[], result: MatchResult): number[] {
   const hasQuit = ([seat, turn]: [number, number]) =>
     turn < last || (playing.size > 0 && droppedAt.get(seat) === turn);
   // Only a log that named its players has said whom an official removed.
-  const named = leftBeforeStart.filter((seat) => result.seats[seat]?.player != null);
+  const named = [...leftBeforeStart].filter((seat) => result.seats[seat]?.player != null);
   return [...named, ...[...goneAt].filter(hasQuit).map(([seat]) => seat)];
 }
 

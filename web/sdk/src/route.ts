@@ -8,7 +8,7 @@
 // The times here are for a round trip of up to 300 ms. A longer one adds its `allowanceMs` to them.
 
 import { Connection, type Dial, type Listener } from "./connection.js";
-import { isTemporary, versionFor } from "./messages.js";
+import { isTemporary, SPEAKS_VERSION_2, versionFor } from "./messages.js";
 import type { EdgeAddress, CloseReason, ServerMessage, Start } from "./messages.js";
 import { Failure, type Notify } from "./notice.js";
 import { pathAllowanceMs, shareAnAddress } from "./path.js";
@@ -453,6 +453,7 @@ export class Route {
     // After the welcome `loaded` could be too late, since the rest of the match may come with that.
     conn.connection.send(
       { kind: "hello", version: versionFor(ticket), ticket, start },
+      ...(versionFor(ticket) > 1 ? [] : [{ kind: "ping", token: SPEAKS_VERSION_2 } as const]),
       { kind: "want_advice" },
       ...(turn === null ? [] : [{ kind: "loaded", turn } as const]),
       ...(login === null ? [] : [{ kind: "login", firstSeq: login } as const]),

@@ -6,10 +6,12 @@ import { Hedge } from "./hedge.js";
 import { whileHidden, whileHiddenAndKept } from "./hidden.js";
 import { Jitter } from "./jitter.js";
 import type { ClientMessage, EdgeAddress, ServerMessage, Start, Welcome } from "./messages.js";
+import { versionFor } from "./messages.js";
 import { Failure, type Notice } from "./notice.js";
 import { Outbox } from "./outbox.js";
 import { Malformed } from "./postcard.js";
 import { PROBE_TOKEN, Route, type EdgeConnection } from "./route.js";
+import { Signals } from "./signals.js";
 import { periodMs, type MatchSpec } from "./spec.js";
 import { Standby } from "./standby.js";
 import { Stream } from "./stream.js";
@@ -24,6 +26,9 @@ const CUT_OFF = /^cut off: (\d+)/;
 
 /** How the detail of a `bye` begins if a game that was started later has the seat. */
 const SUPERSEDED = "superseded:";
+
+/** How the detail of a `bye` begins if the match has come to need version 2. */
+const NEEDS_VERSION_2 = "needs version 2:";
 
 const TICK_MS = 20;
 /**
@@ -74,6 +79,7 @@ export class Session {
   readonly notices: Notice[] = [];
   readonly outbox = new Outbox((notice) => this.notify(notice));
   readonly uploads = new Uploads();
+  readonly signals = new Signals();
   readonly jitter = new Jitter();
   readonly route: Route;
   readonly standby: Standby;
@@ -82,6 +88,8 @@ export class Session {
   private readonly hedge = new Hedge();
   /** Once the seat is known to be given up, a turn after all of its inputs. */
   private departure: number | null = null;
+  /** A `left` of this seat in an earlier turn may be a former occupant's. */
+  private seatedFrom = 0;
   private ticket = "";
   /** A player's login, which is named with each `hello` once it has one. */
   private login: number | null = null;
@@ -124,6 +132,10 @@ export class Session {
 
   /** Takes a ticket and edges, and starts connecting if the session is new or has failed. */
   renew(ticket: string, edges: EdgeAddress[]): void {
+    // The pass of an assigned seat always needs version 2. The next welcome then tells more.
+    if (this.stage === "failed" && versionFor(ticket) > 1) {
+      [this.seatedFrom, this.departure] = [Infinity, null];
+    }
     this.ticket = ticket;
     this.route.prefer(edges);
     this.standby.learn(edges);
@@ -203,8 +215,8 @@ export class Session {
   }
 
   private askForDeparture(conn: EdgeConnection): void {
-    if (this.stream.playback.snapshotTurn === null || this.seat === null) return;
-    conn.connection.send({ kind: "want_departure" });
+    const cannotTell = this.stream.playback.snapshotTurn !== null || this.seatedFrom > 0;
+    if (cannotTell && this.seat !== null) conn.connection.send({ kind: "want_departure" });
   }
 
   /** Gives up the snapshot of `turn`, and starts again from one of a turn below `before`. */
@@ -294,7 +306,11 @@ export class Session {
       else if (message.why === "ended" && welcomed) this.fail("broken_chain");
       else if (welcomed && message.detail.startsWith(TURNS_LOST)) this.fail("turns_lost");
       else if (message.detail.startsWith(SUPERSEDED)) this.fail(message.why);
-      else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);
+      else if (message.detail.startsWith(NEEDS_VERSION_2) && versionFor(this.ticket) === 1) {
+        // The network has parted the `hello` from the word that this client speaks version 2.
+        this.ticket = `2.${this.ticket}`;
+        this.route.closedByEdge(conn, "unreachable");
+      } else if (this.route.closedByEdge(conn, message.why)) this.fail(message.why);
     } else if (welcomed && this.spec) {
       this.readWelcomed(conn, message, this.spec);
     } else if (message.kind === "turn" && conn.wasStandby) {
@@ -327,6 +343,7 @@ export class Session {
     }
     [this.spec, this.seat, this.head] = [spec, seat, Math.max(this.head, head)];
     this.lastSent = conn.helloSent;
+    this.seatedFrom = Math.min(this.seatedFrom, head);
     this.outbox.rewind();
     this.uploads.rewind();
     this.askForDeparture(conn);
@@ -371,6 +388,8 @@ export class Session {
         return;
       case "leave_refused":
         return this.outbox.leaveRefused();
+      case "signal":
+        return this.signals.receive(message);
       case "receipt":
         return this.outbox.takeReceipt(message.reports);
       case "refused":
@@ -417,7 +436,7 @@ export class Session {
   private accept(turn: Turn, spec: MatchSpec): void {
     const [now, live] = [performance.now(), turn.number >= this.head];
     const mayGrant = live || turn.number >= (this.outbox.pauseVoteFrom ?? Infinity);
-    let [release, last] = [now, false];
+    let [release, last, hasLeft] = [now, false, false];
     for (const item of turn.items) {
       if (item.kind === "input" && item.seat === this.seat) this.outbox.settle(turn.number, item);
       if (mayGrant && item.kind === "paused") this.outbox.granted(true);
@@ -425,8 +444,11 @@ export class Session {
       if (item.kind === "paused") this.hedge.isPaused = true;
       if (item.kind === "resumed" || item.kind === "started") this.hedge.isPaused = false;
       last ||= item.kind === "ended";
-      if (item.kind === "left" && item.seat === this.seat) this.departure = turn.number + 1;
+      if ((item.kind === "left" || item.kind === "assigned") && item.seat === this.seat) {
+        hasLeft = item.kind === "left";
+      }
     }
+    if (hasLeft && turn.number >= this.seatedFrom) this.departure = turn.number + 1;
     if (live) {
       const even = this.jitter.release(now, periodMs(spec));
       if (this.settings.jitterBuffer) release = even;

@@ -25,6 +25,10 @@ export type MatchEvent =
   | { kind: "started"; present: number[] }
   /** A seat has joined late or again, has left for good, or has been away for too long. */
   | { kind: "joined" | "left" | "dropped"; seat: number }
+  /** The backend has given an open seat, or one that has left, to a player whom `data` describes. */
+  | { kind: "assigned"; seat: number; data: Uint8Array }
+  /** A command from the backend. No player can forge one. */
+  | { kind: "backend_input"; payload: Uint8Array }
   /** These are now the seats that are away or far behind, or that vote for a pause. */
   | { kind: "lagging" | "pause_asked"; seats: number[] }
   /** The match has paused or resumed, or players should save their state after this turn. */
@@ -64,7 +68,7 @@ const EVENTS = [
   ...["paused", "resumed", "snapshot_due", "diverged", "ending", "ended"],
 ] as const;
 
-const ITEMS = [readInput, readEvent, readWideEvent];
+const ITEMS = [readInput, readEvent, readWideEvent, readAssigned, readBackendInput];
 
 export function parseTurn(bytes: Uint8Array): Turn {
   const link = new Reader(bytes.subarray(-LINK_BYTES)).hash();
@@ -107,6 +111,14 @@ export function formatHash(hash: bigint): string {
 
 function readInput(from: Reader): Input {
   return { kind: "input", seat: from.u8(), seq: from.u32(), payload: from.bytes() };
+}
+
+function readAssigned(from: Reader): MatchEvent {
+  return { kind: "assigned", seat: from.u8(), data: from.bytes() };
+}
+
+function readBackendInput(from: Reader): MatchEvent {
+  return { kind: "backend_input", payload: from.bytes() };
 }
 
 /** Reads an event whose set has a seat above 7. The set's bytes after the first come ahead of it. */

@@ -141,7 +141,7 @@ export function framed(...messages: ClientMessage[]): string[] {
 export const isAside = (frame: string) => frame.startsWith("0103ffffffff0f", 2);
 
 /** What follows every `hello`. */
-export const AFTER_HELLO = framed({ kind: "want_advice" });
+export const AFTER_HELLO = framed({ kind: "ping", token: 0xf1e1d002 }, { kind: "want_advice" });
 
 /** What follows that, if the `hello` asks for a snapshot. */
 export const WITH_JOIN = framed({ kind: "loaded", turn: 2 ** 32 - 1 });

@@ -20,6 +20,7 @@ fn archiver() -> Archiver<()> {
 /// An ended match on hosts 1, 4 and 5, which diverged once.
 fn status(id: u8) -> MatchStatus {
     let room = RoomStatus {
+        needs_version_2: false,
         paused_by: None,
         pause_orders: 0,
         remarks: Default::default(),

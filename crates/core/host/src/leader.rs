@@ -11,6 +11,7 @@ mod officials;
 pub mod pages;
 mod receipts;
 pub mod room_effects;
+mod signals;
 pub mod state;
 mod subscribers;
 mod waiters;
@@ -59,7 +60,7 @@ impl Leader {
             paces: BTreeMap::new(),
             unsaved: VecDeque::new(),
             waiters: Waiters::default(),
-            revocations: VecDeque::new(),
+            orders: VecDeque::new(),
             receipts: VecDeque::new(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),

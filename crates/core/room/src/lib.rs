@@ -12,6 +12,7 @@
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod announcements;
 mod endings;
 mod hold;
 mod officials;
@@ -19,6 +20,7 @@ mod record;
 mod report_log;
 mod results;
 mod room;
+mod seating;
 mod sequencer;
 mod size;
 mod snapshot;
@@ -27,8 +29,9 @@ mod state;
 mod vote_hashes;
 mod withdrawals;
 
+pub use announcements::Announcement;
 pub use endings::{END_RULES, EndRule, EndWait};
-pub use officials::{Order, OrderError};
+pub use officials::{Order, OrderError, Vacancy};
 pub use room::{PreloadError, Room};
 pub use sequencer::{ReportScan, RoomEffect, ScanResult, Sequencer, UploadPolicy};
 pub use snapshot::{CheckedSnapshot, check_snapshot};

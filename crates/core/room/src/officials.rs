@@ -1,10 +1,13 @@
 //! What an official can order, and the saved state that orders and imposed pauses leave behind.
 //!
-//! Clients learn of an order only through events that they have always known: `Paused`, `Resumed`
-//! and `Left`. A client that is already shipped would take any new event for a malformed turn.
+//! Clients learn of most orders through events that they have always known: `Started`, `Paused`,
+//! `Resumed` and `Left`. Only an announcement needs a client of version 2.
 
+use crate::Announcement;
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::limits::INPUT_BYTES_MAX;
 use ironfield_protocol::registration::RegistrationError;
-use ironfield_protocol::{PassGeneration, PerSeat, Seat, SeatSet};
+use ironfield_protocol::{PassGeneration, PerSeat, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
 
 /// An official's order about one match.
@@ -23,6 +26,31 @@ pub enum Order {
     /// Revoke the seat's passes below `generation`, and name its new player if there is one. The
     /// `token` tells a copy of this order from another order that names the same generation.
     Reissue { seat: Seat, generation: PassGeneration, player: Option<String>, token: u64 },
+    /// Start the match with whoever is ready.
+    Start(Needs<2>),
+    /// Put this in the next turn, unless an order with the same `key` has. An assignment that names no
+    /// `vacancy` can only be a copy.
+    Announce { needs: Needs<2>, key: u64, announcement: Announcement, vacancy: Option<Vacancy> },
+}
+
+impl Order {
+    /// The seat whose passes the order revokes.
+    pub fn seat(&self) -> Option<Seat> {
+        match self {
+            Order::Remove(seat, _) | Order::Reissue { seat, .. } => Some(*seat),
+            Order::Announce { announcement, .. } => announcement.seat(),
+            _ => None,
+        }
+    }
+}
+
+/// The state in which a seat was seen to be vacant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vacancy {
+    /// The generation of the seat's passes.
+    pub generation: PassGeneration,
+    /// How many turns the match had.
+    pub turns: TurnNumber,
 }
 
 /// Why an [`Order`] was not carried out.
@@ -40,12 +68,41 @@ pub enum OrderError {
     /// The match is ending, or has ended.
     #[error("the match is over")]
     Over,
-    /// The seat cannot be given to anyone.
+    /// The seat can be assigned, but not reissued.
     #[error("seat {0} has left the match for good")]
     SeatGone(Seat),
     /// The match is no longer in the state that the order was meant for.
     #[error("another order came first: look at the match again before you repeat this one")]
     Overtaken,
+    /// The seat has never had a player, so it cannot be reissued.
+    #[error("`seat` {0} is open: assign it")]
+    SeatOpen(Seat),
+    /// The seat is not vacant.
+    #[error("`seat` {0} has a player: remove that one first, or reissue the seat")]
+    SeatTaken(Seat),
+    /// The seat's player has said how the game ended.
+    #[error(
+        "the player of `seat` {0} has given an outcome: to discard that, remove the seat first"
+    )]
+    HasOutcome(Seat),
+    /// A new player of the seat could soon send no more inputs.
+    #[error("earlier players have used up the input numbers of `seat` {0}")]
+    NumbersUsedUp(Seat),
+    /// An assignment lacks its player's id.
+    #[error("`player` is needed, since the match names its players")]
+    NoPlayer,
+    /// The named field has too many bytes.
+    #[error("`{0}` is over {INPUT_BYTES_MAX} bytes")]
+    TooLong(&'static str),
+    /// Another announcement has the same key.
+    #[error("that `Idempotency-Key` was used for a different request about this match")]
+    KeyReused,
+    /// The match has had as many announcements of this kind as it may.
+    #[error("a match may have {0} {1} at most")]
+    TooMany(u32, &'static str),
+    /// The announcements that wait fill a turn.
+    #[error("the next turn can hold no more assignments and inputs: ask again once it has closed")]
+    TurnFull,
 }
 
 /// A pause that the players did not ask for. Its time does not count against `pause_limit_s`.
@@ -70,7 +127,7 @@ pub(crate) struct Officials {
     /// How many there had been before the orders that were all the same as the last.
     pub orders_before_last_run: u32,
     pass_generations: PerSeat<PassGeneration>,
-    /// For each seat, the token of its last reissue.
+    /// For each seat, the token of its last reissue, or the key of an assignment since.
     pub reissue_tokens: PerSeat<u64>,
     /// For each seat, how much of its `disconnect_pause_s` is used up.
     waited_for_ms: PerSeat<u32>,
@@ -87,6 +144,13 @@ impl Officials {
 
     pub fn revoke_passes_below(&mut self, seat: Seat, generation: PassGeneration) {
         self.pass_generations[seat] = generation;
+    }
+
+    /// Revokes the seat's passes, and gives its next player a clean record.
+    pub fn hand_over(&mut self, seat: Seat, key: u64) {
+        self.pass_generations[seat].0 = self.pass_generations[seat].0.saturating_add(1);
+        (self.reissue_tokens[seat], self.waited_for_ms[seat]) = (key, 0);
+        self.removed.remove(seat);
     }
 
     pub fn has_paused(&self) -> bool {

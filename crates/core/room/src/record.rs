@@ -6,6 +6,7 @@
 //!
 //! **The order of the variants below is the disk format.**
 
+use crate::Announcement;
 use crate::officials::ImposedPause;
 use crate::state::Attendance;
 use ironfield_protocol::client::SnapshotClaim;
@@ -44,6 +45,12 @@ pub(crate) enum Note {
     Joining(Needs<2>, Seat),
     /// The seat says that its game had played this many turns when it gave its outcome.
     OutcomeDated(Needs<2>, Seat, TurnNumber),
+    /// The backend has said to start now.
+    StartOrdered(Needs<2>),
+    /// The next turn holds this. A player that it assigns in mid-match has `grace` turns to come.
+    Announced { needs: Needs<2>, key: u64, announcement: Box<Announcement>, grace: TurnNumber },
+    /// The reissue that follows gives the seat to another player.
+    Substituted(Needs<2>, Seat),
 }
 
 /// A fact about a match's result, or about what its officials have done.

@@ -81,6 +81,8 @@ impl MatchState {
             removed: self.officials.removed.contains(seat),
             pass_generation: self.officials.pass_generation(seat),
             turns_at_outcome: self.results.outcomes.get(&seat).map(|given| given.turns),
+            open: self.seating.open.contains(seat),
+            occupants: self.occupants(seat),
         };
         MatchResult {
             agreement: (self.phase == Phase::Ended).then(|| self.agreement(no_shows)),
@@ -96,12 +98,13 @@ impl MatchState {
         Remarks { reissued_at: self.results.reissued_at.clone().into_iter().collect() }
     }
 
-    /// The seats that have never been in play, in a match that has started.
+    /// The seats whose player has had time to come and has never been in play, in a match that has started.
     pub fn no_shows(&self, seats: u8) -> SeatSet {
         if matches!(self.phase, Phase::Loading | Phase::Waiting) {
             return SeatSet::EMPTY;
         }
-        SeatSet::all(seats) - self.played
+        let turns = self.ending.map_or(self.turns, |(last, _)| last);
+        SeatSet::all(seats) - self.played - self.seating.open - self.seating.due_after(turns)
     }
 
     /// The seats whose outcome counts, because they have been in play.

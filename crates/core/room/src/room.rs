@@ -1,11 +1,12 @@
 //! The replicated half of a match. It holds no turns, so its size does not depend on the match's
 //! age.
 
-use crate::officials::{ImposedPause, Order};
+use crate::officials::{ImposedPause, Order, OrderError};
 use crate::record::Note;
 use crate::report_log::ReportLog;
 use crate::state::MatchState;
 use ironfield_protocol::api::{PauseCause, Phase, RoomStatus, SeatStatus};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::limits::{INPUT_BYTES_MAX, TURN_BYTES_MAX};
 use ironfield_protocol::registration::{Policy, Registration};
@@ -66,7 +67,10 @@ fn checked_spec<'de, D: serde::Deserializer<'de>>(from: D) -> Result<MatchSpec, 
 fn names_only(event: &Event, seats: u8) -> bool {
     let all = SeatSet::all(seats);
     match event {
-        Event::Joined { seat } | Event::Left { seat } | Event::Dropped { seat } => seat.0 < seats,
+        Event::Joined { seat }
+        | Event::Left { seat }
+        | Event::Dropped { seat }
+        | Event::Assigned { seat, .. } => seat.0 < seats,
         Event::Started { present: set }
         | Event::Lagging { seats: set }
         | Event::PauseAsked { seats: set } => all.covers(*set),
@@ -88,7 +92,9 @@ impl Room {
     /// Records a new match's players and policy, and when it was created.
     pub fn register(&mut self, registration: Registration, created_unix_s: Option<u64>) {
         let seats = SeatSet::all(self.spec.seats).iter();
-        self.state.results.players = seats.zip(registration.players).collect();
+        self.state.seating.open = registration.open_seats();
+        self.state.results.players =
+            seats.zip(registration.players).filter(|(_, id)| !id.is_empty()).collect();
         self.state.results.created_unix_s = created_unix_s;
         self.state.policy = registration.policy;
         self.state.officials.removed = registration.removed;
@@ -97,6 +103,28 @@ impl Room {
     /// Whether the match names its players.
     pub fn is_ranked(&self) -> bool {
         !self.state.results.players.is_empty()
+    }
+
+    /// Whether the match has, or is about to have, a turn with an announcement.
+    pub fn has_announcements(&self) -> bool {
+        !self.state.seating.open.is_empty() || !self.state.announcements.is_empty()
+    }
+
+    /// The oldest format in which an edge can serve the match.
+    pub fn oldest_format(&self) -> Format {
+        if self.has_announcements() { Format(2) } else { self.spec.oldest_format() }
+    }
+
+    /// The turn of the saved announcement with this key. If it has assigned a `seat`, that must still be so.
+    pub fn announced_turn(&self, key: u64, seat: Option<Seat>) -> Result<TurnNumber, OrderError> {
+        let officials = &self.state.officials;
+        let stands =
+            |seat| officials.reissue_tokens[seat] == key && !officials.removed.contains(seat);
+        self.state
+            .announcements
+            .turn_of(key)
+            .filter(|_| seat.is_none_or(stands))
+            .ok_or(OrderError::Overtaken)
     }
 
     /// Adds the next turn of a recorded log. On an error nothing changes.
@@ -281,25 +309,28 @@ impl Room {
     /// The snapshots that have been withdrawn, but for the first `told`, which then counts them all.
     pub fn new_withdrawals(&self, told: &mut usize) -> impl Iterator<Item = Withdrawal> {
         let withdrawals = &self.state.snapshot_votes.withdrawals;
-        withdrawals.after(std::mem::replace(told, withdrawals.count))
+        let untold = withdrawals.after(std::mem::replace(told, withdrawals.count));
+        untold.map(|it| self.state.seating.for_present_occupants(it))
     }
 
-    /// Whether an official's order to pause or resume is saved, but the turn that shows it is not.
+    /// Whether an official's order to start, pause or resume is saved, but the turn that shows it is not.
     pub fn has_pending_order(&self) -> bool {
         match (self.state.officials.pause, self.state.phase) {
             (Some(ImposedPause::Official { .. }), Phase::Playing) => true,
             (Some(ImposedPause::Official { left_ms }), Phase::Paused) => left_ms == 0,
+            (_, Phase::Waiting) => self.state.seating.is_start_ordered,
             _ => false,
         }
     }
 
     /// The match's status, as the HTTP API shows it.
     pub fn status(&self) -> RoomStatus {
-        let state = &self.state;
+        let (state, vacant) = (&self.state, self.state.vacant());
         let seats = SeatSet::all(self.spec.seats).iter().map(|seat| SeatStatus {
             presence: state.presence(seat),
             lagging: state.lagging.contains(seat),
             reported_turn: state.reported[seat],
+            vacant: vacant.contains(seat) && state.ending.is_none(),
         });
         RoomStatus {
             phase: state.phase,
@@ -322,6 +353,7 @@ impl Room {
             }),
             pause_orders: state.officials.pause_orders,
             remarks: state.remarks(),
+            needs_version_2: self.spec.is_large() || self.has_announcements(),
         }
     }
 }

@@ -5,6 +5,7 @@
 //! match's state, which runs ahead of the [`Room`]. Anything that leaves the server must rest on
 //! saved state, which is why some methods also take the `Room`.
 
+mod announcing;
 mod divergence;
 mod goodbyes;
 mod inputs;
@@ -201,7 +202,9 @@ impl Sequencer {
                 cov_mark::hit!(hedged_input_taken);
                 self.inputs.offer(seat, seq, payload, state);
             }
-            Action::Report { turn, hash } => self.detector.receive(seat, turn, hash, state.turns),
+            Action::Report { turn, hash } if !state.came_after(seat, turn) => {
+                self.detector.receive(seat, turn, hash, state.turns)
+            }
             _ => {}
         }
     }
@@ -229,9 +232,10 @@ impl Sequencer {
                     self.inputs.offer(seat, seq, payload, state);
                 }
             }
-            // A seat that has left may still watch, but it has no say about the turns after that.
+            // A seat that has left may still watch, but it has no say about the turns after that. Nor has a
+            // new occupant about those before it came.
             Action::Report { turn, .. } | Action::Vouch(SnapshotClaim { turn, .. })
-                if state.had_left_before(seat, turn) => {}
+                if state.had_left_before(seat, turn) || state.came_after(seat, turn) => {}
             Action::Finish if state.left.contains(seat) => {}
             Action::Report { turn, hash } => self.detector.receive(seat, turn, hash, state.turns),
             Action::Vouch(claim) => self.vouch(seat, claim),
@@ -351,11 +355,12 @@ impl Sequencer {
         if !has_turn {
             return self.record.finish_without_turn(out);
         }
+        let announced_bytes = std::mem::take(&mut self.record.announced_bytes);
         self.record.finish(&self.spec, out, |turn, state| {
             if took_inputs {
                 let playing = state.playing;
                 let must_wait = |seat| !playing.contains(seat) || self.detector.has_backlog(seat);
-                self.inputs.take(turn, state, must_wait);
+                self.inputs.take(turn, state, announced_bytes, must_wait);
             }
         });
         true
@@ -381,7 +386,7 @@ impl Sequencer {
 
     /// The seats that have left, or will in the next turn. One that asks to while the match is ending
     /// stays to the end, which is near.
-    fn departed(&self) -> SeatSet {
+    pub fn departed(&self) -> SeatSet {
         let state = &self.record.state;
         if state.ending.is_some() { state.left } else { state.left | state.attendance.leaving }
     }
@@ -416,7 +421,7 @@ impl Sequencer {
     fn close_snapshot_votes(&mut self) {
         while !self.all_votes_closed {
             let state = &self.record.state;
-            let electorate = SeatSet::all(self.spec.seats) - state.left;
+            let electorate = SeatSet::all(self.spec.seats) - state.left - state.seating.open;
             let mut open = state.snapshot_votes.iter().filter(|vote| !vote.is_closed()).peekable();
             self.all_votes_closed = open.peek().is_none();
             let complete = open.find(|vote| {
@@ -438,7 +443,8 @@ impl Sequencer {
 
     /// The last snapshots that were withdrawn, of which a new feed must be told.
     pub fn withdrawn_snapshots(&self) -> impl Iterator<Item = Withdrawal> {
-        self.record.state.snapshot_votes.withdrawals.after(0)
+        let state = &self.record.state;
+        state.snapshot_votes.withdrawals.after(0).map(|it| state.seating.for_present_occupants(it))
     }
 
     /// Takes the next withdrawal that the edges have not been told of. It need not be saved, so a
@@ -448,7 +454,7 @@ impl Sequencer {
         let mut untold = withdrawals.after(self.withdrawals_told);
         let next = untold.next()?;
         self.withdrawals_told = withdrawals.count - untold.len();
-        Some(RoomEffect::Withdraw(next))
+        Some(RoomEffect::Withdraw(self.record.state.seating.for_present_occupants(next)))
     }
 
     /// Takes the answer to a [`RoomEffect::Check`]: the name and length of the bytes that are kept, if

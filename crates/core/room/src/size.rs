@@ -21,8 +21,9 @@ impl MatchState {
         let mut senders: Vec<_> = self.input_bytes.iter().map(|(seat, &it)| (it, seat)).collect();
         senders.sort_unstable_by(|a, b| b.cmp(a));
         let (lead, allowance) = (u64::from(senders[0].0 - senders[1].0), bytes_max / 2);
+        let earlier = u64::from(self.seating.earlier_input_bytes(senders[0].1));
         Overgrowth {
-            culprit: (lead > allowance).then_some(senders[0].1),
+            culprit: (lead > allowance + earlier).then_some(senders[0].1),
             must_end: bytes > bytes_max + lead.min(allowance),
         }
     }

@@ -2,9 +2,11 @@
 //!
 //! The state follows from the saved records alone, so it is the same on every replica.
 
+use crate::announcements::Announcements;
 use crate::officials::Officials;
 use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
+use crate::seating::Seating;
 use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
 use ironfield_protocol::api::{Phase, Presence};
@@ -77,7 +79,7 @@ pub(crate) struct MatchState {
     /// The turn that holds `Ending`, and the reason that it gives.
     pub ending: Option<(TurnNumber, EndReason)>,
     /// The turn that holds `Left`, for each seat in `left`.
-    left_at: Vec<(Seat, TurnNumber)>,
+    pub left_at: Vec<(Seat, TurnNumber)>,
     /// Each seat's hash after the turn that holds `Ending`, in the order of the seats.
     pub final_hashes: Vec<(Seat, StateHash)>,
     /// For each seat, the last input number that a connection was told to start from.
@@ -96,6 +98,10 @@ pub(crate) struct MatchState {
     /// The latest login of each seat's present player.
     #[serde(default, with = "Since::<2>")]
     pub logins: BTreeMap<Seat, InputSeq>,
+    #[serde(default, with = "Since::<2>")]
+    pub seating: Seating,
+    #[serde(default, with = "Since::<2>")]
+    pub announcements: Announcements,
 }
 
 impl MatchState {
@@ -130,6 +136,8 @@ impl MatchState {
             absent_at: PerSeat::filled(spec.seats, None),
             joined_at: BTreeMap::new(),
             logins: BTreeMap::new(),
+            seating: Seating::default(),
+            announcements: Announcements::default(),
         }
     }
 
@@ -160,6 +168,11 @@ impl MatchState {
                     given.date(played);
                 }
             }
+            Note::StartOrdered(_) => self.seating.is_start_ordered = true,
+            Note::Announced { key, announcement, grace, .. } => {
+                self.announce(key, *announcement, grace)
+            }
+            Note::Substituted(_, seat) => self.substitute(seat),
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
     }
@@ -268,6 +281,11 @@ impl MatchState {
                 self.results.finished_in_play = self.attendance.finished;
             }
             Event::Ended { .. } => self.phase = Phase::Ended,
+            Event::Assigned { seat, .. } => {
+                self.clear_seat(seat);
+                self.announcements.note_in_turn();
+            }
+            Event::BackendInput { .. } => self.announcements.note_in_turn(),
         }
     }
 
@@ -296,6 +314,7 @@ impl MatchState {
     pub fn presence(&self, seat: Seat) -> Presence {
         [
             (self.left, Presence::Left),
+            (self.seating.open, Presence::Open),
             (self.dropped, Presence::Dropped),
             (self.attendance.connected, Presence::Connected),
             (self.attendance.seen, Presence::Away),

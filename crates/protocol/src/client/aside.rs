@@ -5,6 +5,7 @@
 //! has. Every edge takes that, and one that does not know the aside ignores it.
 
 use super::{Action, ClientMessage};
+use crate::signal::Recipients;
 use crate::{InputSeq, Link, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,7 @@ const ASIDE_TURN: TurnNumber = TurnNumber::MAX;
 
 /// An optional message of a player's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Aside {
+pub enum Aside<'a> {
     /// Says which of the seat's games this is: the one whose first `Welcome` had this `first_seq`. It
     /// answers that `Welcome`, and goes in one write with every later `Hello`, which then cannot take
     /// the seat from a game that was started since.
@@ -24,9 +25,17 @@ pub enum Aside {
     /// The link of the last turn that the client has. It goes in one write with a `Hello` that resumes,
     /// so that a held match can tell whether its log has the same turns.
     Link(Link),
+    /// A message for the players who now hold some seats. It is in no turn, and is never sent again.
+    Signal {
+        /// Those seats.
+        to: Recipients,
+        /// The message, which only the game understands.
+        #[serde(with = "serde_bytes")]
+        payload: &'a [u8],
+    },
 }
 
-impl Aside {
+impl Aside<'_> {
     /// Appends this aside to `out`, as one frame.
     pub fn put(self, out: &mut Vec<u8>) {
         let mut bytes = Vec::new();

@@ -270,9 +270,12 @@ struct Preamble {
 
 impl Preamble {
     fn new(codec: Codec, result: Option<(&MatchResult, &Remarks)>) -> Preamble {
-        let encode = |result| {
-            let mut bytes = Vec::new();
-            frame::put_value(&mut bytes, &result);
+        let encode = |(result, remarks): (&MatchResult, _)| {
+            let (mut bytes, occupancies) = (Vec::new(), result.occupancies());
+            frame::put_value(&mut bytes, &(result, remarks));
+            if !occupancies.is_empty() {
+                frame::put_value(&mut bytes, &occupancies);
+            }
             bytes
         };
         Preamble { codec, encoded_result: result.map(encode) }
@@ -314,12 +317,21 @@ impl Preamble {
     }
 }
 
-/// The remarks may be absent. Bytes that follow them are ignored, so that a later version can add more.
+/// The remarks and the occupancies may be absent. Bytes that follow them are ignored, so that a later version can add more.
 fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError> {
-    let result = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
-    let remarks =
-        if bytes.is_empty() { Ok(Remarks::default()) } else { frame::take_value(&mut bytes) };
-    Ok((result, remarks.map_err(|_| ReplayError::Result)?))
+    let mut result: MatchResult = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
+    let remarks = take_if_present(&mut bytes)?;
+    result.set_occupancies(take_if_present(&mut bytes)?).ok_or(ReplayError::Result)?;
+    Ok((result, remarks))
+}
+
+fn take_if_present<'a, T: Deserialize<'a> + Default>(
+    bytes: &mut &'a [u8],
+) -> Result<T, ReplayError> {
+    if bytes.is_empty() {
+        return Ok(T::default());
+    }
+    frame::take_value(bytes).map_err(|_| ReplayError::Result)
 }
 
 /// Checks a whole file's checksum, and returns its preamble and its packed body.

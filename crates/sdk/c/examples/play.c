@@ -20,6 +20,8 @@ static void absorb(uint8_t byte) { world = (world ^ byte) * 0x100000001b3; }
 static void play(const IronfieldRequest *request) {
     absorb(0xff); /* The world has a clock: it changes even in a turn with no input. */
     for (const IronfieldItem *item = request->items; item < request->items + request->item_count; item++) {
+        if (item->kind == IRONFIELD_ITEM_KIND_ASSIGNED) printf("assigned %d %.*s\n", item->seat, (int)item->len, item->payload);
+        if (item->kind == IRONFIELD_ITEM_KIND_BACKEND_INPUT) printf("backend %.*s\n", (int)item->len, item->payload);
         if (item->kind != IRONFIELD_ITEM_KIND_INPUT) continue;
         absorb(item->seat);
         for (size_t at = 0; at < item->len; at++) absorb(item->payload[at]);
@@ -53,10 +55,11 @@ static void perform(IronfieldClient *client, const IronfieldRequest *request) {
 }
 
 /* Returns false if the client has failed. */
-static bool show(const IronfieldClient *client, const IronfieldNotice *notice) {
+static bool show(IronfieldClient *client, const IronfieldNotice *notice) {
     uint64_t hash;
     switch (notice->kind) {
     case IRONFIELD_NOTICE_KIND_CONNECTED: printf("connected\n"); break;
+    case IRONFIELD_NOTICE_KIND_CAUGHT_UP: ironfield_signal(client, (uint8_t[]){0, 1}, 2, (uint8_t *)"hello", 5); break;
     case IRONFIELD_NOTICE_KIND_INPUT_SAVED: printf("saved %" PRIu32 "\n", notice->number); break;
     case IRONFIELD_NOTICE_KIND_INPUT_LOST: printf("lost %" PRIu32 "\n", notice->number); break;
     case IRONFIELD_NOTICE_KIND_OUT_OF_SYNC: printf("out of sync %" PRIu32 "\n", notice->number); break;
@@ -89,6 +92,8 @@ int main(int argc, char **argv) {
             if (ironfield_send(client, (uint8_t *)order, len, NULL) == IRONFIELD_SEND_QUEUED) inputs_left--;
         }
         for (IronfieldNotice notice; ironfield_next_notice(client, &notice);) ok &= show(client, &notice);
+        for (IronfieldSignal signal; ironfield_next_signal(client, &signal);)
+            printf("signal %d %.*s\n", signal.from, (int)signal.len, signal.payload);
         if (ironfield_has_standby(client) && !had_standby) printf("standby\n");
         had_standby = ironfield_has_standby(client);
     }

@@ -41,7 +41,7 @@ typedef enum IronfieldItemKind {
   IRONFIELD_ITEM_KIND_STARTED,
   // `seat` has joined late, or has come back after being dropped.
   IRONFIELD_ITEM_KIND_JOINED,
-  // `seat` has gone for good.
+  // The player of `seat` has gone for good.
   IRONFIELD_ITEM_KIND_LEFT,
   // `seat` has been away for too long. It may come back.
   IRONFIELD_ITEM_KIND_DROPPED,
@@ -62,6 +62,10 @@ typedef enum IronfieldItemKind {
   IRONFIELD_ITEM_KIND_ENDING,
   // This is the match's last turn.
   IRONFIELD_ITEM_KIND_ENDED,
+  // The backend has given `seat` to a new player, whom `payload` describes.
+  IRONFIELD_ITEM_KIND_ASSIGNED,
+  // The backend sent `payload`. No player can forge this.
+  IRONFIELD_ITEM_KIND_BACKEND_INPUT,
 } IronfieldItemKind;
 
 // The kinds of news that a client has for the game's user interface.
@@ -207,6 +211,16 @@ typedef struct IronfieldStatus {
   bool over;
 } IronfieldStatus;
 
+// A player's message for this seat. It is in no turn, so it must not change the game's world.
+typedef struct IronfieldSignal {
+  // The seat that sent it.
+  uint8_t from;
+  // The message, until the next call to `ironfield_next_signal` or `ironfield_close`.
+  const uint8_t *payload;
+  // The length of `payload`.
+  size_t len;
+} IronfieldSignal;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -321,6 +335,22 @@ struct IronfieldStatus ironfield_status(const struct IronfieldClient *client);
 
 // Whether `seat` is one of `seats`.
 bool ironfield_has_seat(const struct IronfieldSeats *seats, uint8_t seat);
+
+// Sends up to 256 bytes to the players who now hold some seats, even in a pause or before the start.
+// A signal may be lost. The result is `BACKLOG` if this seat has sent over ten a second, and
+// `NOT_JOINED` between connections.
+//
+// # Safety
+//
+// `seats` must point to `seat_count` seats' numbers, and `payload` to `len` bytes.
+enum IronfieldSend ironfield_signal(struct IronfieldClient *client,
+                                    const uint8_t *seats,
+                                    size_t seat_count,
+                                    const uint8_t *payload,
+                                    size_t len);
+
+// Fills `signal` with the oldest unread signal and returns true, if there is one.
+bool ironfield_next_signal(struct IronfieldClient *client, struct IronfieldSignal *signal);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -10,10 +10,12 @@ mod error;
 mod notice;
 mod request;
 mod seats;
+mod signal;
 
 pub use notice::{IronfieldNotice, IronfieldNoticeKind, IronfieldSend, IronfieldStatus};
 pub use request::{IronfieldItem, IronfieldItemKind, IronfieldRequest, IronfieldRequestKind};
 pub use seats::{IronfieldSeats, ironfield_has_seat};
+pub use signal::{IronfieldSignal, ironfield_next_signal, ironfield_signal};
 
 use error::{catch_panic, set_error};
 use ironfield_client::protocol::Pass;
@@ -30,6 +32,10 @@ pub struct IronfieldClient {
     /// The last request, kept alive because the struct given to C points into it.
     request: Option<Request>,
     items: Vec<IronfieldItem>,
+    /// The bytes of those items that the backend has caused.
+    announced: Vec<Vec<u8>>,
+    /// The bytes of the last signal.
+    signal: Vec<u8>,
     /// Set by a panic, which may have left the client half changed. It is not driven again.
     is_broken: bool,
     /// The message of that panic or of a cut-off, until the game has been given it with a `FAILED` notice.
@@ -164,6 +170,8 @@ pub unsafe extern "C" fn ironfield_connect_with_flags(
             client,
             request: None,
             items: Vec::new(),
+            announced: Vec::new(),
+            signal: Vec::new(),
             is_broken: false,
             unreported_failure: None,
         })),
@@ -210,7 +218,7 @@ pub extern "C" fn ironfield_next_request(
     let (Some(next), Some(spec)) = (&client.request, client.client.session().spec()) else {
         return false;
     };
-    let flat = request::flatten(next, &mut client.items);
+    let flat = request::flatten(next, &mut client.items, &mut client.announced);
     request.write(IronfieldRequest {
         seed: spec.seed,
         seats: spec.seats,

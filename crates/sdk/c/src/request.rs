@@ -57,7 +57,7 @@ pub enum IronfieldItemKind {
     Started,
     /// `seat` has joined late, or has come back after being dropped.
     Joined,
-    /// `seat` has gone for good.
+    /// The player of `seat` has gone for good.
     Left,
     /// `seat` has been away for too long. It may come back.
     Dropped,
@@ -78,6 +78,10 @@ pub enum IronfieldItemKind {
     Ending,
     /// This is the match's last turn.
     Ended,
+    /// The backend has given `seat` to a new player, whom `payload` describes.
+    Assigned,
+    /// The backend sent `payload`. No player can forge this.
+    BackendInput,
 }
 
 /// One input or event in a turn. Fields that its kind does not use are 0.
@@ -97,16 +101,21 @@ pub struct IronfieldItem {
     pub len: usize,
 }
 
-/// Converts a request to its C form. The result points into `request` and `items`.
-pub(crate) fn flatten(request: &Request, items: &mut Vec<IronfieldItem>) -> IronfieldRequest {
+/// Converts a request to its C form. The result points into all three arguments.
+pub(crate) fn flatten(
+    request: &Request,
+    items: &mut Vec<IronfieldItem>,
+    announced: &mut Vec<Vec<u8>>,
+) -> IronfieldRequest {
     use IronfieldRequestKind as Kind;
     items.clear();
+    announced.clear();
     let (kind, turn, bytes) = match request {
         Request::Begin { spec } => (Kind::Begin, 0, spec.setup.as_bytes()),
         Request::Restore { turn, state } => (Kind::Restore, *turn, &state[..]),
         Request::Play(saved) => {
             let turn = saved.turn();
-            items.extend(turn.items().map(flatten_item));
+            items.extend(turn.items().map(|item| flatten_item(item, announced)));
             (Kind::Play, turn.number(), saved.bytes())
         }
         Request::Hash { turn } => (Kind::Hash, *turn, &[][..]),
@@ -125,7 +134,7 @@ pub(crate) fn flatten(request: &Request, items: &mut Vec<IronfieldItem>) -> Iron
     }
 }
 
-fn flatten_item(item: Item) -> IronfieldItem {
+fn flatten_item(item: Item, announced: &mut Vec<Vec<u8>>) -> IronfieldItem {
     use IronfieldItemKind as Kind;
     let plain = |kind| IronfieldItem {
         kind,
@@ -137,6 +146,11 @@ fn flatten_item(item: Item) -> IronfieldItem {
     };
     let of_seat = |kind, seat: Seat| IronfieldItem { seat: seat.0, ..plain(kind) };
     let of_seats = |kind, seats: SeatSet| IronfieldItem { seats: seats.into(), ..plain(kind) };
+    let mut with_bytes = |item, bytes: Vec<u8>| {
+        let item = IronfieldItem { payload: bytes.as_ptr(), len: bytes.len(), ..item };
+        announced.push(bytes);
+        item
+    };
     match item {
         Item::Input(input) => IronfieldItem {
             number: input.seq,
@@ -161,6 +175,8 @@ fn flatten_item(item: Item) -> IronfieldItem {
                 IronfieldItem { number: reason as u32, ..plain(Kind::Ending) }
             }
             Event::Ended { .. } => plain(Kind::Ended),
+            Event::Assigned { seat, data } => with_bytes(of_seat(Kind::Assigned, seat), data),
+            Event::BackendInput { payload } => with_bytes(plain(Kind::BackendInput), payload),
         },
     }
 }

@@ -6,12 +6,13 @@
 use crate::Game;
 use ironfield_protocol::replay::Replay;
 use ironfield_protocol::turn::{EndReason, Event};
-use ironfield_protocol::{MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber};
-use std::collections::BTreeMap;
+use ironfield_protocol::{Exit, MatchResult, Outcome, Seat, SeatSet, StateHash, TurnNumber};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What really happened in a match, and which seats said so.
 ///
-/// A seat of which the replay shows no outcome and no hash is in neither set.
+/// A seat of which the replay shows no outcome and no hash is in neither set. The sets are about each
+/// seat's last occupant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ruling {
     /// The true outcome, or `None` if the match ended before the game was decided.
@@ -29,6 +30,21 @@ pub struct Ruling {
     /// not at the backend's request, with two or more seats that do not forfeit. It is no draw, since a
     /// loser can bring that about.
     pub resume_from: Option<TurnNumber>,
+    /// The players whose seat was assigned to another, in the order of seats and then of time.
+    pub former_occupants: Vec<FormerOccupant>,
+}
+
+/// The ruling on a player whose seat was assigned to another. Neither answers for the other.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FormerOccupant {
+    /// The seat that it had.
+    pub seat: Seat,
+    /// The backend's id for it.
+    pub player: Option<String>,
+    /// Whether it gave a false hash.
+    pub dishonest: bool,
+    /// Whether it loses whatever the outcome is, for the same reasons as a seat does.
+    pub forfeits: bool,
 }
 
 /// Why a replay cannot settle its match.
@@ -62,12 +78,17 @@ pub fn adjudicate<G: Game>(
     let reported = reported_hashes(replay);
     let mut world = G::begin(&replay.header().spec);
     let (mut decided, mut spoke, mut dishonest) = (None, SeatSet::EMPTY, SeatSet::EMPTY);
+    let mut former_liars = BTreeSet::new();
     for turn in replay.turns() {
         world.step(&turn);
         decided = decided.or_else(|| Some((turn.number(), Outcome(outcome_of(&world)?))));
         if let Some(hashes) = reported.get(&turn.number()) {
             let truth = world.hash();
             for &(seat, hash) in hashes {
+                if let Some(at) = former_occupant(result, seat, turn.number()) {
+                    former_liars.extend((hash != truth).then_some((seat, at)));
+                    continue;
+                }
                 spoke.insert(seat);
                 if hash != truth {
                     dishonest.insert(seat);
@@ -79,7 +100,7 @@ pub fn adjudicate<G: Game>(
     let ending = replay.turns().find_map(|it| Some((it.number(), it.events().find_map(reason)?)));
     let in_play = decided.clone().filter(|&(turn, _)| ending.is_none_or(|(last, _)| turn <= last));
     let quitters = if in_play.is_none() { quitters(replay, result) } else { SeatSet::EMPTY };
-    let (mut absent, mut contenders) = (SeatSet::EMPTY, 0);
+    let (mut absent, mut contenders, mut former_occupants) = (SeatSet::EMPTY, 0, Vec::new());
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {
             spoke.insert(seat);
@@ -93,7 +114,19 @@ pub fn adjudicate<G: Game>(
         if !said.removed && (said.no_show || quitters.contains(seat)) {
             absent.insert(seat);
         }
-        contenders += usize::from(!said.removed && !(dishonest | absent).contains(seat));
+        contenders +=
+            usize::from(!said.removed && !said.open && !(dishonest | absent).contains(seat));
+        for (at, occupant) in said.occupants.iter().enumerate() {
+            let Some(exit) = occupant.exit.filter(|&it| it != Exit::Substituted) else { continue };
+            let (player, dishonest) = (occupant.player.clone(), former_liars.contains(&(seat, at)));
+            let is_absent = exit != Exit::Removed && (occupant.no_show || in_play.is_none());
+            former_occupants.push(FormerOccupant {
+                seat,
+                player,
+                dishonest,
+                forfeits: dishonest || is_absent,
+            });
+        }
     }
     let outcome = in_play.map(|(_, outcome)| outcome);
     let resume_from = ending
@@ -107,7 +140,14 @@ pub fn adjudicate<G: Game>(
         dishonest,
         forfeits: dishonest | absent,
         resume_from,
+        former_occupants,
     })
+}
+
+/// Which of the seat's occupants had it at `turn`, unless that is the last.
+fn former_occupant(result: &MatchResult, seat: Seat, turn: TurnNumber) -> Option<usize> {
+    let successors = result.seats.get(seat.index())?.occupants.get(1..)?;
+    successors.iter().position(|next| next.from_turn > Some(turn))
 }
 
 /// The seats that left, or were dropped and did not come back, while the match went on without
@@ -129,6 +169,11 @@ fn quitters(replay: &Replay, result: &MatchResult) -> SeatSet {
                 Event::Joined { seat } => {
                     playing.insert(seat);
                     gone_at.remove(&seat);
+                }
+                Event::Assigned { seat, .. } => {
+                    gone_at.remove(&seat);
+                    left.remove(seat);
+                    left_before_start.remove(seat);
                 }
                 Event::Left { seat } | Event::Dropped { seat } if playing.contains(seat) => {
                     playing.remove(seat);

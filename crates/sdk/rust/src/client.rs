@@ -2,10 +2,11 @@
 
 use crate::socket::{Dialer, Sockets};
 use crate::{
-    Config, Notice, Request, SavedState, SendError, Session, Stats, Transport, Trust, WrongPass,
+    Config, Notice, Request, SavedState, SendError, Session, Signal, SignalError, Stats, Transport,
+    Trust, WrongPass,
 };
 use ironfield_protocol::Pass;
-use ironfield_protocol::{InputSeq, MatchSpec, Seat, StateHash, Time, TurnNumber};
+use ironfield_protocol::{InputSeq, MatchSpec, Seat, SeatSet, StateHash, Time, TurnNumber};
 use mio::{Events, Poll, Token};
 use std::io;
 use std::time::{Duration, Instant};
@@ -103,6 +104,17 @@ impl Client {
     /// fails, the input appears in at most one turn, and after all of this client's earlier inputs.
     pub fn send(&mut self, payload: &[u8]) -> Result<InputSeq, SendError> {
         self.call(|session, now| session.send(now, payload))
+    }
+
+    /// Sends up to 256 bytes to the players who now hold the seats `to`, even in a pause or before the
+    /// start. A signal is in no turn and may be lost, so it must not change the game's world.
+    pub fn signal(&mut self, to: SeatSet, payload: &[u8]) -> Result<(), SignalError> {
+        self.call(|session, now| session.signal(now, to, payload))
+    }
+
+    /// Returns the oldest unread signal. If a thousand go unread, the oldest are dropped.
+    pub fn next_signal(&mut self) -> Option<Signal> {
+        self.session.next_signal()
     }
 
     /// Answers [`Request::Hash`] with the world's hash after `turn`.

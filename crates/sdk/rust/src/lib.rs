@@ -33,7 +33,7 @@ mod standby;
 mod trace;
 mod upload;
 
-pub use adjudication::{AdjudicationError, Ruling, adjudicate};
+pub use adjudication::{AdjudicationError, FormerOccupant, Ruling, adjudicate};
 pub use client::{Client, Options};
 pub use determinism::{Game, Nondeterminism, check_determinism};
 pub use ironfield_transport_tls::trust::Trust;
@@ -41,7 +41,7 @@ pub use notice::{Failure, Notice, SendError, Stats, WrongPass};
 pub use output::{ConnId, Effect};
 pub use request::{Request, SavedTurn};
 pub use saved_states::SavedState;
-pub use session::{Config, Session};
+pub use session::{Config, Session, Signal, SignalError};
 pub use socket::Transport;
 
 #[cfg(feature = "test-hooks")]

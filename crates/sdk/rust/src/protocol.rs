@@ -5,8 +5,9 @@
 
 pub use ironfield_protocol::client::{CloseReason, Refusal};
 pub use ironfield_protocol::{
-    Agreement, CutOff, CutOffReason, EdgeAddress, InputSeq, Link, MatchId, MatchResult, MatchSpec,
-    NodeId, Outcome, Pass, PassGeneration, Seat, SeatResult, SeatSet, StateHash, Time, TurnNumber,
+    Agreement, CutOff, CutOffReason, EdgeAddress, Exit, InputSeq, Link, MatchId, MatchResult,
+    MatchSpec, NodeId, Occupant, Outcome, Pass, PassGeneration, Seat, SeatResult, SeatSet,
+    StateHash, Time, TurnNumber,
 };
 
 /// Turns, and the inputs and events in them.
@@ -24,4 +25,5 @@ pub mod limits {
     pub use ironfield_protocol::limits::{
         INPUT_BYTES_MAX, OUTCOME_BYTES_MAX, SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, TURN_HZ_MAX,
     };
+    pub use ironfield_protocol::signal::SIGNAL_BYTES_MAX;
 }

@@ -12,7 +12,8 @@ use crate::output::{ConnId, Effect, Output};
 use crate::standby;
 use crate::trace::Trace;
 use ironfield_protocol::client::{
-    ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, Start, path_allowance, version_for,
+    ANY_SNAPSHOT, Aside, ClientMessage, CloseReason, SPEAKS_VERSION_2, Start, VERSION,
+    path_allowance, version_for,
 };
 use ironfield_protocol::{EdgeAddress, InputSeq, Link, NodeId, Time, TurnNumber};
 use std::ops::Range;
@@ -690,6 +691,9 @@ impl Route {
             attempt.id,
             ClientMessage::Hello { version: version_for(ticket), ticket, start: attempt.start },
         );
+        if version_for(ticket) == VERSION {
+            out.send(now, attempt.id, ClientMessage::Ping { token: SPEAKS_VERSION_2 });
+        }
         out.send(now, attempt.id, ClientMessage::WantAdvice);
         // After the `Welcome` it could be too late, since the rest of the match may come with that.
         let loaded = match attempt.start {

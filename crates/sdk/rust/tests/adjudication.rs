@@ -1,8 +1,8 @@
-use ironfield_client::{AdjudicationError, Game, Ruling, adjudicate};
+use ironfield_client::{AdjudicationError, FormerOccupant, Game, Ruling, adjudicate};
 use ironfield_protocol::replay::{Header, Replay};
 use ironfield_protocol::turn::{Divergence, EndReason, Event, Turn, TurnWriter};
 use ironfield_protocol::{
-    MatchResult, MatchSpec, Outcome, Remarks, Seat, SeatResult, SeatSet, StateHash,
+    Exit, MatchResult, MatchSpec, Occupant, Outcome, Remarks, Seat, SeatResult, SeatSet, StateHash,
 };
 
 /// A game that counts turns, and is decided by its fifth. Its outcome keeps changing after that.
@@ -88,8 +88,14 @@ fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
     for (case, (events, outcomes, (honest, dishonest))) in cases.into_iter().enumerate() {
         let (honest, dishonest) = (SeatSet::from_bits(honest), SeatSet::from_bits(dishonest));
         let outcome = Some(Outcome(vec![5]));
-        let expected =
-            Ruling { outcome, honest, dishonest, forfeits: dishonest, resume_from: None };
+        let expected = Ruling {
+            outcome,
+            honest,
+            dishonest,
+            forfeits: dishonest,
+            resume_from: None,
+            former_occupants: vec![],
+        };
         assert_eq!(rule(&replay(events, outcomes)), Ok(expected), "case {case}");
     }
 }
@@ -97,8 +103,14 @@ fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
 #[test]
 fn claiming_an_outcome_before_the_game_is_decided_is_dishonest() {
     let (honest, dishonest) = (SeatSet::from_bits(0b01), SeatSet::from_bits(0b10));
-    let expected =
-        Ruling { outcome: None, honest, dishonest, forfeits: dishonest, resume_from: None };
+    let expected = Ruling {
+        outcome: None,
+        honest,
+        dishonest,
+        forfeits: dishonest,
+        resume_from: None,
+        former_occupants: vec![],
+    };
     assert_eq!(rule(&replay(played(3, &[], &[3, 3]), [None, Some(5)])), Ok(expected));
 }
 
@@ -118,8 +130,14 @@ fn the_turns_after_ending_decide_nothing_and_make_no_liar_of_a_seat_that_plays_t
     let mut events = played(4, &first, &[4]);
     events.insert(4, Event::SnapshotDue);
     let (honest, forfeits) = (SeatSet::from_bits(0b01), SeatSet::from_bits(0b10));
-    let expected =
-        Ruling { outcome: None, honest, dishonest: SeatSet::EMPTY, forfeits, resume_from: None };
+    let expected = Ruling {
+        outcome: None,
+        honest,
+        dishonest: SeatSet::EMPTY,
+        forfeits,
+        resume_from: None,
+        former_occupants: vec![],
+    };
     assert_eq!(rule(&replay(events, [Some(5), None])), Ok(expected));
     let in_time = replay(played(5, &first, &[5]), [Some(5), None]);
     assert_eq!(rule(&in_time).unwrap().outcome, Some(Outcome(vec![5])));
@@ -165,4 +183,43 @@ fn a_seat_that_left_the_recorded_log_is_a_quitter_of_the_match_that_goes_on_from
     assert_eq!(forfeits(&[started(3), dropped(), started(3)]), SeatSet::EMPTY);
     // A log with no result names no player, and does not say whom an official removed.
     assert_eq!(forfeits_of(None, &[started(3), left(), started(1)]), SeatSet::EMPTY);
+}
+
+#[test]
+fn each_occupant_of_a_seat_answers_only_for_itself() {
+    let seat = Seat(1);
+    // The seat changes hands in turn 2. The last two are whether each occupant forfeits.
+    for (turns, lie_about, exit, former, last) in [
+        (8, None, Exit::Left, false, false),
+        (8, Some(1), Exit::Left, true, false),
+        (8, Some(2), Exit::Left, false, true),
+        (4, None, Exit::Left, true, false),
+        (4, None, Exit::Removed, false, false),
+    ] {
+        let mut events = vec![
+            Event::Started { present: SeatSet::all(2) },
+            Event::Left { seat },
+            Event::Assigned { seat, data: vec![] },
+        ];
+        let (minority, hashes) = (SeatSet::EMPTY, vec![(seat, 666.into())]);
+        events.extend(lie_about.map(|turn| Event::Diverged(Divergence { turn, minority, hashes })));
+        let mut replay = replay(played(turns, &events, &[]), [None; 2]);
+        let mut result = replay.result().unwrap().clone();
+        result.seats[1].occupants = vec![
+            Occupant { exit: Some(exit), ..Occupant::default() },
+            Occupant { from_turn: Some(2), ..Occupant::default() },
+        ];
+        replay.set_result(Some(result));
+        let ruling = rule(&replay).unwrap();
+        let expected = FormerOccupant {
+            seat,
+            player: None,
+            dishonest: lie_about == Some(1),
+            forfeits: former,
+        };
+        assert_eq!(
+            (ruling.former_occupants, ruling.forfeits.contains(seat)),
+            (vec![expected], last)
+        );
+    }
 }

@@ -4,10 +4,11 @@
 use ironfield_client::claim;
 use ironfield_demo_game::{Script, World, setup};
 use ironfield_protocol::client::{
-    Action, Aside, ClientMessage, CloseReason, Refusal, ServerMessage, SnapshotClaim,
-    SnapshotHeader, Start, VERSION, Welcome,
+    Action, Aside, ClientMessage, CloseReason, Refusal, SPEAKS_VERSION_2, ServerMessage,
+    SnapshotClaim, SnapshotHeader, Start, VERSION, Welcome,
 };
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
+use ironfield_protocol::signal::Recipients;
 use ironfield_protocol::turn::{Divergence, EndReason, Event, Input, Item, Turn, TurnWriter};
 use ironfield_protocol::{
     Digest, EdgeAddress, Link, MatchSpec, NodeId, Seat, SeatSet, StateHash, frame,
@@ -228,6 +229,25 @@ fn every_kind_of_wide_event() -> Vec<Vec<Item<'static>>> {
     vec![events.map(Item::Event).to_vec()]
 }
 
+/// The rest of what version 2 adds.
+fn version_2() -> Value {
+    let events = [
+        Event::Assigned { seat: Seat(2), data: vec![1, 200] },
+        Event::BackendInput { payload: vec![3; 130] },
+    ];
+    let (to, payload) = (SeatSet::from_iter([1, 17].map(Seat)), &[1, 200][..]);
+    let (sent, received) = (
+        Aside::Signal { to: Recipients(to), payload },
+        ServerMessage::Signal { from: Seat(2), payload },
+    );
+    json!({
+        "ping": client_vector(ClientMessage::Ping { token: SPEAKS_VERSION_2 }),
+        "turns": chain(&write_log(&spec(), [events.map(Item::Event).to_vec()]))["turns"],
+        "signal_sent": {"message": {"to": to, "payload": payload}, "frame": hex_of(|out| sent.put(out))},
+        "signal_received": {"message": received, "frame": hex_of(|out| frame::put(out, &received))},
+    })
+}
+
 fn chain(log: &[Vec<u8>]) -> Value {
     let turns = log.iter().map(|bytes| {
         let turn = Turn::parse(bytes).unwrap();
@@ -301,6 +321,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "malformed_server_frames": malformed_server_frames(),
         "chain": chain(&log),
         "wide_events": chain(&write_log(&spec(), every_kind_of_wide_event()))["turns"],
+        "version_2": version_2(),
         "snapshot": {
             "state": hex::encode(STATE),
             "packed": hex::encode(lz4_flex::block::compress(STATE)),

@@ -13,7 +13,7 @@ use ironfield_core_host::{
 };
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::registration::Registration;
-use ironfield_protocol::{CellId, Digest, PassGeneration, Seat, frame};
+use ironfield_protocol::{CellId, Digest, PassGeneration, SeatSet, frame};
 use ironfield_server_membership::Stage;
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
@@ -37,7 +37,7 @@ impl Node {
         }
         let lifetime = passes::lifetime(request.ticket_ttl_s)?;
         let registration = Registration {
-            players: request.players.clone(),
+            players: Registration::players_of(&request.players).map_err(Error::bad_request)?,
             policy: request.policy,
             removed: log.as_ref().map(|log| log.removed).unwrap_or_default(),
         };
@@ -51,13 +51,14 @@ impl Node {
         }
         request.spec.seed = seed.choose(request.spec.seed);
         let CreateMatch { spec, label, cell, .. } = request;
+        let taken = SeatSet::all(spec.seats) - registration.open_seats();
         let wanted = NewMatch { spec, label, registration, recorded: log.is_some(), key, cell };
         let last_inputs = log.as_ref().map(|log| log.last_inputs.clone()).unwrap_or_default();
         let status = self.preload(self.run_creation(wanted).await?, log).await?;
         // These are the first players' passes. A late retry must not hand one of them a pass for a
         // seat that has since been reissued or removed.
         let first = |seat| (seat, PassGeneration::first_after(last_inputs.get(&seat).copied()));
-        let seats = (0..status.spec.seats).map(Seat).map(first);
+        let seats = taken.iter().map(first);
         let passes = self.seat_passes(&status, seats, lifetime).await?;
         Ok(Created { status, passes })
     }

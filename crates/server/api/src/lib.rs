@@ -6,6 +6,7 @@
 
 mod admin;
 mod admission;
+mod announcements;
 mod archive;
 mod client;
 mod clocks;

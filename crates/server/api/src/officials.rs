@@ -9,10 +9,11 @@ use crate::leader::{AtLeader, status_in};
 use crate::matches::{End, Inspect, unless_cut_off};
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result, passes};
-use ironfield_core_host::{Call, Order, OrderError, Refusal};
+use ironfield_core_host::{Call, Order, OrderError, Refusal, Reply};
 use ironfield_protocol::api::{
     EndPauseRequest, MatchStatus, PauseRequest, Phase, ReissueRequest, Reissued, RemoveRequest,
 };
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{Digest, MatchId, PassGeneration, Seat, frame};
 use serde::{Deserialize, Serialize};
 
@@ -25,19 +26,34 @@ impl Rpc for Officiate {
     type Response = MatchStatus;
 
     async fn handle(self, node: &Node) -> Result<MatchStatus> {
-        let Officiate(id, order) = self;
-        match AtLeader(Call::Officiate(id, order)).handle(node).await? {
-            Ok(reply) => status_in(reply),
-            // Its replicas have forgotten it, but the archive may still know that it is over.
-            Err(Refusal::NoSuchMatch | Refusal::NoTrace(_)) => {
-                Inspect(id).handle(node).await.and(Err(Refusal::Archived.into()))
-            }
-            Err(refusal) => Err(refusal.into()),
+        status_in(at_leader(node, self.0, self.1).await?)
+    }
+}
+
+/// Gives an order to the leader of its match, which is in this node's cell.
+pub async fn at_leader(node: &Node, id: MatchId, order: Order) -> Result<Reply> {
+    match AtLeader(Call::Officiate(id, order)).handle(node).await? {
+        // Its replicas have forgotten it, but the archive may still know that it is over.
+        Err(Refusal::NoSuchMatch | Refusal::NoTrace(_)) => {
+            Inspect(id).handle(node).await.and(Err(Refusal::Archived.into()))
         }
+        answer => Ok(answer?),
     }
 }
 
 impl Node {
+    pub(crate) async fn start_now(&self, id: MatchId) -> Result<MatchStatus> {
+        self.status_past(id, &[Phase::Loading]).await?;
+        self.officiate(id, Order::Start(self.needs_format_2()?)).await
+    }
+
+    /// Lets this node name an order of format 2. The match's leader checks that its cell uses that.
+    pub(crate) fn needs_format_2(&self) -> Result<Needs<2>> {
+        Needs::met_by(self.membership.versions().newest()).ok_or_else(|| {
+            Error::conflict("that cannot be done while this node is kept to format 1")
+        })
+    }
+
     pub(crate) async fn pause(&self, id: MatchId, request: PauseRequest) -> Result<MatchStatus> {
         let after = self.pause_orders(id, request.pause_orders).await?;
         self.officiate(id, Order::Pause { limit_s: request.limit_s, after }).await
@@ -75,7 +91,7 @@ impl Node {
         let lifetime = passes::lifetime(ticket_ttl_s)?;
         let before = self.pass_generation(id, seat, pass_generation).await?;
         let generation = PassGeneration(before.0.saturating_add(1));
-        let token = key.map_or_else(|| fastrand::u64(1..), |key| token_of(key, &player));
+        let token = token_of(key, &player);
         let order = Order::Reissue { seat, generation, player, token };
         let status = self.officiate(id, order).await?;
         if passes::generation(&status, seat) != generation {
@@ -114,7 +130,11 @@ impl Node {
     }
 
     /// The status of a match that is past the phases in which an order would be too early.
-    async fn status_past(&self, id: MatchId, too_early: &[Phase]) -> Result<MatchStatus> {
+    pub(crate) async fn status_past(
+        &self,
+        id: MatchId,
+        too_early: &[Phase],
+    ) -> Result<MatchStatus> {
         let status =
             self.call_cell(self.cell_to_read(id), &Inspect(id)).await.and_then(unless_cut_off)?;
         if too_early.contains(&status.room.phase) {
@@ -124,7 +144,9 @@ impl Node {
     }
 }
 
-fn token_of(key: &[u8], player: &Option<String>) -> u64 {
+/// What tells the copies of a request from all others. Without a `key`, only this node can make a copy.
+pub fn token_of(key: Option<&[u8]>, player: &Option<String>) -> u64 {
+    let Some(key) = key else { return fastrand::u64(1..) };
     let mut bytes = Vec::new();
     frame::put_value(&mut bytes, &(key, player));
     let Digest(digest) = Digest::of(&bytes);
@@ -132,7 +154,7 @@ fn token_of(key: &[u8], player: &Option<String>) -> u64 {
 }
 
 /// The caller's count if it gave one, or else the present one. The match must have reached it.
-fn ensure_reached<T: Copy + Ord>(given: Option<T>, present: T) -> Result<T> {
+pub fn ensure_reached<T: Copy + Ord>(given: Option<T>, present: T) -> Result<T> {
     if given > Some(present) {
         return Err(Error::conflict("the match has not had as many orders as this one names"));
     }

@@ -6,6 +6,7 @@ use crate::matches::{Inspect, unless_cut_off};
 use crate::overflow::{Sharing, cells_to_ask};
 use crate::{Error, Node, Result};
 use futures_util::future::join_all;
+use ironfield_core_host::OrderError;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
@@ -93,6 +94,11 @@ impl Node {
         if request.seat.and_then(|seat| seat_result(&status, seat)).is_some_and(|it| it.removed) {
             return Err(Error::conflict("an official has removed that seat from the match"));
         }
+        if let Some(seat) =
+            request.seat.filter(|&it| seat_result(&status, it).is_some_and(|it| it.open))
+        {
+            return Err(Error::conflict(OrderError::SeatOpen(seat)));
+        }
         let seat = request.seat.map(|seat| (seat, generation(&status, seat)));
         let mut passes = self.seat_passes(&status, seat, lifetime).await?;
         if request.spectators > 0 {
@@ -167,7 +173,7 @@ impl Node {
             Grant::Seat(seat) => Some(seat),
             Grant::View { .. } => None,
         };
-        let ticket = self.keys.tickets().sign_for(&ticket, &status.spec);
+        let ticket = self.keys.tickets().sign_for(&ticket, status.room.needs_version_2);
         Pass { match_id: status.id, seat, ticket, edges }
     }
 }

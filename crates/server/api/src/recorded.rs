@@ -40,17 +40,16 @@ pub struct Piece {
     pub is_last: bool,
 }
 
-/// The ids of the players in a replay whose checksum is right: none, unless every seat has one.
-pub fn players_in(file: &Blob) -> Result<Vec<String>> {
-    Ok(seats_in(file)?
-        .into_iter()
-        .map(|seat| seat.player)
-        .collect::<Option<_>>()
-        .unwrap_or_default())
+/// The ids of the players at the end of a `log` from this replay: none, unless every seat has one or is open.
+pub fn players_in(file: &Blob, log: Option<&Recorded>) -> Result<Vec<Option<String>>> {
+    let seats = seats_in(file, log.map_or(0, |log| log.turns))?;
+    let is_named = seats.iter().all(|seat| seat.open || seat.player.is_some());
+    Ok(seats.into_iter().filter(|_| is_named).map(|seat| seat.player).collect())
 }
 
-fn seats_in(file: &Blob) -> Result<Vec<SeatResult>> {
-    Ok(stream::result(file.reader(), file.size()).map_err(refused)?.unwrap_or_default().seats)
+fn seats_in(file: &Blob, turns: TurnNumber) -> Result<Vec<SeatResult>> {
+    let result = stream::result(file.reader(), file.size()).map_err(refused)?;
+    Ok(result.unwrap_or_default().as_of(turns).seats)
 }
 
 impl Recorded {
@@ -81,7 +80,8 @@ impl Recorded {
                 format!("a match holds {most} MiB of turns at most; ask for fewer `turns`");
             return Err(Error::new(ProblemCode::TooLarge, message));
         }
-        let seats = SeatSet::all(pieces.turns.header().spec.seats).iter().zip(seats_in(file)?);
+        let seats =
+            SeatSet::all(pieces.turns.header().spec.seats).iter().zip(seats_in(file, count)?);
         let removed = seats.filter(|(_, result)| result.removed).map(|(seat, _)| seat);
         let removed = removed.filter(|&seat| is_whole || pieces.left.contains(seat)).collect();
         let recorded = last.map(|last| Recorded {
@@ -146,8 +146,10 @@ impl Pieces {
             frame::put_bytes(&mut self.piece, turn.bytes());
             self.last_inputs.extend(turn.inputs().map(|input| (input.seat, input.seq)));
             for event in turn.events() {
-                if let Event::Left { seat } = event {
-                    self.left.insert(seat);
+                match event {
+                    Event::Left { seat } => self.left.insert(seat),
+                    Event::Assigned { seat, .. } => self.left.remove(seat),
+                    _ => {}
                 }
             }
             self.count += 1;

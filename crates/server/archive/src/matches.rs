@@ -173,6 +173,7 @@ impl Outline {
         let Header { match_id: id, label, spec } = self.header;
         let (seats, snapshots, divergences, final_hashes) = Default::default();
         let room = RoomStatus {
+            needs_version_2: false,
             phase: Phase::Ended,
             turns: self.turns,
             seats,

@@ -1,5 +1,6 @@
 //! A player or a spectator. It runs the real SDK and the demo game, and may misbehave in one way.
 
+mod signals;
 mod udp;
 
 use crate::datagram::{Datagram, Port, Transport};
@@ -58,6 +59,8 @@ pub enum Behaviour {
     Deserting,
     /// The bot is honest, but for the moves in its match's script.
     Cued,
+    /// There is no bot until the seat is assigned.
+    Open,
 }
 
 pub struct Bot {
@@ -225,6 +228,7 @@ impl Bot {
             self.report_to_checker(world);
             self.do_request(request, world);
         }
+        self.read_signals(world);
         self.act(world);
         self.report_to_checker(world);
         self.use_network(world);
@@ -340,6 +344,7 @@ impl Bot {
             // An error is expected before the first welcome, and while a whole window of inputs is
             // unsaved.
             let _ = self.session.send(now, &self.script.order(len));
+            self.send_signals(world);
         }
         if let Some((_, wants_pause)) = self.pause_requests.pop_if(|(at, _)| now >= *at) {
             self.session.want_pause(now, wants_pause);

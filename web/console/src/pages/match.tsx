@@ -17,7 +17,7 @@ import { useFetched } from "../hooks.js";
 import { Action, Badge, Card, Empty, Facts, Metric, Heading } from "../parts/basics.js";
 import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
 import { MatchFaults } from "../parts/dev.js";
-import { PauseOrResume, Players, Times } from "../parts/officials.js";
+import { StartOrPause, Players, Times } from "../parts/officials.js";
 import type { CutOff, Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
 import { isOver } from "../wire.js";
 
@@ -126,7 +126,7 @@ function LiveActions({ match }: { match: MatchStatus }) {
   return (
     <>
       <MatchFaults id={match.id} leader={match.leader} />
-      <PauseOrResume match={match} />
+      <StartOrPause match={match} />
       <EndMatch match={match} />
       <a class="button primary" href={`#/matches/${match.id}/watch`}>
         Watch live
@@ -154,16 +154,24 @@ function EndedActions({ id }: { id: string }) {
 }
 
 export function presenceOf(seat: SeatStatus, phase: Phase) {
-  const tones = { expected: "idle", connected: "good", away: "warn", dropped: "bad", left: "idle" };
+  const tones = {
+    expected: "idle",
+    connected: "good",
+    away: "warn",
+    dropped: "bad",
+    left: "idle",
+    open: "idle",
+  };
   const connected = seat.presence === "connected" && !isOver(phase);
   const as = (tone: string, words: string) => ({ tone: tone as Tone, words, connected });
-  if (isOver(phase)) return as("idle", "Gone");
+  if (isOver(phase) && seat.presence !== "open") return as("idle", "Gone");
   if (connected && seat.lagging) return as("warn", "Lagging");
   return as(tones[seat.presence], sentence(seat.presence));
 }
 
 /** Seats report only every few turns, so lag counts from when the next report was due. */
 function lagSeconds({ room, spec }: MatchStatus, seat: SeatStatus): number {
+  if (seat.presence === "open") return 0;
   const reportDue = seat.reported_turn === null ? 0 : seat.reported_turn + spec.hash_every_turns;
   return Math.max(0, room.turns - 1 - reportDue - PROMPT_TURNS) / spec.turn_hz;
 }

@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import { post } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
-import { matchName, sentence } from "../format.js";
+import { count, matchName, sentence } from "../format.js";
 import type { Agreement, MatchStatus, SeatResult } from "../wire.js";
 import { Action, Badge, Card, Facts, SeatName, Table, type Tone } from "./basics.js";
 
@@ -14,10 +14,12 @@ const AGREEMENT_TONES: Record<Agreement, Tone> = {
   unconfirmed: "idle",
 };
 
-/** The button that pauses a running match, or resumes a paused one. */
-export function PauseOrResume({ match: { id, room } }: { match: MatchStatus }) {
+/** The button that starts a waiting match, pauses a running one, or resumes a paused one. */
+export function StartOrPause({ match: { id, room } }: { match: MatchStatus }) {
   const seen = { pause_orders: room.pause_orders };
   const order = (name: string) => () => post(`/v1/matches/${id}/${name}`, seen);
+  if (room.phase === "waiting")
+    return <Action run={() => post(`/v1/matches/${id}/start`)}>Start now</Action>;
   if (room.phase === "playing") return <Action run={order("pause")}>Pause match</Action>;
   return room.phase === "paused" ? <Action run={order("resume")}>Resume match</Action> : null;
 }
@@ -33,11 +35,14 @@ export function Players({ match }: { match: MatchStatus }) {
     if (!confirm(`Remove seat ${seat} from ${matchName(match)} for good?`)) return;
     await post(`/v1/matches/${id}/seats/${seat}/remove`);
   };
-  const reissue = async (seat: number) => {
-    const question = `Seat ${seat}'s pass will stop working. What is its player's id from now on?`;
-    const player = prompt(question, result.seats[seat]?.player ?? "");
+  const issue = async (seat: number, order: "reissue" | "assign") => {
+    const question =
+      order === "assign"
+        ? `What is the id of seat ${seat}'s new player?`
+        : `Seat ${seat}'s pass will stop working. What is its player's id from now on?`;
+    const player = prompt(question, (order === "reissue" && result.seats[seat]?.player) || "");
     if (player === null) return;
-    const path = `/v1/matches/${id}/seats/${seat}/reissue`;
+    const path = `/v1/matches/${id}/seats/${seat}/${order}`;
     setReissued((await post<{ pass: { seat: number } }>(path, player ? { player } : {})).pass);
   };
   const { agreement } = result;
@@ -50,16 +55,23 @@ export function Players({ match }: { match: MatchStatus }) {
             <td>
               <SeatName seat={index} />
             </td>
-            <td>{seat.player ?? "–"}</td>
+            <td>
+              <Occupants seat={seat} />
+            </td>
             <td class={seat.outcome === null ? "" : "mono"}>{describeOutcome(seat)}</td>
             {hasOrders && (
               <td>
-                {!seat.removed && room.seats[index]?.presence !== "left" && (
-                  <div class="actions">
-                    <Action run={() => reissue(index)}>Reissue</Action>
-                    <Action run={() => remove(index)}>Remove</Action>
-                  </div>
-                )}
+                <div class="actions">
+                  {room.seats[index]?.vacant && (
+                    <Action run={() => issue(index, "assign")}>Assign</Action>
+                  )}
+                  {!seat.open && !seat.removed && room.seats[index]?.presence !== "left" && (
+                    <>
+                      <Action run={() => issue(index, "reissue")}>Reissue</Action>
+                      <Action run={() => remove(index)}>Remove</Action>
+                    </>
+                  )}
+                </div>
               </td>
             )}
           </tr>
@@ -76,6 +88,22 @@ export function Players({ match }: { match: MatchStatus }) {
         </label>
       )}
     </Card>
+  );
+}
+
+/** A seat's player, below those who had it before. */
+function Occupants({ seat: { player, open, occupants } }: { seat: SeatResult }) {
+  if (occupants.length === 0) return <>{open ? "Open" : (player ?? "–")}</>;
+  return (
+    <>
+      {occupants.map((it) => (
+        <div>
+          {it.player ?? "–"}
+          {it.from_turn !== null && ` from turn ${count(it.from_turn)}`}
+          {it.exit && ` (${it.exit})`}
+        </div>
+      ))}
+    </>
   );
 }
 

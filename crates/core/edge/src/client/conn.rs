@@ -77,6 +77,7 @@ pub struct Client {
     pub loaded: Option<TurnNumber>,
     /// Whether it asked that in one write with its `Hello`, so that it is told in every case.
     pub came_with_loaded: bool,
+    pub speaks_version_2: bool,
     /// Until when the match's last turn waits for its `Loaded`.
     pub loaded_due: Time,
     /// How many changes of the advice it has heard of, if it has asked for advice.

@@ -1,6 +1,6 @@
 //! What a client has sent in one write with its `Hello`. The edge needs that before it answers.
 
-use ironfield_protocol::client::{Aside, ClientMessage};
+use ironfield_protocol::client::{Aside, ClientMessage, SPEAKS_VERSION_2, VERSION_2};
 use ironfield_protocol::{InputSeq, Link, frame};
 
 /// How many messages after a `Hello` are looked at. Every optional one fits.
@@ -11,14 +11,17 @@ pub struct Greeting {
     pub login: Option<InputSeq>,
     pub link: Option<Link>,
     pub has_loaded: bool,
+    pub speaks_version_2: bool,
 }
 
 impl Greeting {
     /// Looks at the bytes that follow a `Hello`. Their messages are still handled in turn afterwards.
-    pub fn of(rest: &[u8]) -> Greeting {
-        let mut greeting = Greeting::default();
+    pub fn of(version: u8, rest: &[u8]) -> Greeting {
+        let mut greeting =
+            Greeting { speaks_version_2: version == VERSION_2, ..Greeting::default() };
         for message in frame::each(rest).flatten().take(MESSAGES_MAX).flat_map(frame::decode) {
             greeting.has_loaded |= matches!(message, ClientMessage::Loaded { .. });
+            greeting.speaks_version_2 |= message == ClientMessage::Ping { token: SPEAKS_VERSION_2 };
             match Aside::of(message) {
                 Some(Aside::Login(login)) => greeting.login = Some(login),
                 Some(Aside::Link(link)) => greeting.link = Some(link),

@@ -8,16 +8,13 @@ use crate::feed::Route;
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{
-    Action, Aside, ClientMessage, CloseReason, ServerMessage, VERSION, VERSION_FOR_LARGE_MATCHES,
-    version_for,
+    Action, Aside, ClientMessage, CloseReason, NEEDS_VERSION_2, SPEAKS_VERSION_2, ServerMessage,
+    VERSION, VERSION_2, version_for,
 };
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::limits::{CLIENT_FRAME_MAX, OUTCOME_BYTES_MAX};
 use ironfield_protocol::upstream::ToHost;
 use ironfield_protocol::{InputSeq, Link, Time, frame};
-
-const TOO_OLD_FOR_MATCH: &str =
-    "this match has more than eight seats, which needs protocol version 2: update the game's SDK";
 
 /// The most that is buffered for a connection that has shown no ticket. A `Hello` is about 100
 /// bytes.
@@ -78,12 +75,12 @@ impl Edge {
                     | ClientMessage::Return { version, ticket },
                 ),
                 _,
-            ) if !(version_for(ticket)..=VERSION_FOR_LARGE_MATCHES).contains(&version) => {
-                let detail = if version == VERSION { TOO_OLD_FOR_MATCH } else { "" };
+            ) if !(version_for(ticket)..=VERSION_2).contains(&version) => {
+                let detail = if version == VERSION { NEEDS_VERSION_2 } else { "" };
                 Err((CloseReason::BadVersion, detail))
             }
-            (Ok(ClientMessage::Hello { ticket, start, .. }), _) => {
-                self.on_hello(now, id, ticket, start, Greeting::of(rest))
+            (Ok(ClientMessage::Hello { version, ticket, start }), _) => {
+                self.on_hello(now, id, ticket, start, Greeting::of(version, rest))
             }
             (Ok(ClientMessage::Standby { ticket, .. }), ConnState::Unauthenticated { .. }) => {
                 self.on_standby(now, id, ticket, Intent::Failover)
@@ -93,7 +90,7 @@ impl Edge {
             }
             (_, ConnState::Unauthenticated { .. }) => match body {
                 // In every version of the protocol, `Hello` starts with a zero and the version.
-                [0, version, ..] if !(VERSION..=VERSION_FOR_LARGE_MATCHES).contains(version) => {
+                [0, version, ..] if !(VERSION..=VERSION_2).contains(version) => {
                     Err((CloseReason::BadVersion, ""))
                 }
                 _ => Err((
@@ -102,6 +99,10 @@ impl Edge {
                 )),
             },
             (Err(_), _) => Err((CloseReason::Malformed, "a frame holds no valid message")),
+            (Ok(ClientMessage::Ping { token: SPEAKS_VERSION_2 }), ConnState::Admitted(client)) => {
+                client.speaks_version_2 = true;
+                Ok(())
+            }
             (Ok(ClientMessage::Ping { token }), _) => {
                 let class =
                     conn.client().map_or(Class::Spectator, |client| client.role.write_class());
@@ -122,6 +123,7 @@ impl Edge {
                     Some(Aside::Played(turns)) => player.next_date = Some(turns),
                     Some(Aside::Login(login)) => self.on_login(id, login),
                     Some(Aside::Link(link)) => self.on_link(id, link),
+                    Some(Aside::Signal { to, payload }) => self.forward_signal(id, to.0, payload),
                     None => self.on_action(now, id, action),
                 }
                 Ok(())

@@ -102,6 +102,7 @@ impl Edge {
             cursor: Cursor::Welcome(start),
             loaded: None,
             came_with_loaded: greeting.has_loaded,
+            speaks_version_2: greeting.speaks_version_2,
             loaded_due: Time::ZERO,
             advice_heard: None,
             catching_up_since: Some(arrived),

@@ -9,5 +9,7 @@ mod joining;
 pub mod leaving;
 mod outgoing;
 mod revocation;
+mod signals;
 pub mod standby;
 pub mod unsaved;
+mod versions;

@@ -66,6 +66,7 @@ impl Edge {
 
     /// Queues the `Welcome` for a client whose feed is open, unless it has had one.
     pub(crate) fn welcome(&mut self, now: Time, id: ConnId, first_seq: InputSeq) {
+        self.dismiss_if_too_old(now, id);
         let Some(conn) = self.conns.get_mut(id) else { return };
         let Some(client) = conn.client() else { return };
         let Cursor::Welcome(start) = client.cursor else { return };

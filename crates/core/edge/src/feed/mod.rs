@@ -90,6 +90,8 @@ pub struct Feed {
     /// Whether no turn will follow, and whether that is because the match was cut off.
     pub ended: bool,
     pub is_cut_off: bool,
+    /// Whether a host has said that only clients of version 2 can read its turns.
+    pub needs_version_2: bool,
     /// How many turns of the spectator delay have been released since the match ended.
     lifted: TurnNumber,
     pub ring: Ring,
@@ -144,6 +146,7 @@ impl Feed {
             head: 0,
             ended: false,
             is_cut_off: false,
+            needs_version_2: false,
             lifted: 0,
             ring: Ring::default(),
             saved_inputs: PerSeat::default(),

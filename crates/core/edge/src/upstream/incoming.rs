@@ -62,6 +62,12 @@ impl Edge {
                 }
                 return Ok(());
             }
+            ToEdge::NeedsVersion2 { feed, .. } => {
+                if let Some(key) = self.feeds.of_id(feed) {
+                    self.on_needs_version_2(now, key);
+                }
+                return Ok(());
+            }
             ToEdge::SnapshotWithdrawn { feed, withdrawal } => {
                 if let Some(key) = self.feeds.of_id(feed) {
                     self.feeds[key].snapshot_lookups.withdraw(withdrawal);
@@ -79,6 +85,7 @@ impl Edge {
             | ToEdge::Displaced { feed, .. }
             | ToEdge::Superseded { feed, .. }
             | ToEdge::LeaveRefused { feed, .. }
+            | ToEdge::Signal { feed, .. }
             | ToEdge::Confirmed { feed }
             | ToEdge::CutOff { feed, .. }
             | ToEdge::Receipt { feed, .. }
@@ -153,6 +160,9 @@ impl Edge {
                     self.scheduler.push(Class::Turn, Work::Write(id), now);
                 }
             }
+            ToEdge::Signal { from, to, payload, .. } => {
+                self.deliver_signal(now, key, &to, &ServerMessage::Signal { from, payload })
+            }
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
                 self.upstream(route).fetches.answered(Fetch::Page { feed, from });
@@ -186,6 +196,7 @@ impl Edge {
             | ToEdge::Suspects { .. }
             | ToEdge::Pong { .. }
             | ToEdge::Paths { .. }
+            | ToEdge::NeedsVersion2 { .. }
             | ToEdge::Revoked { .. }
             | ToEdge::SnapshotWithdrawn { .. }
             | ToEdge::Relayed { .. } => {
@@ -334,7 +345,12 @@ impl Edge {
     }
 
     /// Returns the player in `seat`, if it is still the connection that the host knows by `serial`.
-    fn seated(&mut self, key: FeedKey, seat: Seat, serial: u64) -> Option<(ConnId, &mut Client)> {
+    pub(crate) fn seated(
+        &mut self,
+        key: FeedKey,
+        seat: Seat,
+        serial: u64,
+    ) -> Option<(ConnId, &mut Client)> {
         let id = self.feeds[key].player(seat)?;
         Some((id, self.conns.client(id).filter(|client| client.claim.serial == serial)?))
     }

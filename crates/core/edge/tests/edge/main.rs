@@ -13,5 +13,6 @@ mod second_path;
 mod spectators;
 mod standby;
 mod streams;
+mod version_2;
 mod waits;
 mod withdrawals;

@@ -353,7 +353,10 @@ impl Rig {
                 bytes.extend(packed.iter().skip(offset as usize).take(PART_BYTES));
                 ToEdge::SnapshotPart { feed, name, offset, bytes: &bytes }
             }
-            ToHost::Login { .. } | ToHost::LateLink { .. } | ToHost::DatedLeave { .. } => return,
+            ToHost::Login { .. }
+            | ToHost::Signal { .. }
+            | ToHost::LateLink { .. }
+            | ToHost::DatedLeave { .. } => return,
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,
             ToHost::Outcome { .. } | ToHost::Heartbeat | ToHost::Late => return,
             ToHost::Forward { .. }

@@ -10,7 +10,7 @@ use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::registration::Registration;
-use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId};
+use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -89,7 +89,7 @@ pub enum Call {
     /// the group. An `Init` is refused if the key group is later than this [`Overview::key_generation`].
     AsOf(u64, Box<Call>),
     /// Gives an official's order about a match. The answer is `Reply::Status`, once the order's
-    /// effect is saved.
+    /// effect is saved, or `Reply::Announced`.
     Officiate(MatchId, Order),
     /// Gives up every group of which no disk has a trace. The caller sends this to every host, as of
     /// [`Overview::untraced`]. The answer is `Reply::Done`.
@@ -116,6 +116,8 @@ pub enum Reply {
     Matches(Listing),
     Overview(Overview),
     Done,
+    /// The turn that holds an announcement, or will, and the match's status.
+    Announced(Needs<2>, TurnNumber, Box<MatchStatus>),
 }
 
 /// The reason why a [`Call`] failed.

@@ -49,6 +49,8 @@ impl Feed {
         // An edge that cannot be told of a cut-off learns only that no turn will follow.
         let ended = hosted.is_over() && cut_off.is_none();
         let (hold, due_in_ms) = (state.hold_id(), due_in.map(|it| it.as_millis() as u16));
+        // This comes first, so that a client which is too old is not welcomed.
+        self.tell_of_version(&hosted.room, cx);
         cx.out.edge(edge, &ToEdge::Opened { feed, spec, head, from, ended, hold, due_in_ms });
         for seat in SeatSet::all(hosted.room.spec().seats).iter() {
             self.tell_of_revocation(&hosted.room, seat, cx);

@@ -7,7 +7,7 @@
 //! the leader, so those are relayed too.
 
 use crate::context::Context;
-use crate::feeds::feeds_max;
+use crate::feeds::{Feed, feeds_max};
 use crate::group::command::Slot;
 use crate::group::history::turns_in_memory;
 use crate::group::state::{SavedTurn, State};
@@ -34,11 +34,18 @@ struct Lease {
     told: PerSeat<PassGeneration>,
     /// How many of the match's withdrawals it has been told of.
     withdrawals_told: usize,
+    is_version_told: bool,
 }
 
 impl Lease {
     fn tell_of_revocations(&mut self, room: &Room, cx: &mut Context) {
         let RelayRequest { edge, feed, .. } = self.request;
+        if room.has_announcements()
+            && !std::mem::replace(&mut self.is_version_told, true)
+            && cx.feeds.is_open(edge)
+        {
+            Feed { edge, id: feed }.tell_of_version(room, cx);
+        }
         for seat in (0..room.spec().seats).map(Seat) {
             let below = room.pass_generation(seat);
             if std::mem::replace(&mut self.told[seat], below) < below && cx.feeds.is_open(edge) {
@@ -74,11 +81,17 @@ impl Relays {
         if let Some(lease) = leases.iter_mut().find(|lease| lease.request.edge == request.edge) {
             lease.until = until;
         } else if leases.len() < feeds_max(hosted.room.spec())
-            && cx.out.edge_format(request.edge) >= hosted.room.spec().oldest_format()
+            && cx.out.edge_format(request.edge) >= hosted.room.oldest_format()
             && let Some(missed) = turns_in_memory(&hosted.history, request.from, TURN_BYTES_MAX)
         {
             let RelayRequest { edge, feed, .. } = request;
-            let mut lease = Lease { request, until, told: Default::default(), withdrawals_told: 0 };
+            let mut lease = Lease {
+                request,
+                until,
+                told: Default::default(),
+                withdrawals_told: 0,
+                is_version_told: false,
+            };
             lease.tell_of_revocations(&hosted.room, cx);
             for bytes in missed {
                 cx.out.edge(edge, &ToEdge::Relayed { feed, bytes });
@@ -92,6 +105,7 @@ impl Relays {
     pub fn tell_of_revocations(&mut self, state: &State, cx: &mut Context) {
         for (&slot, leases) in &mut self.leases {
             let Some(hosted) = state.get(slot) else { continue };
+            leases.retain(|it| cx.out.edge_format(it.request.edge) >= hosted.room.oldest_format());
             leases.iter_mut().for_each(|lease| lease.tell_of_revocations(&hosted.room, cx));
         }
     }

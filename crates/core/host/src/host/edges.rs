@@ -95,6 +95,7 @@ impl Host {
                 message @ (ToHost::Act { feed, .. }
                 | ToHost::Forward { feed, .. }
                 | ToHost::Outcome { feed, .. }
+                | ToHost::Signal { feed, .. }
                 | ToHost::Login { feed, .. }
                 | ToHost::LateLink { feed, .. }
                 | ToHost::DatedLeave { feed, .. }

@@ -9,9 +9,10 @@ use crate::interface::InArchive;
 use crate::leader::state::{Leading, Led};
 use crate::leader::waiters::{Asker, Operation, Waiter, close};
 use crate::storage::refusals::Request;
+use ironfield_core_room::Order;
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
-use ironfield_protocol::format::Needs;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{FeedCloseReason, GROUP_HEARTBEAT_INTERVAL, ToEdge, ToHost};
 use std::time::Duration;
 
@@ -100,17 +101,13 @@ impl Leading<'_> {
             Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Operation::Key),
             Call::Create { id, ref spec, ref label, recorded, ref registration } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
-                let (needed, formats) = (spec.oldest_format(), &self.cx.formats);
-                if needed > formats.in_use {
-                    // A new cell, or one whose last old node has just gone, is about to use it.
-                    if formats.may_reach(needed, &self.cx.cell, self.cx.me()) {
-                        return Err(Refusal::Unavailable);
-                    }
-                    return Err(Refusal::NoEffect(format!(
-                        "`seats` is {}, but must be from 2 to 8 until every node of the cell is \
-                         upgraded and it uses format 2",
-                        spec.seats
-                    )));
+                let seats = spec.seats;
+                self.require_format(
+                    spec.oldest_format(),
+                    format_args!("`seats` is {seats}, but must be from 2 to 8"),
+                )?;
+                if !registration.open_seats().is_empty() {
+                    self.require_format(Format(2), "`players` cannot leave a seat open")?;
                 }
                 if label.len() > LABEL_BYTES_MAX {
                     return Err(Refusal::Invalid(format!(
@@ -128,11 +125,15 @@ impl Leading<'_> {
                     Command::Create { id, spec, label, recorded, registration, created_unix_s };
                 (Some(create), Operation::Status(id))
             }
-            Call::Officiate(id, ref order) => match self.officiate(id, order) {
-                Ok(()) => (None, Operation::Ordered(id)),
-                Err(refusal) => (None, Operation::Refuse(refusal)),
+            Call::Officiate(id, ref order) => match (self.officiate(id, order), order) {
+                (Ok(()), &Order::Announce { needs, key, .. }) => {
+                    (None, Operation::Announced(needs, id, key, order.seat()))
+                }
+                (Ok(()), _) => (None, Operation::Ordered(id)),
+                (Err(refusal), _) => (None, Operation::Refuse(refusal)),
             },
             Call::Preload { id, ref turns, last } => {
+                self.require_format_of_turns(turns)?;
                 (Some(Command::Preload { id, turns, last }), Operation::Status(id))
             }
             Call::End(id) => {
@@ -321,6 +322,11 @@ impl Leading<'_> {
                 hosted if hosted.room.has_pending_order() => return Ok(None),
                 hosted => status(hosted),
             },
+            Operation::Announced(needs, id, key, seat) => {
+                let hosted = find(id)?;
+                let turn = hosted.room.announced_turn(key, seat)?;
+                Reply::Announced(needs, turn, Box::new(self.status(hosted)))
+            }
             Operation::Done => Reply::Done,
             Operation::Refuse(ref refusal) => return Err(refusal.clone()),
             Operation::Key => return Err(Refusal::Unavailable),

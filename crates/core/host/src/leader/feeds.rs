@@ -32,7 +32,7 @@ impl Leading<'_> {
         // An older edge makes no claims, so a held room's players must find another.
         let (format, feeds_max) = (self.cx.out.edge_format(edge), feeds_max(hosted.room.spec()));
         let can_serve = (hosted.held.is_none() || format > Format::FIRST)
-            && format >= hosted.room.spec().oldest_format();
+            && format >= hosted.room.oldest_format();
         self.leader.serial += 1;
         let name = self.leader.serial;
         if urgency == Urgency::Player
@@ -76,6 +76,9 @@ impl Leading<'_> {
                 if subscribers.holder(seat) == Some(feed) =>
             {
                 sequencer.report_outcome(seat, outcome, is_early, played);
+            }
+            ToHost::Signal { seat, to, payload, .. } if subscribers.holder(seat) == Some(feed) => {
+                return subscribers.signal(seat, to, payload, sequencer.departed(), self.cx);
             }
             ToHost::Login { seat, login, .. } if subscribers.holder(seat) == Some(feed) => {
                 sequencer.log_in(seat, login);
@@ -168,6 +171,7 @@ impl Leading<'_> {
             }
             ToHost::Act { .. }
             | ToHost::Outcome { .. }
+            | ToHost::Signal { .. }
             | ToHost::Login { .. }
             | ToHost::LateLink { .. }
             | ToHost::Open { .. }

@@ -5,15 +5,49 @@
 //! the connections that use such a pass, which would otherwise go on receiving turns.
 
 use crate::api::call::Refusal;
-use crate::group::command::{self, Command};
+use crate::group::command::{self, Command, Slot};
 use crate::leader::state::{Leading, Led};
+use crate::leader::waiters::close;
 use ironfield_core_room::{Order, OrderError};
-use ironfield_protocol::MatchId;
+use ironfield_protocol::format::Format;
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::upstream::{FeedCloseReason, ToHost};
+use ironfield_protocol::{MatchId, frame};
+use std::fmt::Display;
 
 impl Leading<'_> {
+    /// Refuses `what` a caller asks for, unless the cell uses the `needed` format.
+    pub(super) fn require_format(&self, needed: Format, what: impl Display) -> Result<(), Refusal> {
+        if needed <= self.cx.formats.in_use {
+            Ok(())
+        } else if self.cx.formats.may_reach(needed, &self.cx.cell, self.cx.me()) {
+            // A new cell, or one whose last old node has just gone, is about to use it.
+            Err(Refusal::Unavailable)
+        } else {
+            Err(Refusal::NoEffect(format!(
+                "{what} until every node of the cell is upgraded and it uses format {needed}"
+            )))
+        }
+    }
+
+    /// Refuses recorded turns that a replica of format 1 could not read.
+    pub(super) fn require_format_of_turns(&self, framed: &[u8]) -> Result<(), Refusal> {
+        let mut events =
+            frame::each(framed).flatten().flat_map(Turn::parse).flat_map(|it| it.events());
+        let is_announcement =
+            |it| matches!(it, Event::Assigned { .. } | Event::BackendInput { .. });
+        if self.cx.formats.in_use == Format::FIRST && events.any(is_announcement) {
+            return self.require_format(Format(2), "the replay cannot be resumed");
+        }
+        Ok(())
+    }
+
     /// Carries out an order, and proposes the record that it makes.
     pub(super) fn officiate(&mut self, id: MatchId, order: &Order) -> Result<(), Refusal> {
         let ((slot, _), now) = (self.state.find(id)?, self.cx.now);
+        if matches!(order, Order::Start(_) | Order::Announce { .. }) {
+            self.require_format(Format(2), "that cannot be done")?;
+        }
         // The sequencer cannot take an order back, so its record must be sure of a place in the
         // log.
         if !self.consensus.can_propose() {
@@ -21,47 +55,64 @@ impl Leading<'_> {
         }
         let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot)
         else {
-            return Err(refusal(OrderError::NotStarted));
+            return Err(OrderError::NotStarted.into());
         };
         let (mut records, mut obeyed) = (Vec::new(), Ok(false));
         command::put_record(&mut records, slot, |out| {
             obeyed = sequencer.obey(now, order, out);
             obeyed == Ok(true)
         });
-        if !obeyed.map_err(refusal)? {
+        if !obeyed? {
             return Ok(());
         }
         let index = self.consensus.propose(&Command::Records(&records), self.cx);
         let index = index.expect("a leader that may propose");
-        if let Order::Remove(seat, _) | Order::Reissue { seat, .. } = *order {
+        if let Some(seat) = order.seat() {
             subscribers.unseat(seat);
-            self.leader.revocations.push_back((index, slot, seat));
         }
+        self.leader.orders.push_back((index, slot, order.seat()));
         Ok(())
     }
 
-    /// Tells a match's feeds of the revocations that are saved, now that entry `index` is.
+    /// Closes a match's feeds at the edges that are too old to read its turns. Their clients go elsewhere.
+    fn close_older_feeds(&mut self, slot: Slot) {
+        let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
+            return;
+        };
+        for feed in Vec::from_iter(led.subscribers.feeds()) {
+            if self.cx.out.edge_format(feed.edge) < hosted.room.oldest_format() {
+                self.on_feed(feed.edge, feed.id, slot, ToHost::Close { feed: feed.id });
+                close(feed, FeedCloseReason::Overloaded, self.cx);
+            }
+        }
+    }
+
+    /// Tells a match's feeds what follows from the orders that are saved, now that entry `index` is.
     pub(super) fn announce_revocations(&mut self, index: u64) {
-        while let Some((_, slot, seat)) =
-            self.leader.revocations.pop_front_if(|(at, ..)| *at <= index)
-        {
+        while let Some((_, slot, seat)) = self.leader.orders.pop_front_if(|(at, ..)| *at <= index) {
             if let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) {
                 for feed in led.subscribers.feeds() {
-                    feed.tell_of_revocation(&hosted.room, seat, self.cx);
+                    if let Some(seat) = seat {
+                        feed.tell_of_revocation(&hosted.room, seat, self.cx);
+                    }
+                    feed.tell_of_version(&hosted.room, self.cx);
                 }
             }
+            self.close_older_feeds(slot);
             // A snapshot that the seat backed is withdrawn now, before its substitute can join.
             self.perform_room_effects(slot);
         }
     }
 }
 
-fn refusal(error: OrderError) -> Refusal {
-    match error {
-        OrderError::Invalid(_) | OrderError::NoSuchSeat(_) => Refusal::Invalid(error.to_string()),
-        OrderError::NotStarted
-        | OrderError::Over
-        | OrderError::SeatGone(_)
-        | OrderError::Overtaken => Refusal::NoEffect(error.to_string()),
+impl From<OrderError> for Refusal {
+    fn from(error: OrderError) -> Refusal {
+        match error {
+            OrderError::Invalid(_)
+            | OrderError::NoSuchSeat(_)
+            | OrderError::NoPlayer
+            | OrderError::TooLong(_) => Refusal::Invalid(error.to_string()),
+            _ => Refusal::NoEffect(error.to_string()),
+        }
     }
 }

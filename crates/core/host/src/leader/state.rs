@@ -34,8 +34,8 @@ pub struct Leader {
     /// The index of each entry with turns that is not yet saved, and when it was closed.
     pub(super) unsaved: VecDeque<(u64, Time)>,
     pub(super) waiters: Waiters,
-    /// The entries that revoke a seat's passes and are not yet saved.
-    pub(super) revocations: VecDeque<(u64, Slot, Seat)>,
+    /// The entries with an order that are not yet saved, and the seat whose passes each revokes.
+    pub(super) orders: VecDeque<(u64, Slot, Option<Seat>)>,
     /// The receipts for hash reports, each with the entry that must be saved before it is sent.
     pub(super) receipts: VecDeque<(u64, Receipt)>,
     /// The ids that were given out for matches not yet created, and until when each holds a place.

@@ -4,8 +4,11 @@ use crate::context::Context;
 use crate::feeds::Feed;
 use crate::group::state::SavedTurn;
 use ironfield_core_room::Room;
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::signal::SignalRate;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
 use ironfield_protocol::{PassGeneration, PerSeat, Seat, TurnNumber};
+use std::collections::BTreeMap;
 
 /// The feeds of one room, and the holders of its seats.
 #[derive(Default)]
@@ -13,6 +16,7 @@ pub struct Subscribers {
     /// Each feed, with a number by which the sequencer can refer to it.
     pub(super) feeds: Vec<(Feed, u64)>,
     pub(super) places: PerSeat<Place>,
+    pub(super) signal_rates: BTreeMap<Seat, SignalRate>,
 }
 
 impl Subscribers {
@@ -93,6 +97,15 @@ pub(super) struct Receipt {
 }
 
 impl Feed {
+    /// Tells the edge if an announcement shuts out clients of version 1.
+    pub fn tell_of_version(self, room: &Room, cx: &mut Context) {
+        if room.has_announcements()
+            && let Some(needs) = Needs::met_by(cx.out.edge_format(self.edge))
+        {
+            cx.out.edge(self.edge, &ToEdge::NeedsVersion2 { needs, feed: self.id });
+        }
+    }
+
     /// Tells the edge which of the seat's passes are revoked, if any are.
     pub fn tell_of_revocation(self, room: &Room, seat: Seat, cx: &mut Context) {
         let below = room.pass_generation(seat);

@@ -1,8 +1,8 @@
-//! Matches whose number of seats format 1 cannot hold.
+//! Matches whose seats or announcements format 1 cannot hold.
 
 use crate::cell::*;
-use ironfield_core_host::{Call, Input, Refusal, Reply};
-use ironfield_protocol::format::Format;
+use ironfield_core_host::{Announcement, Call, Input, Order, Refusal, Reply};
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId};
 
 const LEADER: NodeId = NodeId(1);
@@ -44,4 +44,39 @@ fn a_page_of_large_matches_is_short() {
     let list = Call::List { after: None, search: String::new(), phase: None, limit: 1000 };
     let Ok(Reply::Matches(listing)) = cell.call(LEADER, list) else { panic!("no listing") };
     assert_eq!(listing.matches.len(), 32);
+}
+
+fn backend_input(id: MatchId) -> Call {
+    let (needs, announcement) =
+        (Needs::met_by(Format::NEWEST).unwrap(), Announcement::Input(vec![]));
+    Call::Officiate(id, Order::Announce { needs, key: 1, announcement, vacancy: None })
+}
+
+#[test]
+fn a_cell_that_uses_format_1_takes_no_open_seat_and_no_new_order() {
+    let mut cell = Cell::configured(3, |config| config.format_max = Format::FIRST);
+    let id = create(&mut cell, 2).unwrap();
+    let mut open = create_call(id, MatchSpec::default());
+    if let Call::Create { registration, .. } = &mut open {
+        registration.players = vec!["ann".into(), String::new()];
+    }
+    let start = Call::Officiate(id, Order::Start(Needs::met_by(Format::NEWEST).unwrap()));
+    for call in [open, start, backend_input(id)] {
+        let refusal = cell.call(LEADER, call).unwrap_err().to_string();
+        assert!(refusal.contains("format 2"), "{refusal}");
+    }
+}
+
+#[test]
+fn an_edge_that_speaks_format_1_loses_its_feed_before_the_first_announcement() {
+    let (mut cell, format) = (Cell::new(3), Format::FIRST);
+    let id = create(&mut cell, 2).unwrap();
+    cell.give(LEADER, Input::EdgeOpened { edge: EDGE, node: NodeId(9), format, foreign: true });
+    cell.watch(id, LEADER);
+    cell.run_ms(1000);
+    let Ok(Reply::Announced(_, turn, _)) = cell.call(LEADER, backend_input(id)) else { panic!() };
+    cell.run_ms(1000);
+    cell.watch(id, LEADER);
+    cell.run_ms(1000);
+    assert!(turn > 0 && cell.turns.len() == turn as usize, "{} of {turn}", cell.turns.len());
 }

@@ -23,10 +23,12 @@ const BURST_S: u64 = 2;
 /// connection may have had a window of inputs on their way, and as many again refused.
 const SEQ_CLEARANCE: InputSeq = 2 * WINDOW_INPUTS as InputSeq;
 
-/// How many bytes of a large match's turn may be inputs. The rest is for events.
+/// How many bytes of a turn may be inputs and announcements. The rest is for other events. A small match
+/// with no announcement needs no such limit.
 const SHARED_BYTES: usize = TURN_BYTES_MAX - 56 * 1024;
 // Each seat's share holds the longest input, whose header takes 9 bytes, so no seat waits for ever.
 const _: () = assert!(SHARED_BYTES / SEATS_MAX as usize >= INPUT_BYTES_MAX + 9);
+const _: () = assert!(crate::announcements::TURN_SHARE_BYTES <= SHARED_BYTES);
 
 #[derive(Debug)]
 pub(super) struct Inputs {
@@ -159,10 +161,15 @@ impl Inputs {
         &mut self,
         turn: &mut TurnWriter,
         state: &mut MatchState,
+        announced_bytes: usize,
         must_wait: impl Fn(Seat) -> bool,
     ) {
         let sending = self.waiting.iter().filter(|&seat| !must_wait(seat)).collect();
-        let share = if self.is_large { self.share(sending, state.turns) } else { usize::MAX };
+        let share = if self.is_large || announced_bytes > 0 {
+            self.share(sending, state.turns, SHARED_BYTES - announced_bytes)
+        } else {
+            usize::MAX
+        };
         for seat in sending.iter() {
             let queue = &mut self.queues[seat.index()];
             queue.take(seat, self.rate, share, turn, state);
@@ -172,18 +179,17 @@ impl Inputs {
         }
     }
 
-    /// The most bytes that one seat may put in this turn. What a seat leaves goes to the others.
-    fn share(&self, sending: SeatSet, turn: TurnNumber) -> usize {
+    /// The most bytes that one seat may put in this turn, which has so many `left`. What a seat leaves goes to the others.
+    fn share(&self, sending: SeatSet, turn: TurnNumber, mut left: usize) -> usize {
         let wanted = |seat: Seat| {
             let due = self.queues[seat.index()].due(seat, self.rate, turn);
             due.map(|input| encoded_len(&input) as usize).sum::<usize>()
         };
-        if sending.iter().map(wanted).sum::<usize>() <= SHARED_BYTES {
+        if sending.iter().map(wanted).sum::<usize>() <= left {
             return usize::MAX;
         }
         let mut wants: Vec<_> = sending.iter().map(wanted).collect();
         wants.sort_unstable_by(|a, b| b.cmp(a));
-        let mut left = SHARED_BYTES;
         while let Some(&least) = wants.last().filter(|&&least| least <= left / wants.len()) {
             left -= least;
             wants.pop();

@@ -239,6 +239,15 @@ impl Lifecycle {
         }
     }
 
+    /// Begins to wait for the player to whom a seat has just been assigned.
+    pub fn expect_newcomer(&mut self, now: Time, seat: Seat) {
+        let Attendance { seen, connected, leaving, .. } = &mut self.attendance;
+        for seats in [seen, connected, leaving, &mut self.cut_off] {
+            seats.remove(seat);
+        }
+        (self.away_since[seat], self.unanswerable_turns[seat]) = (now, 0);
+    }
+
     pub fn request_end(&mut self) {
         self.end_requested = true;
         self.next_review = Time::ZERO;
@@ -251,7 +260,8 @@ impl Lifecycle {
         {
             self.attendance_mut().ready.insert(seat);
         }
-        state.ending.is_none() && self.staying(state).contains(seat)
+        let gone = [self.goodbyes.leaving, self.attendance.leaving, state.left];
+        state.ending.is_none() && !gone.iter().any(|seats| seats.contains(seat))
     }
 
     /// Adds this tick's events to `record`, and returns whether the tick has a turn. `sending`
@@ -282,6 +292,7 @@ impl Lifecycle {
         };
         match record.state.phase {
             Phase::Playing => {
+                record.add_announcements();
                 self.update_seats(now, spec, sending, may_join, record);
                 self.play(now, spec, record);
             }
@@ -340,7 +351,10 @@ impl Lifecycle {
     fn is_everyone_out(&self, spec: &MatchSpec, state: &MatchState) -> bool {
         let is_anyone_awaited = state.officials.has_paused() || state.playing.is_empty();
         let seats = if is_anyone_awaited { SeatSet::all(spec.seats) } else { state.playing };
-        self.out(state).covers(seats)
+        let awaits_a_first = state.playing.is_empty()
+            && !state.was_last_exit_chosen
+            && !state.seating.open.is_empty();
+        self.out(state).covers(seats) && !awaits_a_first
     }
 
     /// Whether the seats in play are ending the match. They chose that without the others, so
@@ -377,9 +391,10 @@ impl Lifecycle {
         away.filter(|&seat| now >= self.settled_at && now - self.away_since[seat] >= span).collect()
     }
 
-    /// The seats that have neither left nor asked to.
+    /// The seats with a player who has neither left nor asked to.
     fn staying(&self, state: &MatchState) -> SeatSet {
-        SeatSet::all(self.seats) - self.goodbyes.leaving - self.attendance.leaving - state.left
+        let going = self.goodbyes.leaving | self.attendance.leaving;
+        SeatSet::all(self.seats) - going - state.left - state.seating.open
     }
 
     /// The seats that have a say in a pause, and whose hashes are worth waiting for.
@@ -402,13 +417,18 @@ impl Lifecycle {
         let expected = SeatSet::all(spec.seats) & self.staying(&record.state);
         let mut present = expected & self.attached & self.attendance.ready;
         let waited = Duration::from_millis(record.state.waited_ms.into()) + (now - self.since);
-        let timed_out = waited >= seconds(spec.start_timeout_s) && now >= self.settled_at;
-        let starts = present == expected || timed_out || self.end_requested;
+        let seating = &record.state.seating;
+        let is_time = waited >= seconds(spec.start_timeout_s) || seating.is_start_ordered;
+        let awaits_a_first = expected.is_empty() && !self.attendance.leaving.covers(seating.open);
+        let starts = (present == expected && !awaits_a_first)
+            || (is_time && now >= self.settled_at)
+            || self.end_requested;
         if starts {
             if record.state.policy.end_on_no_show {
                 // A seat that is reconnecting at this very moment must not forfeit the match.
                 present = expected & self.attendance.ready;
             }
+            record.add_announcements();
             record.event(Event::Started { present });
             self.abandoned_from = self.abandoned_from.max(now);
         }
@@ -473,8 +493,9 @@ impl Lifecycle {
         }
         let active = self.active(&record.state);
         let asking = active & self.attendance.want_pause;
+        let occupied = usize::from(spec.seats) - record.state.seating.open.len();
         let is_called_for = record.state.officials.pause.is_some()
-            || (carries(asking, active, spec) && asking.len() >= usize::from(spec.seats).min(2));
+            || (carries(asking, active, spec) && asking.len() >= occupied.min(2));
         if is_called_for && !is_everyone_out {
             self.since = now;
             record.event(Event::Paused);
@@ -523,7 +544,7 @@ impl Lifecycle {
 
     fn lagging(&self, spec: &MatchSpec, state: &MatchState) -> SeatSet {
         let is_behind = |seat: &Seat| {
-            let reported = state.reported[*seat].unwrap_or(0);
+            let reported = state.reported[*seat].unwrap_or(0).max(state.seating.held_from(*seat));
             let (newest, slack_s) = match state.lagging.contains(*seat) {
                 true => (reported, LAG_LEAVE_S),
                 false => (reported.max(self.lag_from), LAG_ENTER_S),
@@ -541,7 +562,9 @@ impl Lifecycle {
             seats: spec.seats,
             is_end_requested: self.end_requested,
             is_forfeited: state.policy.end_on_no_show
-                && !state.officials.removed.covers(state.no_shows(spec.seats)),
+                && !state.seating.is_start_ordered
+                && !(state.officials.removed | state.seating.due_after(0))
+                    .covers(state.no_shows(spec.seats)),
             is_deserted: state.officials.pause.is_none()
                 && now >= self.abandoned_from + limit
                 && self.away_for(now, limit).covers(SeatSet::all(spec.seats) - state.left),

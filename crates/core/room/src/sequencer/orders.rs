@@ -5,7 +5,7 @@
 
 use super::Sequencer;
 use crate::officials::{ImposedPause, Order, OrderError};
-use crate::record::LeagueNote;
+use crate::record::{LeagueNote, Note};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::registration::{check_player_id, check_time};
 use ironfield_protocol::{PassGeneration, Seat, Time};
@@ -22,30 +22,39 @@ impl Sequencer {
         if !self.is_new(order)? {
             return Ok(false);
         }
-        let note = match *order {
+        match *order {
             Order::Pause { limit_s, .. } => {
                 self.lifecycle.discount_stall(now, &self.spec);
                 self.lifecycle.save_paused_time(now, &mut self.record);
                 let pause = ImposedPause::Official { left_ms: limit_s * 1000 };
                 self.record.league_note(LeagueNote::Pause(Some(pause)));
-                LeagueNote::PauseOrdered { limit_s: Some(limit_s) }
+                self.record.league_note(LeagueNote::PauseOrdered { limit_s: Some(limit_s) });
             }
             Order::Resume { .. } => {
                 self.lift_pause();
                 // It counts even if there was no pause, or an earlier order could still begin one.
-                LeagueNote::PauseOrdered { limit_s: None }
+                self.record.league_note(LeagueNote::PauseOrdered { limit_s: None });
             }
             Order::Remove(seat, _) => {
                 self.unseat(now, seat);
                 self.lifecycle.attendance_mut().leaving.insert(seat);
-                LeagueNote::Removed(seat)
+                self.record.league_note(LeagueNote::Removed(seat));
             }
             Order::Reissue { seat, generation, ref player, token } => {
                 self.unseat(now, seat);
-                LeagueNote::Reissued { seat, generation, player: player.clone(), token }
+                let player = player.clone();
+                if player.is_some()
+                    && player.as_ref() != self.record.state.results.players.get(&seat)
+                {
+                    self.record.note_since_2(|needs| Note::Substituted(needs, seat));
+                }
+                self.record.league_note(LeagueNote::Reissued { seat, generation, player, token });
             }
-        };
-        self.record.league_note(note);
+            Order::Start(needs) => self.record.note(Note::StartOrdered(needs)),
+            Order::Announce { needs, key, ref announcement, .. } => {
+                self.announce(now, needs, key, announcement)
+            }
+        }
         self.lifecycle.save_attendance(&mut self.record);
         self.lifecycle.review_at_next_tick();
         Ok(self.record.finish_without_turn(out))
@@ -63,7 +72,7 @@ impl Sequencer {
         let state = &self.record.state;
         let officials = &state.officials;
         match order {
-            Order::Remove(seat, _) | Order::Reissue { seat, .. } if seat.0 >= self.spec.seats => {
+            _ if order.seat() >= Some(Seat(self.spec.seats)) => {
                 return Err(OrderError::NoSuchSeat(self.spec.seats));
             }
             Order::Pause { limit_s, .. } => check_time("limit_s", *limit_s, 1)?,
@@ -98,6 +107,16 @@ impl Sequencer {
             {
                 return Err(OrderError::SeatGone(seat));
             }
+            Order::Reissue { seat, .. } if state.seating.open.contains(seat) => {
+                return Err(OrderError::SeatOpen(seat));
+            }
+            Order::Start(_) => {
+                let is_under_way = matches!(state.phase, Phase::Playing | Phase::Paused);
+                (state.seating.is_start_ordered || is_under_way, true)
+            }
+            Order::Announce { key, ref announcement, vacancy, .. } => {
+                return self.is_new_announcement(key, announcement, vacancy);
+            }
             Order::Reissue { seat, generation, token, .. } => {
                 let is_next =
                     generation.0.checked_sub(1) == Some(officials.pass_generation(seat).0);
@@ -127,7 +146,7 @@ impl Sequencer {
     }
 
     /// Parts a seat from its player, and drops whatever that player had asked for or left waiting.
-    fn unseat(&mut self, now: Time, seat: Seat) {
+    pub(super) fn unseat(&mut self, now: Time, seat: Seat) {
         self.detach(now, seat);
         self.inputs.restart(seat, &self.record.state);
         self.detector.forget_early(seat);

@@ -19,11 +19,13 @@ pub(super) struct RecordBuilder {
     /// They are encoded only with their record, since the cell's format may change before then.
     notes: Vec<Note>,
     events: Vec<Event>,
+    /// How much of the next turn its announcements take.
+    pub announced_bytes: usize,
 }
 
 impl RecordBuilder {
     pub fn new(state: MatchState) -> RecordBuilder {
-        RecordBuilder { state, notes: Vec::new(), events: Vec::new() }
+        RecordBuilder { state, notes: Vec::new(), events: Vec::new(), announced_bytes: 0 }
     }
 
     pub fn note(&mut self, note: Note) {

@@ -9,6 +9,7 @@ mod logins;
 mod officials;
 mod recorded;
 mod results;
+mod seating;
 mod sizes;
 mod snapshots;
 mod table;

@@ -8,6 +8,9 @@ mod failover;
 mod hooks;
 mod play;
 mod receive;
+mod signals;
+
+pub use signals::{Signal, SignalError};
 
 use crate::download::Download;
 use crate::hedge::Hedge;
@@ -21,7 +24,7 @@ use crate::standby::Standby;
 use crate::upload::Uploads;
 use crate::{Failure, Notice, Stats, WrongPass};
 use ironfield_protocol::Pass;
-use ironfield_protocol::client::{ClientMessage, CloseReason, Start};
+use ironfield_protocol::client::{ClientMessage, CloseReason, Start, VERSION, version_for};
 use ironfield_protocol::{Link, MatchId, MatchSpec, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
@@ -108,6 +111,8 @@ pub struct Session {
     position: Position,
     /// Once the seat is known to be given up, a turn after all of its inputs.
     departure: Option<TurnNumber>,
+    /// A `Left` of this seat in an earlier turn may be a former occupant's.
+    seated_from: TurnNumber,
     caught_up: bool,
     /// The most turns that a world has played which was given up for a bad snapshot.
     played_before: TurnNumber,
@@ -126,7 +131,13 @@ pub struct Session {
     jitter: Jitter,
     saved_states: SavedStates,
     uploads: Uploads,
+    signals: signals::Signals,
     out: Output,
+}
+
+/// The pass of an assigned seat always needs version 2. The next `Welcome` then tells more.
+fn seated_from(pass: &Pass) -> TurnNumber {
+    if version_for(&pass.ticket) == VERSION { 0 } else { TurnNumber::MAX }
 }
 
 impl Session {
@@ -141,6 +152,7 @@ impl Session {
             .ticket
             .bytes()
             .fold(config.seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte));
+        let seated_from = seated_from(&pass);
         let mut session = Session {
             config,
             ticket: pass.ticket,
@@ -151,6 +163,7 @@ impl Session {
             state: SessionState::Receiving,
             position: Position::Undecided { start, download: None },
             departure: None,
+            seated_from,
             caught_up: false,
             played_before: 0,
             held: false,
@@ -166,6 +179,7 @@ impl Session {
             jitter: Jitter::default(),
             saved_states: SavedStates::default(),
             uploads: Uploads::default(),
+            signals: Default::default(),
             out: Output::default(),
         };
         #[cfg(feature = "test-hooks")]
@@ -350,6 +364,9 @@ impl Session {
     pub fn renew(&mut self, now: Time, pass: Pass) -> Result<(), WrongPass> {
         if (pass.match_id, pass.seat) != self.pass_for {
             return Err(WrongPass);
+        }
+        if self.state == SessionState::Failed && seated_from(&pass) > 0 {
+            (self.seated_from, self.departure) = (seated_from(&pass), None);
         }
         self.ticket = pass.ticket;
         self.standby.learn(&pass.edges);

@@ -171,7 +171,7 @@ impl Session {
         Ok(seq)
     }
 
-    fn has_no_say(&self) -> bool {
+    pub(super) fn has_no_say(&self) -> bool {
         self.state != SessionState::Receiving || self.departure.is_some()
     }
 

@@ -8,8 +8,8 @@ use crate::trace::Trace;
 use crate::upload::{CHUNK_TOKEN, Uploads};
 use crate::{Failure, Notice, SavedTurn};
 use ironfield_protocol::client::{
-    Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage, SnapshotHeader, Start,
-    TURNS_LOST, Welcome, turns_kept,
+    Aside, ClientMessage, CloseReason, NEEDS_VERSION_2, SUPERSEDED, ServerMessage, SnapshotHeader,
+    Start, TURNS_LOST, VERSION, VERSION_2_TICKET_PREFIX, Welcome, turns_kept, version_for,
 };
 use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
@@ -108,6 +108,9 @@ impl Session {
             ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
             ServerMessage::Receipt { reports } if welcomed => self.outbox.take_receipt(reports),
             ServerMessage::LeaveRefused if welcomed => self.outbox.leave_refused(&mut self.out),
+            ServerMessage::Signal { from, payload } if welcomed => {
+                self.signals.receive(from, payload)
+            }
             ServerMessage::Advice { is_congested, down } if welcomed => {
                 (self.route.is_congested, self.route.down) = (is_congested, down);
             }
@@ -145,6 +148,13 @@ impl Session {
             }
             ServerMessage::Bye { why, detail } if detail.starts_with(SUPERSEDED) => {
                 self.fail(Failure::Closed(why));
+            }
+            // The network has parted the `Hello` from the word that this client speaks version 2.
+            ServerMessage::Bye { detail: NEEDS_VERSION_2, .. }
+                if version_for(&self.ticket) == VERSION =>
+            {
+                self.ticket.insert_str(0, VERSION_2_TICKET_PREFIX);
+                self.drop_conn(now, conn);
             }
             ServerMessage::Bye { why, detail } => {
                 let gap = if detail.is_empty() { "" } else { ": " };
@@ -191,6 +201,7 @@ impl Session {
         }
         self.welcomes = self.welcomes.saturating_add(1);
         (self.spec, self.seat, self.head) = (Some(spec), seat, self.head.max(head));
+        self.seated_from = self.seated_from.min(head);
         self.outbox.rewind(now);
         self.uploads = Uploads::default();
         self.ask_for_departure(now, conn);
@@ -206,9 +217,11 @@ impl Session {
         Ok(())
     }
 
-    /// Asks the edge to say if the snapshot that the world came from has skipped the seat's `Left`.
+    /// Asks the edge to say if the snapshot that the world came from has skipped the seat's `Left`, or
+    /// if an old `Left` is this player's own.
     fn ask_for_departure(&mut self, now: Time, conn: ConnId) {
-        if self.playback.snapshot_turn().is_some() && self.seat.is_some() {
+        if (self.playback.snapshot_turn().is_some() || self.seated_from > 0) && self.seat.is_some()
+        {
             self.out.send(now, conn, ClientMessage::WantDeparture);
         }
     }
@@ -316,7 +329,7 @@ impl Session {
 
     fn accept_turn(&mut self, now: Time, turn: &Turn) {
         let live = turn.number() >= self.head;
-        let (mut has_events, mut last) = (false, false);
+        let (mut has_events, mut last, mut has_left) = (false, false, false);
         for item in turn.items() {
             match item {
                 Item::Input(input) if Some(input.seat) == self.seat => {
@@ -326,8 +339,16 @@ impl Session {
                 Item::Event(event) => {
                     has_events = true;
                     last |= self.note_event(&event, live);
+                    if let Event::Left { seat } | Event::Assigned { seat, .. } = event
+                        && Some(seat) == self.seat
+                    {
+                        has_left = matches!(event, Event::Left { .. });
+                    }
                 }
             }
+        }
+        if has_left && turn.number() >= self.seated_from {
+            self.departure = Some(self.received_turns());
         }
         let mut release = now;
         if let Some(spec) = self.spec.as_ref().filter(|_| live) {
@@ -354,10 +375,6 @@ impl Session {
             // failover, the room would take it for a new vote.
             (Event::Paused, Some(true)) | (Event::Resumed, Some(_)) if live || follows_vote => {
                 self.outbox.set_pause_vote(None);
-                false
-            }
-            (Event::Left { seat }, _) if Some(*seat) == self.seat => {
-                self.departure = Some(self.received_turns());
                 false
             }
             (event, _) => matches!(event, Event::Ended { .. }),

@@ -4,7 +4,8 @@ use ironfield_client::{Config, ConnId, Effect, Notice, Request, Session, Trace};
 use ironfield_demo_game::{World, setup};
 use ironfield_protocol::api::Pass;
 use ironfield_protocol::client::{
-    ANY_SNAPSHOT, Action, Aside, ClientMessage, CloseReason, ServerMessage, Start, Welcome,
+    ANY_SNAPSHOT, Action, Aside, ClientMessage, CloseReason, SPEAKS_VERSION_2, ServerMessage,
+    Start, Welcome,
 };
 use ironfield_protocol::turn::{Event, Input, Turn, TurnWriter};
 use ironfield_protocol::{EdgeAddress, Link, MatchId, MatchSpec, NodeId, Seat, Time, frame};
@@ -23,7 +24,8 @@ pub struct Conn {
 }
 
 /// What follows every `Hello`.
-pub const AFTER_HELLO: [ClientMessage; 1] = [ClientMessage::WantAdvice];
+pub const AFTER_HELLO: [ClientMessage; 2] =
+    [ClientMessage::Ping { token: SPEAKS_VERSION_2 }, ClientMessage::WantAdvice];
 
 /// What follows that, if the `Hello` asks for a snapshot.
 pub const WITH_JOIN: ClientMessage = ClientMessage::Loaded { turn: ANY_SNAPSHOT };
@@ -41,7 +43,7 @@ impl Conn {
         frame::each(&self.wire).map(|body| frame::decode(body.unwrap()).unwrap()).collect()
     }
 
-    pub fn asides(&self) -> Vec<Aside> {
+    pub fn asides(&self) -> Vec<Aside<'_>> {
         self.all_messages().into_iter().filter_map(Aside::of).collect()
     }
 

@@ -1,17 +1,17 @@
 //! Which game holds a seat, and how it says goodbye.
 
 use crate::rig::{FIRST_SEQ, Rig, SEAT, pass};
-use ironfield_client::{Failure, Notice, WrongPass};
+use ironfield_client::{Failure, Notice, SendError, SignalError, WrongPass};
 use ironfield_protocol::client::{
-    Action, Aside, ClientMessage, CloseReason, SUPERSEDED, ServerMessage,
+    Action, Aside, ClientMessage, CloseReason, NEEDS_VERSION_2, SUPERSEDED, ServerMessage,
 };
-use ironfield_protocol::turn::Turn;
-use ironfield_protocol::{MatchId, Pass, Seat};
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::{MatchId, Pass, Seat, SeatSet};
 
 const LOGIN: Aside = Aside::Login(FIRST_SEQ);
 
 /// The aside that came just ahead of each copy of `message` on a connection.
-fn dates(rig: &Rig, conn: usize, message: ClientMessage) -> Vec<Option<Aside>> {
+fn dates<'a>(rig: &'a Rig, conn: usize, message: ClientMessage) -> Vec<Option<Aside<'a>>> {
     let said = rig.conns[conn].all_messages();
     said.windows(2).filter(|pair| pair[1] == message).map(|pair| Aside::of(pair[0])).collect()
 }
@@ -85,4 +85,47 @@ fn a_game_whose_leave_is_refused_plays_on_and_may_leave_again() {
     rig.settle();
     let leaves = [0, 1].map(|conn| dates(&rig, conn, ClientMessage::Act(Action::Leave)));
     assert_eq!(leaves, [[Some(Aside::Played(5))], [Some(Aside::Played(7))]]);
+}
+
+#[test]
+fn a_player_whose_seat_was_assigned_takes_an_old_left_for_its_own_only_if_the_edge_says_so() {
+    let mut rig = Rig::new(Some(SEAT));
+    rig.say(0, ServerMessage::Bye { why: CloseReason::Displaced, detail: SUPERSEDED });
+    rig.session.renew(rig.now, Pass { ticket: "2.ticket".into(), ..pass(Some(SEAT)) }).unwrap();
+    rig.settle();
+    let (left, assigned) =
+        (Event::Left { seat: SEAT }, Event::Assigned { seat: SEAT, data: vec![] });
+    rig.close(&[], std::slice::from_ref(&left));
+    rig.welcome(1);
+    rig.deliver(1, 0);
+    rig.turn(1, &[], &[assigned.clone(), left, assigned]);
+    rig.send(b"build");
+    assert!(rig.conns[1].messages().contains(&ClientMessage::WantDeparture));
+    rig.say(1, ServerMessage::Departure { turn: 2 });
+    assert_eq!(rig.session.send(rig.now, b"build"), Err(SendError::Over));
+}
+
+#[test]
+fn a_client_that_is_taken_for_an_older_one_names_version_2() {
+    let mut rig = Rig::new(None);
+    rig.say(0, ServerMessage::Bye { why: CloseReason::BadVersion, detail: NEEDS_VERSION_2 });
+    rig.wait(100);
+    assert!(matches!(rig.conns[1].messages()[0], ClientMessage::Hello { version: 2, .. }));
+}
+
+#[test]
+fn a_signal_that_cannot_be_sent_says_why_and_none_is_sent_again() {
+    let signal = |rig: &mut Rig, len| rig.session.signal(rig.now, SeatSet::all(2), &vec![0; len]);
+    let mut rig = Rig::playing(1);
+    assert_eq!(signal(&mut rig, 257), Err(SignalError::TooLarge));
+    (0..20).for_each(|_| signal(&mut rig, 256).unwrap());
+    assert_eq!(signal(&mut rig, 0), Err(SignalError::TooOften));
+    rig.settle();
+    rig.hang_up(0);
+    assert_eq!(signal(&mut rig, 0), Err(SignalError::NotConnected));
+    rig.welcome(1);
+    let sent = |conn: usize| {
+        rig.conns[conn].asides().iter().filter(|it| matches!(it, Aside::Signal { .. })).count()
+    };
+    assert_eq!([sent(0), sent(1)], [20, 0]);
 }

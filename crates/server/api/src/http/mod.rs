@@ -142,6 +142,7 @@ fn rpcs() -> Vec<Route> {
         route::<Gossip>(),
         route::<members::ListMembers>(),
         route::<members::RunOf>(),
+        route::<crate::announcements::Announce>(),
         route::<officials::Officiate>(),
         route::<peers::NewsFor>(),
         route::<peers::VersionsOf>(),

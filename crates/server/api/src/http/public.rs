@@ -75,6 +75,9 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Matchmaker, "/v1/matches/{id}/resume", post(end_pause))
         .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/remove", post(remove))
         .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/reissue", post(reissue))
+        .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/assign", post(assign))
+        .add(Matchmaker, "/v1/matches/{id}/start", post(start))
+        .add(Matchmaker, "/v1/matches/{id}/inputs", post(add_input))
         .add(Operator, "/v1/cluster/init", post(init))
         .add(Operator, "/v1/cluster/accept-archive", post(accept_archive))
         .add(Operator, "/v1/cluster/accept-damage", post(accept_untraced))
@@ -178,8 +181,11 @@ async fn resume(
     let policy = request.policy();
     let ResumeMatch { turns, label, cell, ticket_ttl_s, .. } = request;
     // The check goes on if the caller hangs up, so it takes the slot with it.
-    let ((header, log), players, _slot) =
-        blocking(move || Ok((Recorded::check(&file, turns)?, players_in(&file)?, slot))).await?;
+    let check = move || {
+        let (header, log) = Recorded::check(&file, turns)?;
+        Ok((header, players_in(&file, log.as_ref())?, log, slot))
+    };
+    let (header, players, log, _slot) = blocking(check).await?;
     let label = label.unwrap_or(header.label);
     let request = CreateMatch { spec: header.spec, label, players, policy, cell, ticket_ttl_s };
     node.create(key.as_deref(), request, Seed::Given, log).await.map(created)
@@ -237,6 +243,35 @@ async fn reissue(
     Json(request): Json<ReissueRequest>,
 ) -> Result<Reply<Reissued>> {
     node.reissue(id, seat, key.as_deref(), request).await.map(Reply)
+}
+
+async fn assign(
+    State(node): Shared,
+    _: Query<Nothing>,
+    SeatOfMatch(id, seat): SeatOfMatch,
+    IdempotencyKey(key): IdempotencyKey,
+    Json(request): Json<AssignRequest>,
+) -> Result<Reply<Assigned>> {
+    node.assign(id, seat, key.as_deref(), request).await.map(Reply)
+}
+
+async fn start(
+    State(node): Shared,
+    _: Query<Nothing>,
+    Id(id): Id<MatchId>,
+    _: Json<Nothing>,
+) -> Result<Reply<MatchStatus>> {
+    node.start_now(id).await.map(Reply)
+}
+
+async fn add_input(
+    State(node): Shared,
+    _: Query<Nothing>,
+    Id(id): Id<MatchId>,
+    IdempotencyKey(key): IdempotencyKey,
+    Json(request): Json<InputRequest>,
+) -> Result<Reply<InputSaved>> {
+    node.add_input(id, key.as_deref(), request).await.map(Reply)
 }
 
 async fn passes(

@@ -126,6 +126,10 @@ pub fn describe(event: &Event) -> String {
         Event::Dropped { seat } => format!("seat {seat} was dropped"),
         Event::Lagging { seats } => format!("lagging: seats {}", list(seats)),
         Event::PauseAsked { seats } => format!("asking to pause or resume: seats {}", list(seats)),
+        Event::Assigned { seat, data } => {
+            format!("seat {seat} was assigned, with {} bytes", data.len())
+        }
+        Event::BackendInput { payload } => format!("{} bytes from the backend", payload.len()),
         Event::Paused => "paused".into(),
         Event::Resumed => "resumed".into(),
         Event::SnapshotDue => "snapshot due".into(),

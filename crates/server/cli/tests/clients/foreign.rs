@@ -272,6 +272,26 @@ fn csharp_and_c_play_each_other_through_a_killed_host_over_tls() {
 }
 
 #[test]
+fn c_and_csharp_exchange_signals_and_get_what_the_backend_announces() {
+    let running = start(Transport::Tls);
+    compile_c(&running);
+    compile_csharp(&running);
+    let Created { status, passes } =
+        running.post("/v1/matches", &json!({ "players": ["ann", null] }));
+    let path = format!("/v1/matches/{}", status.id);
+    let mut c = c_player(&running, &passes[0], "tls");
+    c.await_said("signal 0 hello", 1);
+    let assigned: ironfield_protocol::api::Assigned = running
+        .post(&format!("{path}/seats/1/assign"), &json!({ "player": "bob", "data": "656c66" }));
+    let mut csharp = Player::spawn(&mut csharp_command(&running, &assigned.pass, "tls"));
+    running.post::<Value>(&format!("{path}/inputs"), &json!({ "payload": "676f6c64" }));
+    for line in ["signal 1 hello", "assigned 1 elf", "backend gold"] {
+        c.await_said(line, 1);
+        csharp.await_said(line, 1);
+    }
+}
+
+#[test]
 fn c_and_csharp_get_turns_through_their_standbys_unless_those_are_turned_off() {
     // A standby carries only the turns that are saved between the freeze and the takeover. So a
     // freeze shows nothing if the machine or its disk stood still just then.

@@ -34,6 +34,7 @@ mod removal;
 mod retirement;
 mod scopes;
 mod season;
+mod seats;
 mod settings;
 mod shares;
 mod short_lists;

@@ -10,7 +10,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 
-fn assert_refuses_version_1(pass: &Pass) {
+pub fn assert_refuses_version_1(pass: &Pass) {
     let mut socket = TcpStream::connect(pass.edges[0].tcp.as_ref().unwrap()).unwrap();
     let (mut sent, mut answer, start) = (Vec::new(), Vec::new(), Start::Turn(0));
     frame::put(&mut sent, &ClientMessage::Hello { version: VERSION, ticket: &pass.ticket, start });

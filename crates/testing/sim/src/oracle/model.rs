@@ -8,7 +8,7 @@ use super::{Verdict, Violation, require};
 use ironfield_demo_game::World as Game;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{
-    InputSeq, Link, MatchId, MatchSpec, Seat, SeatSet, StateHash, Time, TurnNumber,
+    InputSeq, Link, MatchId, MatchSpec, PassGeneration, Seat, SeatSet, StateHash, Time, TurnNumber,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +25,7 @@ struct SavedTurn {
 
 pub struct Sent {
     pub session: u32,
+    pub generation: PassGeneration,
     /// Whether the session's pass was known to be revoked when it first sent this.
     pub after_revocation: bool,
     pub payload: Vec<u8>,
@@ -202,9 +203,14 @@ impl MatchModel {
                 copies.rfind(|sent| sent.payload == input.payload).map(|sent| sent.session);
             require("P6", sender.is_some(), || format!("turn {n} has {key:?}, which nobody sent"))?;
             let mut copies = self.sent[&key].iter().filter(|sent| sent.payload == input.payload);
-            require("revocation", copies.any(|sent| !sent.after_revocation), || {
-                format!("turn {n} has {key:?}, which was sent with a revoked pass")
-            })?;
+            let is_anothers = |sent: &Sent| {
+                self.orders.announcements.was_anothers(input.seat, sent.generation, n)
+            };
+            require(
+                "revocation",
+                copies.any(|sent| !sent.after_revocation && !is_anothers(sent)),
+                || format!("turn {n} has {key:?}, which was sent with a revoked pass"),
+            )?;
             self.landed.insert(key, (n, sender.unwrap_or_default()));
         }
         Ok(())

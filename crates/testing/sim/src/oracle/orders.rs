@@ -1,9 +1,10 @@
 //! Checks the promises about officials and results: a revoked pass is dead, an official's pause
 //! holds, a result says what the seats said, and nobody comes back once the last player has left.
 
+use super::announcements::Announcements;
 use super::{Oracle, Verdict, require};
 use crate::official::OfficialStep;
-use ironfield_core_host::Order;
+use ironfield_core_host::{Announcement, Order};
 use ironfield_protocol::api::{MatchStatus, PauseCause};
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::{MatchResult, PassGeneration, Seat, SeatSet, Time, TurnNumber};
@@ -27,7 +28,8 @@ pub struct Orders {
     pub playing: SeatSet,
     pub played: SeatSet,
     /// The seats whose players have sent `Leave` on cue.
-    leaving: SeatSet,
+    pub leaving: SeatSet,
+    pub announcements: Announcements,
     /// The outcome that each seat's player of each generation gave.
     pub outcomes: BTreeMap<(Seat, PassGeneration), Vec<u8>>,
 }
@@ -45,17 +47,28 @@ impl Orders {
         self.revoked_at.get(&(seat, generation)).copied().unwrap_or(Time::NEVER)
     }
 
+    /// When this pass ceased to back snapshots. An assignment leaves its backing as it was.
+    pub fn barred_at(&self, seat: Seat, generation: PassGeneration) -> Time {
+        match self.announcements.is_assigned(seat, PassGeneration(generation.0 + 1)) {
+            true => Time::NEVER,
+            false => self.revoked_at(seat, generation),
+        }
+    }
+
     pub fn may_be_revoked(&self, seat: Seat, generation: PassGeneration) -> bool {
         self.sent.get(&seat).is_some_and(|&sent| generation < sent)
     }
 
     pub fn on_sent(&mut self, order: &Order) {
-        match *order {
-            Order::Pause { .. } => {}
+        let issued = order.seat().map(|seat| (seat, PassGeneration(self.generation(seat).0 + 1)));
+        self.sent.extend(issued);
+        match order {
             Order::Resume { .. } => self.held_at = None,
-            Order::Remove(seat, _) | Order::Reissue { seat, .. } => {
-                self.sent.insert(seat, PassGeneration(self.generation(seat).0 + 1));
-            }
+            Order::Announce {
+                announcement: Announcement::Input(data) | Announcement::Assignment { data, .. },
+                ..
+            } => self.announcements.on_sent(data, issued),
+            _ => {}
         }
     }
 
@@ -69,6 +82,7 @@ impl Orders {
         let number = turn.number();
         let holds = self.held_at.is_none_or(|turns| number < turns);
         require("pause", holds, || format!("turn {number} closed in an official's pause"))?;
+        self.announcements.check_turn(turn)?;
         let mut must_end = false;
         for event in turn.events() {
             match event {
@@ -78,6 +92,10 @@ impl Orders {
                 Event::Left { seat } if self.playing.contains(seat) => {
                     self.playing.remove(seat);
                     must_end = self.playing.is_empty() && self.leaving.contains(seat);
+                }
+                Event::Assigned { seat, .. } => {
+                    self.leaving.remove(seat);
+                    must_end = false;
                 }
                 Event::Ending { .. } => must_end = false,
                 _ => {}
@@ -112,11 +130,13 @@ impl Oracle {
         let is_held = paused_by == Some(PauseCause::Official);
         match step {
             OfficialStep::Pause => orders.held_at = Some(status.room.turns),
-            OfficialStep::Remove(seat) | OfficialStep::Reissue(seat) => {
+            OfficialStep::Remove(seat)
+            | OfficialStep::Reissue(seat)
+            | OfficialStep::Assign(seat, _) => {
                 orders.revoked_at.insert((seat, orders.generation(seat)), self.now);
                 orders.answered.insert(seat, orders.sent[&seat]);
             }
-            OfficialStep::Resume | OfficialStep::Decide | OfficialStep::Cue(..) => {}
+            _ => {}
         }
         orders.pause_orders = status.room.pause_orders;
         let is_right = is_held == orders.held_at.is_some();

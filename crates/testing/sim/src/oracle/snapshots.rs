@@ -45,11 +45,14 @@ fn vouches(model: &MatchModel, turn: TurnNumber, digest: Digest) -> impl Iterato
 
 /// Checks a snapshot at the moment when a client has received it.
 pub fn check_attested(model: &MatchModel, served: Served) -> Verdict {
-    let stands = |it: &&Vouch| !served.comes_after(model.orders.revoked_at(it.seat, it.generation));
+    let stands = |it: &&Vouch| !served.comes_after(model.orders.barred_at(it.seat, it.generation));
     let standing: Vec<_> = vouches(model, served.turn, served.digest).filter(stands).collect();
     let seats: SeatSet = standing.iter().map(|it| it.seat).collect();
     // An official names a substitute by its generation, so two seats' substitutes may be one player.
-    let player = |it: &&Vouch| (it.generation, (it.generation.0 == 0).then_some(it.seat));
+    let is_own = |it: &Vouch| {
+        it.generation.0 == 0 || model.orders.announcements.is_assigned(it.seat, it.generation)
+    };
+    let player = |it: &&Vouch| (it.generation, is_own(it).then_some(it.seat));
     let players = standing.iter().map(player).collect::<BTreeSet<_>>().len();
     let needed = usize::from(model.spec.seats).min(2);
     require("P15", seats.len() >= needed && players >= needed, || {
@@ -73,9 +76,8 @@ pub fn check_still_backed(
             others.filter(|it| it.hash != vouch.claim.hash).map(|it| model.heard_by(it));
         heard.any(|by| by.is_some_and(|by| is_past(model.closed(by))))
     };
-    let stands = |it: &&Vouch| {
-        !is_past(model.orders.revoked_at(it.seat, it.generation)) && !has_recanted(it)
-    };
+    let stands =
+        |it: &&Vouch| !is_past(model.orders.barred_at(it.seat, it.generation)) && !has_recanted(it);
     let backers: SeatSet = vouches(model, turn, digest).filter(stands).map(|it| it.seat).collect();
     let needed = usize::from(model.spec.seats).min(2);
     require("P15", backers.len() >= needed || seat.is_some_and(|it| backers.contains(it)), || {

@@ -1,0 +1,157 @@
+//! Which seats are open, and who has had those that changed hands.
+//!
+//! An assignment draws a line at one turn. Whatever the seat says of earlier turns is its former
+//! occupant's, and stands: its hashes, its flags and its backing of snapshots. The new occupant has no
+//! say about those turns, and inherits nothing but the seat's input numbers.
+
+use crate::announcements::{Announcement, Waiting};
+use crate::state::MatchState;
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::upstream::Withdrawal;
+use ironfield_protocol::{Exit, Occupant, PassGeneration, Seat, SeatSet, TurnNumber};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The most substitutes that a result lists. Each further one takes the place of the one before.
+const SUBSTITUTES_LISTED: u32 = 500;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seating {
+    /// The seats that have never had a player.
+    pub open: SeatSet,
+    /// Whether the backend has said to start without waiting for anybody.
+    pub is_start_ordered: bool,
+    /// The last assignment of each seat.
+    tenures: BTreeMap<Seat, Tenure>,
+    /// The occupants of each seat that has changed hands. Only the `from_turn` of the last is kept up to date.
+    occupants: BTreeMap<Seat, Vec<Occupant>>,
+    substitutes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Tenure {
+    /// The turn that holds `Assigned`.
+    from: TurnNumber,
+    /// If that was after the start, the turn by which the player must have come.
+    due: Option<TurnNumber>,
+    /// How many bytes of inputs the seat's earlier occupants have sent.
+    earlier_input_bytes: u32,
+}
+
+impl Seating {
+    /// The seats that were assigned after the start, and whose players are due after `turn`.
+    pub fn due_after(&self, turn: TurnNumber) -> SeatSet {
+        self.tenures.iter().filter(|(_, it)| it.due > Some(turn)).map(|(&seat, _)| seat).collect()
+    }
+
+    /// The first turn of the seat's present occupant, substitutes apart.
+    pub fn held_from(&self, seat: Seat) -> TurnNumber {
+        self.tenures.get(&seat).map_or(0, |it| it.from)
+    }
+
+    pub fn earlier_input_bytes(&self, seat: Seat) -> u32 {
+        self.tenures.get(&seat).map_or(0, |it| it.earlier_input_bytes)
+    }
+
+    /// The withdrawal as edges are told it. A new occupant never vouched for that snapshot, but may have loaded it.
+    pub fn for_present_occupants(&self, withdrawal: Withdrawal) -> Withdrawal {
+        let backers = withdrawal.backers.iter().filter(|&it| self.held_from(it) <= withdrawal.turn);
+        Withdrawal { backers: backers.collect(), ..withdrawal }
+    }
+}
+
+impl MatchState {
+    /// The seats that can be assigned.
+    pub fn vacant(&self) -> SeatSet {
+        // Until the match starts, `dropped` is as a recorded log has left it.
+        let dropped = if self.phase == Phase::Waiting { SeatSet::EMPTY } else { self.dropped };
+        self.seating.open | self.left | self.attendance.leaving | dropped
+    }
+
+    /// Whether the seat was somebody else's at `turn`.
+    pub fn came_after(&self, seat: Seat, turn: TurnNumber) -> bool {
+        self.officials.pass_generation(seat) > PassGeneration(0)
+            && turn < self.seating.held_from(seat)
+    }
+
+    /// Applies the note of an announcement. A player that it assigns in mid-match has `grace` turns to come.
+    pub fn announce(&mut self, key: u64, announcement: Announcement, grace: TurnNumber) {
+        let leaver =
+            announcement.seat().filter(|&it| !(self.left | self.seating.open).contains(it));
+        if let Announcement::Assignment { seat, player, .. } = &announcement {
+            self.assign(*seat, player.clone(), key, grace);
+        }
+        self.announcements.add(key, self.turns, Waiting { announcement, leaver });
+    }
+
+    /// Hands the seat over at once, though a pause may hold back the turn that says so.
+    fn assign(&mut self, seat: Seat, player: Option<String>, key: u64, grace: TurnNumber) {
+        let exit = if self.officials.removed.contains(seat) {
+            Exit::Removed
+        } else if (self.left | self.attendance.leaving).contains(seat) {
+            Exit::Left
+        } else {
+            Exit::Dropped
+        };
+        self.list_next_occupant(seat, exit);
+        let has_started = self.phase != Phase::Waiting;
+        let tenure = Tenure {
+            from: self.turns,
+            due: has_started.then_some(self.turns.saturating_add(grace)),
+            earlier_input_bytes: if has_started { self.input_bytes[seat] } else { 0 },
+        };
+        self.seating.tenures.insert(seat, tenure);
+        self.results.outcomes.remove(&seat);
+        self.results.players.remove(&seat);
+        self.results.players.extend(player.map(|newcomer| (seat, newcomer)));
+        self.officials.hand_over(seat, key);
+        self.logins.remove(&seat);
+        self.absent_at[seat] = None;
+        self.clear_seat(seat);
+    }
+
+    /// Forgets what the turns have said of the seat's former occupant.
+    pub fn clear_seat(&mut self, seat: Seat) {
+        let MatchState { playing, played, dropped, left, seating, .. } = self;
+        for seats in [playing, played, dropped, left, &mut seating.open] {
+            seats.remove(seat);
+        }
+        self.left_at.retain(|&(leaver, _)| leaver != seat);
+        self.was_last_exit_chosen = false;
+    }
+
+    /// Notes that the seat is about to be reissued to another player.
+    pub fn substitute(&mut self, seat: Seat) {
+        if self.seating.substitutes < SUBSTITUTES_LISTED {
+            self.seating.substitutes += 1;
+            self.list_next_occupant(seat, Exit::Substituted);
+        }
+    }
+
+    fn list_next_occupant(&mut self, seat: Seat, exit: Exit) {
+        let former = Occupant { exit: Some(exit), ..self.present_occupant(seat) };
+        let occupants = self.seating.occupants.entry(seat).or_default();
+        occupants.pop();
+        occupants.extend((!self.seating.open.contains(seat)).then_some(former));
+        occupants.push(Occupant { from_turn: Some(self.turns), ..Occupant::default() });
+    }
+
+    fn present_occupant(&self, seat: Seat) -> Occupant {
+        let listed = self.seating.occupants.get(&seat).and_then(|all| all.last());
+        Occupant {
+            player: self.results.players.get(&seat).cloned(),
+            from_turn: listed.and_then(|it| it.from_turn),
+            exit: None,
+            no_show: self.no_shows(seat.0.saturating_add(1)).contains(seat),
+        }
+    }
+
+    /// Everybody who has had the seat, or nobody if it has never changed hands.
+    pub fn occupants(&self, seat: Seat) -> Vec<Occupant> {
+        let mut occupants = self.seating.occupants.get(&seat).cloned().unwrap_or_default();
+        if let Some(last) = occupants.last_mut() {
+            *last = self.present_occupant(seat);
+        }
+        occupants
+    }
+}

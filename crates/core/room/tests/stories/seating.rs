@@ -1,0 +1,377 @@
+//! Open seats, starting now, assignments and the backend's inputs.
+
+use crate::table::{TRUE, Table, claim, seats, spec};
+use ironfield_core_room::{Announcement, Order, OrderError, Room, UploadPolicy, Vacancy};
+use ironfield_protocol::api::{Phase, Presence};
+use ironfield_protocol::client::Action;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::limits::TURN_BYTES_MAX;
+use ironfield_protocol::registration::{Policy, Registration};
+use ironfield_protocol::turn::{EndReason, Event};
+use ironfield_protocol::{Agreement, Exit, MatchSpec, PassGeneration, Seat, TurnNumber};
+
+const STRICT: Policy =
+    Policy { end_on_no_show: true, disconnect_pause_s: 20, finish_timeout_s: 10 };
+
+fn needs() -> Needs<2> {
+    Needs::met_by(Format::NEWEST).unwrap()
+}
+
+/// A waiting match, in which a seat with an empty id is open.
+fn lobby(players: &[&str]) -> Table {
+    let mut room = Room::new(spec(players.len() as u8), false);
+    let players = players.iter().map(|&id| id.into()).collect();
+    room.register(Registration { players, policy: STRICT, ..Registration::default() }, None);
+    Table::around(room, UploadPolicy::OnDemand)
+}
+
+/// The same after 100 turns.
+fn playing(players: &[&str]) -> Table {
+    let mut table = lobby(players);
+    (0..)
+        .zip(players)
+        .filter(|(_, id)| !id.is_empty())
+        .for_each(|(seat, _)| come(&mut table, seat));
+    table.run(100);
+    table
+}
+
+fn come(table: &mut Table, seat: u8) {
+    table.join(seat);
+    table.reporting.insert(Seat(seat));
+}
+
+fn leave(table: &mut Table, seat: u8) {
+    table.act(seat, Action::Leave);
+    table.vanish(seat);
+    table.run(1);
+}
+
+fn remove(table: &mut Table, seat: u8) {
+    table.order(Order::Remove(Seat(seat), table.room.pass_generation(Seat(seat)))).unwrap();
+}
+
+/// The order that the API would give now. Its data is the player's id.
+fn assignment(table: &Table, key: u64, seat: u8, player: &str) -> Order {
+    let (seat, status) = (Seat(seat), table.room.status());
+    let vacancy = Vacancy { generation: table.room.pass_generation(seat), turns: status.turns };
+    let vacancy = status.seats.get(seat.index()).is_some_and(|it| it.vacant).then_some(vacancy);
+    let announcement =
+        Announcement::Assignment { seat, player: Some(player.into()), data: player.into() };
+    Order::Announce { needs: needs(), key, announcement, vacancy }
+}
+
+fn assign(table: &mut Table, seat: u8, player: &str) -> Result<(), OrderError> {
+    let key = 1 << 40 | u64::from(table.room.pass_generation(Seat(seat)).0) << 8 | u64::from(seat);
+    table.order(assignment(table, key, seat, player))
+}
+
+fn input(key: u64, payload: &[u8]) -> Order {
+    Order::Announce {
+        needs: needs(),
+        key,
+        announcement: Announcement::Input(payload.into()),
+        vacancy: None,
+    }
+}
+
+fn assigned(seat: u8, player: &str) -> Event {
+    Event::Assigned { seat: Seat(seat), data: player.into() }
+}
+
+fn events_of(table: &Table, turn: TurnNumber) -> Vec<Event> {
+    table.events().into_iter().filter(|it| it.0 == turn).map(|it| it.1).collect()
+}
+
+fn end(table: &mut Table, finishers: &[u8]) -> Option<Agreement> {
+    finishers.iter().for_each(|&seat| table.finish_with(seat, b"won"));
+    table.run(60);
+    table.room.result().agreement
+}
+
+#[test]
+fn an_open_seat_delays_no_start_and_no_vote_and_is_no_no_show() {
+    let mut table = playing(&["ann", "", "bob"]);
+    assert_eq!(events_of(&table, 0), [Event::Started { present: seats(&[0, 2]) }]);
+    assert_eq!((table.room.turns(), table.room.status().seats[1].presence), (100, Presence::Open));
+    table.run_through(600);
+    [0, 2].into_iter().for_each(|seat| table.act(seat, Action::Vouch(claim(600, TRUE, b"state"))));
+    table.run(1);
+    assert_eq!(table.room.status().snapshots, [600]);
+    assert_eq!(end(&mut table, &[0, 2]), Some(Agreement::Agreed));
+    let open = &table.room.result().seats[1];
+    assert!(open.open && !open.no_show && open.player.is_none());
+}
+
+#[test]
+fn a_match_of_open_seats_waits_for_its_first_player_who_may_pause_alone() {
+    let mut table = lobby(&["", "", ""]);
+    table.run(50);
+    assign(&mut table, 1, "ann").unwrap();
+    remove(&mut table, 1);
+    table.run(5);
+    assign(&mut table, 1, "bob").unwrap();
+    table.run(5);
+    assert_eq!(table.room.phase(), Phase::Waiting);
+    come(&mut table, 1);
+    table.run(1);
+    let (left, started) = (Event::Left { seat: Seat(1) }, Event::Started { present: seats(&[1]) });
+    assert_eq!(events_of(&table, 0), [assigned(1, "ann"), left, assigned(1, "bob"), started]);
+    table.act(1, Action::WantPause(true));
+    table.run(1);
+    assert_eq!(table.room.phase(), Phase::Paused);
+}
+
+#[test]
+fn a_match_that_is_started_now_forfeits_nobody_and_a_new_leader_starts_it() {
+    let mut table = lobby(&["ann", "bob"]);
+    come(&mut table, 0);
+    table.run(5);
+    table.order(Order::Start(needs())).unwrap();
+    assert!(table.room.has_pending_order());
+    table.fail_over();
+    table.run(5);
+    come(&mut table, 0);
+    table.run(50);
+    assert_eq!(table.events(), [(0, Event::Started { present: seats(&[0]) })]);
+    assert_eq!(table.order(Order::Start(needs())), Ok(()));
+    come(&mut table, 1);
+    table.run(20);
+    assert_eq!(end(&mut table, &[0, 1]), Some(Agreement::Agreed));
+}
+
+#[test]
+fn announcements_are_in_one_turn_once_and_in_order_whatever_comes_between() {
+    let mut table = playing(&["ann", "bob", ""]);
+    table.pause().unwrap();
+    table.run(1);
+    leave(&mut table, 1);
+    let orders = [input(1, b"gold"), assignment(&table, 2, 1, "cat"), input(3, b"gold")];
+    for _ in 0..2 {
+        orders.iter().for_each(|order| table.order(order.clone()).unwrap());
+        table.fail_over();
+    }
+    [0, 1].into_iter().for_each(|seat| come(&mut table, seat));
+    table.resume().unwrap();
+    table.run(30);
+    assert_eq!(end(&mut table, &[0, 1]), Some(Agreement::Agreed));
+    orders.iter().for_each(|order| table.order(order.clone()).unwrap());
+
+    let (gold, seat) = (Event::BackendInput { payload: b"gold".into() }, Seat(1));
+    let expected = [
+        Event::Resumed,
+        gold.clone(),
+        Event::Left { seat },
+        assigned(1, "cat"),
+        gold.clone(),
+        Event::Joined { seat },
+    ];
+    assert_eq!(events_of(&table, 101), expected);
+    assert_eq!(table.when(|it| *it == gold), [101, 101]);
+    assert_eq!(table.room.announced_turn(3, None), Ok(101));
+    assert_eq!(table.order(input(4, b"late")), Err(OrderError::Over));
+}
+
+#[test]
+fn a_saved_input_is_in_a_turn_even_if_the_match_ends_first() {
+    let mut table = lobby(&["ann", "bob"]);
+    table.order(input(1, b"gold")).unwrap();
+    table.sequencer.request_end();
+    table.run(1);
+    let events = events_of(&table, 0);
+    assert!(matches!(events[..], [Event::BackendInput { .. }, .., Event::Ending { .. }]));
+}
+
+#[test]
+fn a_refused_announcement_changes_nothing() {
+    let mut table = playing(&["ann", "bob", "cat", ""]);
+    table.order(input(1, b"gold")).unwrap();
+    table.say_outcome(2, b"lost");
+    leave(&mut table, 2);
+    let mut nameless = assignment(&table, 2, 3, "dan");
+    if let Order::Announce { announcement: Announcement::Assignment { player, .. }, .. } =
+        &mut nameless
+    {
+        *player = None;
+    }
+    let reissue =
+        Order::Reissue { seat: Seat(3), generation: PassGeneration(1), player: None, token: 1 };
+    let before = table.room.clone();
+    for (order, error) in [
+        (input(1, b"wood"), OrderError::KeyReused),
+        (assignment(&table, 1, 3, "dan"), OrderError::KeyReused),
+        (input(2, &[0; 1025]), OrderError::TooLong("payload")),
+        (assignment(&table, 2, 1, "dan"), OrderError::SeatTaken(Seat(1))),
+        (assignment(&table, 2, 2, "dan"), OrderError::HasOutcome(Seat(2))),
+        (assignment(&table, 2, 4, "dan"), OrderError::NoSuchSeat(4)),
+        (nameless, OrderError::NoPlayer),
+        (reissue, OrderError::SeatOpen(Seat(3))),
+    ] {
+        assert_eq!(table.order(order), Err(error));
+    }
+    table.save_notes();
+    assert_eq!(table.room, before);
+    assert_eq!(end(&mut table, &[0, 1]), Some(Agreement::Disagreed));
+}
+
+#[test]
+fn a_late_copy_of_an_assignment_takes_no_seat_and_gets_no_pass() {
+    let mut table = Table::playing(MatchSpec { drop_after_s: 4, ..spec(3) });
+    let drop_out = |table: &mut Table| {
+        table.vanish(2);
+        table.run(60);
+    };
+    drop_out(&mut table);
+    let outrun = assignment(&table, 1, 2, "dan");
+    table.join(2);
+    table.run(20);
+    drop_out(&mut table);
+    assert_eq!(table.order(outrun), Err(OrderError::SeatTaken(Seat(2))));
+
+    let (winner, loser) = (assignment(&table, 2, 2, "eve"), assignment(&table, 3, 2, "fay"));
+    table.order(winner.clone()).unwrap();
+    assert_eq!(table.order(loser.clone()), Err(OrderError::SeatTaken(Seat(2))));
+    assert_eq!(table.room.announced_turn(2, Some(Seat(2))), Ok(table.room.turns()));
+    remove(&mut table, 2);
+    assert_eq!((table.order(winner), table.order(loser)), (Ok(()), Err(OrderError::Overtaken)));
+    assert_eq!(table.room.announced_turn(2, Some(Seat(2))), Err(OrderError::Overtaken));
+}
+
+#[test]
+fn a_result_lists_each_occupant() {
+    let mut table = playing(&["ann", "bob", "cat"]);
+    leave(&mut table, 2);
+    assign(&mut table, 2, "dan").unwrap();
+    assert!(table.sequencer.is_revoked(Seat(2), PassGeneration(0)));
+    table.run(700);
+    assert!(table.room.result().seats[2].no_show && table.room.phase() == Phase::Playing);
+    remove(&mut table, 2);
+    assign(&mut table, 2, "eve").unwrap();
+    come(&mut table, 2);
+    table.run(9);
+    let (generation, player) = (PassGeneration(4), Some("fay".into()));
+    table.order(Order::Reissue { seat: Seat(2), generation, player, token: 1 }).unwrap();
+    table.run(400);
+    let last_from = table.room.turns();
+    assign(&mut table, 2, "gus").unwrap();
+    // The match ends before the last one has had time to come.
+    assert_eq!(end(&mut table, &[0, 1]), Some(Agreement::Agreed));
+
+    let seat = table.room.result().seats.remove(2);
+    let listed = seat
+        .occupants
+        .iter()
+        .map(|it| (it.player.as_deref().unwrap(), it.from_turn, it.exit, it.no_show));
+    let expected = [
+        ("cat", None, Some(Exit::Left), false),
+        ("dan", Some(101), Some(Exit::Removed), true),
+        ("eve", Some(801), Some(Exit::Substituted), false),
+        ("fay", Some(810), Some(Exit::Dropped), false),
+        ("gus", Some(last_from), None, false),
+    ];
+    assert_eq!(Vec::from_iter(listed), expected);
+    assert!(!seat.removed && !seat.no_show && seat.player.as_deref() == Some("gus"));
+}
+
+#[test]
+fn a_newcomer_inherits_no_request_and_no_waiting_input() {
+    let mut table = playing(&["ann", "bob"]);
+    table.act(1, Action::Finish);
+    table.pause().unwrap();
+    table.run(1);
+    table.act(1, Action::Input { seq: 1, payload: b"sell everything" });
+    remove(&mut table, 1);
+    assign(&mut table, 1, "cat").unwrap();
+    table.resume().unwrap();
+    table.run(20);
+    assert_eq!(table.room.status().seats[1].presence, Presence::Expected);
+    let seq = table.sequencer.attach(table.now, Seat(1));
+    table.act(1, Action::Input { seq, payload: b"build" });
+    table.run(1);
+    table.act(0, Action::Finish);
+    table.run(5);
+    assert_eq!((table.inputs(), table.room.phase()), (vec![(121, 1, seq)], Phase::Playing));
+    assert_eq!(table.sequencer.departure(Seat(1)), None);
+}
+
+#[test]
+fn a_newcomer_can_neither_frame_its_forerunner_nor_take_back_its_vote() {
+    let mut table = playing(&["ann", "bob"]);
+    table.run_through(600);
+    [0, 1].into_iter().for_each(|seat| table.act(seat, Action::Vouch(claim(600, TRUE, b"state"))));
+    leave(&mut table, 1);
+    assign(&mut table, 1, "cat").unwrap();
+    come(&mut table, 1);
+    table.run(1);
+    table.report(1, 590, 666);
+    table.act(1, Action::Vouch(claim(600, 666, b"forged")));
+    table.sequencer.act_by_standby(Seat(1), Action::Report { turn: 600, hash: 666.into() });
+    table.run(50);
+    assert_eq!((table.flagged(), table.room.status().snapshots), (vec![], vec![600]));
+    table.report(1, 650, 666);
+    table.run(20);
+    assert_eq!(table.flagged(), [650]);
+    // It may have loaded that snapshot, so it must be told when the other backer is revoked.
+    remove(&mut table, 0);
+    let told = table
+        .sequencer
+        .withdrawn_snapshots()
+        .chain(table.room.new_withdrawals(&mut 0))
+        .map(|it| (it.turn, it.backers))
+        .collect::<Vec<_>>();
+    assert_eq!(told, [(600, seats(&[])); 2]);
+}
+
+#[test]
+fn open_seats_keep_no_match_going() {
+    let mut table = playing(&["ann", ""]);
+    leave(&mut table, 0);
+    assert_eq!(table.room.status().end_reason, Some(EndReason::Finished));
+    let mut table = lobby(&["", ""]);
+    table.run(1900);
+    assert_eq!(table.room.status().end_reason, Some(EndReason::Abandoned));
+}
+
+#[test]
+fn announcements_and_inputs_share_a_turn_without_overfilling_it() {
+    let mut table = Table::playing(spec(8));
+    let taken = (0..).take_while(|&key| table.order(input(key, &[7; 1024])).is_ok()).count();
+    assert_eq!((taken, table.order(input(999, b""))), (250, Err(OrderError::TurnFull)));
+    for (seat, seq) in (0..8).flat_map(|seat| (1..=30).map(move |seq| (seat, seq))) {
+        table.act(seat, Action::Input { seq, payload: &[1; 1024] });
+    }
+    table.run(2);
+    assert!(table.turns.iter().all(|turn| turn.len() < TURN_BYTES_MAX - 45_000));
+    assert_eq!((events_of(&table, 1).len(), table.inputs().len()), (250, 240));
+}
+
+#[test]
+fn a_seat_whose_numbers_are_used_up_is_not_assigned() {
+    let mut table = playing(&["ann", ""]);
+    let refusal = (0..100).find_map(|_| {
+        let refusal = assign(&mut table, 1, "thief").err();
+        table.join(1);
+        let seq = table.room.pass_generation(Seat(1)).last_input();
+        table.act(1, Action::Input { seq, payload: b"" });
+        table.run(1);
+        leave(&mut table, 1);
+        refusal
+    });
+    assert_eq!((refusal, table.inputs().len()), (Some(OrderError::NumbersUsedUp(Seat(1))), 63));
+}
+
+#[test]
+fn a_recorded_assignment_lets_its_seat_play_on() {
+    let mut first = playing(&["ann", "bob"]);
+    leave(&mut first, 1);
+    assign(&mut first, 1, "cat").unwrap();
+    first.run(1);
+    let mut room = Room::new(spec(2), true);
+    first.turns.iter().for_each(|turn| room.preload(turn).unwrap());
+    room.finish_loading();
+    assert!(room.status().needs_version_2);
+    let mut table = Table::around(room, UploadPolicy::OnDemand);
+    table.seat_everyone();
+    table.run(1);
+    assert_eq!(table.events(), [(102, Event::Started { present: seats(&[0, 1]) })]);
+}
