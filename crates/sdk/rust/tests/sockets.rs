@@ -236,8 +236,11 @@ fn the_default_is_udp_and_a_join_waits_for_it_before_it_dials_tls() {
     silent.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     silent.recv(&mut [0; 96]).unwrap();
     drive(899..1000);
-    tls.set_nonblocking(false).unwrap();
-    tls.accept().unwrap();
+    let began = Instant::now();
+    while tls.accept().is_err() {
+        assert!(began.elapsed() < Duration::from_secs(30), "TLS was never dialled");
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }
 
 /// The first edge begins its half of the TLS handshake just before a second would be dialled.

@@ -40,7 +40,11 @@ pub(super) struct Fallback {
 
 impl Fallback {
     pub fn new(now: Time, plan: Plan, udp: Option<Box<Udp>>, tls_route: TlsRoute) -> Fallback {
-        let tls_at = if plan == Plan::Udp && udp.is_some() { Time::NEVER } else { now };
+        let tls_at = match plan {
+            Plan::Udp if udp.is_some() => Time::NEVER,
+            Plan::RaceFrom(at) if udp.is_some() => at,
+            _ => now,
+        };
         Fallback {
             udp,
             tls: None,

@@ -8,7 +8,7 @@
 use ironfield_protocol::Time;
 use std::time::Duration;
 
-/// How long a session that is joining tries UDP alone. That is its first attempt.
+/// How long a session that is joining tries UDP alone.
 pub(super) const PATIENCE_AT_FIRST: Duration = Duration::from_millis(900);
 
 /// How long a session tries UDP alone after UDP last brought it bytes. A failover is over by then.
@@ -31,6 +31,8 @@ const SHUNNED_FOR: Duration = Duration::from_secs(600);
 pub(super) enum Plan {
     /// UDP, and TLS only if the edge turns UDP away.
     Udp,
+    /// UDP now, and TLS too from that time. By then a join may have no edge left for a new dial.
+    RaceFrom(Time),
     /// Both at once. UDP needs a round trip less, so it wins if it works.
     Race,
     Tls,
@@ -40,6 +42,7 @@ pub(super) enum Plan {
 pub(super) struct UdpRecord {
     /// From when dials race both transports. It is `None` until the first dial.
     race_from: Option<Time>,
+    was_heard: bool,
     /// Whether a connection was cut short. UDP would win a race, so the next dial leaves it out.
     was_cut_short: bool,
     stalled_at: Option<Time>,
@@ -56,7 +59,7 @@ impl UdpRecord {
         {
             Plan::Race
         } else {
-            Plan::Udp
+            self.race_from.filter(|_| !self.was_heard).map_or(Plan::Udp, Plan::RaceFrom)
         }
     }
 
@@ -70,6 +73,7 @@ impl UdpRecord {
     /// Notes that a UDP connection has brought bytes.
     pub fn heard(&mut self, now: Time) {
         (self.race_from, self.was_cut_short) = (Some(now + PATIENCE_ONCE_HEARD), false);
+        self.was_heard = true;
     }
 
     /// Notes that a UDP connection which was welcomed is not heard, or has gone silent before any turn.
@@ -99,7 +103,9 @@ impl UdpRecord {
 #[test]
 fn dials_to_a_dead_edge_race_tls_only_once_no_edge_is_heard_over_udp() {
     let (mut record, at) = (UdpRecord::default(), |s| Time::ZERO + Duration::from_secs(s));
-    for second in 0..60 {
+    assert_eq!(record.plan(at(0)), Plan::RaceFrom(at(0) + PATIENCE_AT_FIRST));
+    record.heard(at(0));
+    for second in 1..60 {
         assert_eq!(record.plan(at(second)), Plan::Udp);
         record.heard(at(second));
     }
