@@ -8,7 +8,7 @@ use crate::clock::{self, RunMs};
 use crate::context::{Assignment, ShardContext};
 use crate::histogram::Histogram;
 use crate::tally::KeyedCreate;
-use ironfield_protocol::MatchId;
+use ironfield_protocol::{MatchId, Time};
 use serde::Serialize;
 use std::time::Duration;
 
@@ -28,16 +28,16 @@ pub struct Summary {
     pub max_ms: Option<f64>,
 }
 
-/// In each `period` of the measured time, repeats the last create, makes a new one and ends its match.
+/// In each `period` from the ramp-up on, repeats the last create, makes a new one and ends its match.
 pub fn run(context: &ShardContext, period: Duration) -> Vec<KeyedCreate> {
-    let Assignment { layout, index, run, .. } = &context.assignment;
+    let Assignment { layout, index, run, ramp, .. } = &context.assignment;
     let next_cell = layout.members((layout.cell_of(*index) + 1) % layout.cells, layout.shards);
     let rank = layout.rank(*index);
     let (near, far) = (context.api_of(*index, rank), context.api_of(next_cell.start, rank + 1));
     let offset = period.mul_f64(fastrand::f64());
     let (mut log, mut last) = (Vec::new(), None::<(String, MatchId)>);
     for round in 0.. {
-        let due = context.window.start() + offset + period * round;
+        let due = Time::from_nanos(ramp.from_ns) + offset + period * round;
         if due.max(clock::now()) >= context.window.end() {
             break;
         }
