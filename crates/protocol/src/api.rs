@@ -2,6 +2,8 @@
 
 mod seating;
 
+mod saves;
+
 use crate::format::{Format, Needs, OptionalSince, Since};
 use crate::registration::Policy;
 use crate::turn::{Divergence, EndReason};
@@ -11,6 +13,7 @@ use crate::{MatchSpec, NodeInfo};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 pub use crate::Pass;
+pub use saves::{ArchivedSnapshot, Forks, Relative};
 pub use seating::{AssignRequest, Assigned, InputRequest, InputSaved};
 
 /// A match as the API shows it: the answer to `GET /v1/matches/{id}`.
@@ -42,6 +45,15 @@ pub struct MatchStatus {
     /// Where and why the match was cut off, if it was. Its phase is then [`Phase::CutOff`].
     #[serde(default, with = "Since::<2>")]
     pub cut_off: Option<CutOff>,
+    /// Whether the backend has suspended the match, so that its result decides nothing.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub suspended: bool,
+    /// The match that this one was forked from.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub parent: Option<Relative>,
+    /// The snapshots that a fork can start from though no player has them any more, oldest first.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub archived_snapshots: Vec<ArchivedSnapshot>,
 }
 
 /// The part of a match's status that follows from its saved turns.
@@ -204,6 +216,8 @@ pub struct ResumeMatch {
     /// How many of the replay's turns to keep. By default, all that come before the match began to
     /// end.
     pub turns: Option<TurnNumber>,
+    /// As in a [`MatchSpec`]. By default, the replay's own.
+    pub start_timeout_s: Option<u32>,
     /// As in a [`Policy`].
     pub end_on_no_show: Option<bool>,
     /// As in a [`Policy`].

@@ -3,6 +3,8 @@
 //! These are kept apart from [`MatchSpec`] because every client is sent the spec, and a client that
 //! is already shipped cannot read a spec with more fields. Only servers see what is here.
 
+use crate::api::Relative;
+use crate::format::Since;
 use crate::{MatchSpec, SeatSet};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,9 @@ pub struct Registration {
     pub policy: Policy,
     /// The seats that an official removed from the match whose replay this one goes on from.
     pub removed: SeatSet,
+    /// The match that this one is a fork of.
+    #[serde(default, with = "Since::<2>")]
+    pub parent: Option<Relative>,
 }
 
 /// How a match treats players who do not come, do not stay or do not finish.

@@ -150,6 +150,9 @@ const ASSIGNED: u8 = 3;
 const BACKEND_INPUT: u8 = 4;
 
 impl Event {
+    /// Follows the `Ending` of a match that is suspended. It is true in its usual sense too, so every client can read it.
+    pub const SUSPENSION_MARK: Event = Event::PauseAsked { seats: SeatSet::EMPTY };
+
     /// The event's set of seats. None has two.
     fn seats_mut(&mut self) -> Option<&mut SeatSet> {
         match self {
@@ -329,6 +332,12 @@ impl<'a> Turn<'a> {
             Item::Event(event) => Some(event),
             Item::Input(_) => None,
         })
+    }
+
+    /// Whether this turn holds the `Ending` of a match that was suspended, and so is meant to go on as a fork.
+    pub fn suspends(&self) -> bool {
+        let mut rest = self.events().skip_while(|event| !matches!(event, Event::Ending { .. }));
+        rest.any(|event| event == Event::SUSPENSION_MARK)
     }
 
     /// Whether this is the last turn of its match.

@@ -128,8 +128,8 @@ pub enum ToHost<'a> {
     },
     /// Asks for old turns, and is answered by one `Page`.
     Fetch { feed: FeedId, from: TurnNumber, urgency: Urgency },
-    /// Asks for the newest snapshot of a turn below `before`, and is answered by `Snapshot` within
-    /// about a second.
+    /// Asks for the newest snapshot of a turn below `before`, and is answered by `Snapshot` or
+    /// `StillFinding` within about a second.
     FindSnapshot { feed: FeedId, before: TurnNumber },
     /// Asks for some of a snapshot's bytes, and is answered by one `SnapshotPart`.
     FetchSnapshot { feed: FeedId, name: PackedDigest, offset: u32 },
@@ -316,6 +316,8 @@ pub enum ToEdge<'a> {
     },
     /// Only clients of version 2 can read the match's turns. It is told as `Revoked` is, so it comes ahead of any such turn.
     NeedsVersion2 { needs: Needs<2>, feed: FeedId },
+    /// The snapshot that a `FindSnapshot` asked for is on its way to the leader. This is repeated until `Snapshot`.
+    StillFinding { needs: Needs<2>, feed: FeedId, before: TurnNumber },
 }
 
 /// Why a host closed a feed.

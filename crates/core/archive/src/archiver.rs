@@ -53,6 +53,8 @@ enum Purpose<R> {
     Replay(Match<R>),
     Status(Match<R>),
     Batch,
+    /// The object is all that this request stores.
+    Alone(RequestId),
 }
 
 struct Match<R> {
@@ -122,6 +124,13 @@ impl<R: Clone> Archiver<R> {
         request
     }
 
+    /// Begins to store one object that no other depends on, such as a snapshot.
+    pub fn store_one(&mut self, name: Name, file: R) -> RequestId {
+        let request = RequestId(self.new_id());
+        self.store(name, Content::File(file), Purpose::Alone(request));
+        request
+    }
+
     /// Puts the divergences of running matches in the feed, unless this host already has.
     pub fn announce_divergences(&mut self, matches: &[MatchStatus]) -> RequestId {
         let request = RequestId(self.new_id());
@@ -153,6 +162,7 @@ impl<R: Clone> Archiver<R> {
                 Purpose::Replay(ended) | Purpose::Status(ended) => {
                     self.finish(ended.request, false);
                 }
+                Purpose::Alone(request) => self.finish(request, false),
                 Purpose::Batch => {
                     cov_mark::hit!(a_batch_of_the_feed_was_not_stored);
                     self.finish_batch(false);
@@ -177,6 +187,7 @@ impl<R: Clone> Archiver<R> {
                 self.announce(request, events);
             }
             Purpose::Batch => self.finish_batch(true),
+            Purpose::Alone(request) => self.finish(request, true),
         }
     }
 
@@ -213,7 +224,7 @@ impl<R: Clone> Archiver<R> {
         // the replicas are.
         let preferred = match &purpose {
             Purpose::Replay(ended) | Purpose::Status(ended) => &ended.replicas[..],
-            Purpose::Batch => &[],
+            Purpose::Batch | Purpose::Alone(_) => &[],
         };
         let mut copies = Copies::new(self.me, self.storage, &self.keepers, preferred);
         // A batch that fails is never written again. A lone copy of it could not be repaired if it were

@@ -1,6 +1,6 @@
 //! The kinds of object that the archive holds.
 
-use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::api::{MatchStatus, Relative};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{CellId, MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,10 @@ pub enum Name {
     Prefix(Needs<2>, MatchId, TurnNumber),
     /// The status that goes with that prefix, as JSON.
     CutOffStatus(Needs<2>, MatchId, TurnNumber),
+    /// The match's snapshot of this turn.
+    Snapshot(Needs<2>, MatchId, TurnNumber),
+    /// A note that the match has this fork, as JSON.
+    Fork(Needs<2>, MatchId, Relative),
 }
 
 impl Name {
@@ -40,9 +44,15 @@ impl Name {
 
     /// The same for a match that was cut off with this many turns.
     pub fn of_cut_off(id: MatchId, turns: TurnNumber) -> [Name; 2] {
-        // An older build passes over these files, and is never told their names.
-        let needs = Needs::met_by(Format::NEWEST).expect("this build speaks format 2");
-        [Name::Prefix(needs, id, turns), Name::CutOffStatus(needs, id, turns)]
+        [Name::Prefix(needs(), id, turns), Name::CutOffStatus(needs(), id, turns)]
+    }
+
+    pub fn of_snapshot(id: MatchId, turn: TurnNumber) -> Name {
+        Name::Snapshot(needs(), id, turn)
+    }
+
+    pub fn of_fork(parent: MatchId, fork: Relative) -> Name {
+        Name::Fork(needs(), parent, fork)
     }
 
     /// How many turns were kept, if this is one of a cut-off's objects.
@@ -61,11 +71,12 @@ impl Name {
         }
     }
 
-    /// The match whose replay or status this is.
+    /// The match that this object belongs to.
     pub fn match_id(self) -> Option<MatchId> {
         match self {
             Name::Replay(id) | Name::Status(id) => Some(id),
             Name::Prefix(_, id, _) | Name::CutOffStatus(_, id, _) => Some(id),
+            Name::Snapshot(_, id, _) | Name::Fork(_, id, _) => Some(id),
             Name::Batch { .. } | Name::InheritedBatch { .. } => None,
         }
     }
@@ -77,4 +88,9 @@ impl Name {
             own => own,
         }
     }
+}
+
+/// An older build passes over the files of format 2, and is never told their names.
+fn needs() -> Needs<2> {
+    Needs::met_by(Format::NEWEST).expect("this build speaks format 2")
 }

@@ -43,6 +43,9 @@ fn status(id: u8) -> MatchStatus {
         turns_lost: false,
         held: false,
         cut_off: None,
+        suspended: false,
+        parent: None,
+        archived_snapshots: Vec::new(),
         room,
     }
 }

@@ -271,7 +271,11 @@ impl Edge {
         let ConnState::Admitted(client) = &mut conn.state else { return Ok(()) };
         let visible = self.feeds[client.feed].visible(client.role.urgency());
         let has_all = matches!(client.cursor, Cursor::Turn(next) if next >= visible);
-        if has_all || conn.blocked_since.is_some() {
+        let is_on_its_way = matches!(client.cursor, Cursor::SnapshotHeader { .. })
+            && client
+                .waiting_since
+                .is_some_and(|it| it < self.feeds[client.feed].snapshot_lookups.still_finding_at);
+        if has_all || is_on_its_way || conn.blocked_since.is_some() {
             client.waiting_since = None;
         } else if now - *client.waiting_since.get_or_insert(now) >= WAITING_FOR_MAX {
             return Err((CloseReason::Overloaded, "this edge has made no progress for the client"));

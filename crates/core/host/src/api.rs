@@ -2,4 +2,5 @@
 
 pub mod call;
 pub mod creation;
+mod formats;
 pub mod keys;

@@ -248,6 +248,18 @@ pub enum Job {
     /// Find out whether the archive has any of this match, and if so finish archiving it from what
     /// is there. The folders of `lost_hosts` are gone for good, and need not answer.
     AskArchive { room: MatchId, term: u64, lost_hosts: Vec<NodeId> },
+    /// Put a snapshot in the archive, which may have it already.
+    ArchiveSnapshot { task: SnapshotTask, packed: Bytes },
+    /// Read a snapshot's packed bytes from the archive. Their length is not known.
+    ReadSnapshot(SnapshotTask),
+}
+
+/// Names a snapshot that the leader of this `term` wants archived, or read from the archive.
+#[derive(Clone, Copy, Debug)]
+pub struct SnapshotTask {
+    pub room: MatchId,
+    pub term: u64,
+    pub header: SnapshotHeader,
 }
 
 /// Whether the archive has a match.
@@ -299,6 +311,16 @@ pub enum Done {
         room: MatchId,
         term: u64,
         answer: InArchive,
+    },
+    /// `ok` is set only if the archive holds the snapshot durably.
+    SnapshotArchived {
+        task: SnapshotTask,
+        ok: bool,
+    },
+    /// `packed` is `None` if the snapshot could not be read.
+    SnapshotRead {
+        task: SnapshotTask,
+        packed: Option<Bytes>,
     },
 }
 

@@ -11,6 +11,7 @@ mod officials;
 pub mod pages;
 mod receipts;
 pub mod room_effects;
+mod saves;
 mod signals;
 pub mod state;
 mod subscribers;

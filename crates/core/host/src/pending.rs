@@ -2,12 +2,12 @@
 
 use crate::feeds::Page;
 use crate::ids::SegmentNumber;
-use crate::interface::Job;
+use crate::interface::{Job, SnapshotTask};
 use crate::outbox::Outbox;
 use crate::storage::late_reports_job::LateReportsJob;
 use bytes::Bytes;
 use ironfield_protocol::upstream::Urgency;
-use ironfield_protocol::{MatchId, NodeId, Seat, TurnNumber};
+use ironfield_protocol::{MatchId, NodeId, Seat};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// No read is started for a spectator while this many jobs are unfinished. Players have the higher
@@ -43,11 +43,10 @@ pub enum Purpose {
         room: MatchId,
         number: SegmentNumber,
     },
+    /// The bytes have come from this seat, or else from the archive.
     Check {
-        room: MatchId,
-        term: u64,
-        seat: Seat,
-        turn: TurnNumber,
+        task: SnapshotTask,
+        seat: Option<Seat>,
         packed: Bytes,
     },
 }
@@ -69,7 +68,7 @@ impl Purpose {
         | Purpose::LateReports { job: LateReportsJob { room, .. }, .. }
         | Purpose::DelegatedScan { room, .. }
         | Purpose::Probe { room, .. }
-        | Purpose::Check { room, .. }) = self;
+        | Purpose::Check { task: SnapshotTask { room, .. }, .. }) = self;
         *room
     }
 }
@@ -97,6 +96,19 @@ impl Pending {
                 out.job(Job::Read { token, room, segments: vec![number], urgency });
             }
         }
+    }
+
+    /// Has the bytes of a snapshot checked against its claim.
+    pub fn check(
+        &mut self,
+        mut task: SnapshotTask,
+        seat: Option<Seat>,
+        packed: Bytes,
+        out: &mut Outbox,
+    ) {
+        task.header.packed_len = packed.len() as u32;
+        let token = self.begin(Purpose::Check { task, seat, packed: packed.clone() });
+        out.job(Job::CheckSnapshot { token, header: task.header, packed });
     }
 
     /// Whether a page may wait for a block, which it may not if too many pages or reads are waiting.

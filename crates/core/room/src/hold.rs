@@ -30,6 +30,7 @@ impl Room {
         self.seats_that_should_return().is_empty()
             || self.state.officials.has_paused()
             || self.state.ending.is_some()
+            || self.is_suspended()
             || !self.state.results.outcomes.is_empty()
     }
 }

@@ -14,7 +14,7 @@ use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::upstream::Epoch;
 use ironfield_protocol::{
-    InputSeq, Outcome, PassGeneration, Seat, SeatSet, StateHash, TurnNumber, frame,
+    InputSeq, Link, Outcome, PassGeneration, Seat, SeatSet, StateHash, TurnNumber, frame,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,10 @@ pub(crate) enum Note {
     Announced { needs: Needs<2>, key: u64, announcement: Box<Announcement>, grace: TurnNumber },
     /// The reissue that follows gives the seat to another player.
     Substituted(Needs<2>, Seat),
+    /// The backend has asked to suspend the match, so its next turn is the last of play.
+    Suspending(Needs<2>),
+    /// The bytes of this snapshot, whose turn has this link, are safe in the archive.
+    SnapshotArchived(Needs<2>, Box<SnapshotClaim>, Link),
 }
 
 /// A fact about a match's result, or about what its officials have done.

@@ -97,6 +97,7 @@ impl Room {
             seats.zip(registration.players).filter(|(_, id)| !id.is_empty()).collect();
         self.state.results.created_unix_s = created_unix_s;
         self.state.policy = registration.policy;
+        self.state.saves.parent = registration.parent;
         self.state.officials.removed = registration.removed;
     }
 
@@ -347,6 +348,7 @@ impl Room {
             // another's.
             final_hashes: if self.is_ended() { state.final_hashes.clone() } else { Vec::new() },
             paused_by: (state.phase == Phase::Paused).then_some(match state.officials.pause {
+                _ if self.is_suspended() => PauseCause::Official,
                 None => PauseCause::Players,
                 Some(ImposedPause::Official { .. }) => PauseCause::Official,
                 Some(ImposedPause::Disconnection(_)) => PauseCause::Disconnection,

@@ -6,6 +6,8 @@
 //! saved state, which is why some methods also take the `Room`.
 
 mod announcing;
+mod archive_reads;
+mod archive_writes;
 mod divergence;
 mod goodbyes;
 mod inputs;
@@ -16,6 +18,8 @@ mod owed_flags;
 mod record_builder;
 mod report_scan;
 mod scan_schedule;
+mod snapshot_requests;
+mod suspension;
 mod turn_reports;
 mod uploads;
 
@@ -32,13 +36,15 @@ use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::upstream::{Epoch, StoredSnapshot, Withdrawal};
 use ironfield_protocol::{
-    InputSeq, MatchSpec, Outcome, PackedDigest, PerSeat, Seat, SeatSet, Time, TurnNumber,
+    InputSeq, Link, MatchSpec, Outcome, PackedDigest, PerSeat, Seat, SeatSet, Time, TurnNumber,
 };
 use lifecycle::Lifecycle;
 use record_builder::RecordBuilder;
 use serde::{Deserialize, Serialize};
+use snapshot_requests::Asker;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use suspension::Suspension;
 use uploads::Uploads;
 
 /// A turn holds flags for withdrawn snapshots that show this many seats in all, or else one flag.
@@ -65,6 +71,13 @@ pub enum RoomEffect {
     Check { seat: Seat, header: SnapshotHeader, packed: Vec<u8> },
     /// The answer to [`Sequencer::find_snapshot`].
     Found { requester: u64, before: TurnNumber, snapshot: Option<StoredSnapshot> },
+    /// That answer is still to come.
+    StillFinding { requester: u64, before: TurnNumber },
+    /// Put this snapshot in the archive, and answer with [`Sequencer::snapshot_written`].
+    WriteToArchive(StoredSnapshot),
+    /// Read this snapshot from the archive, check and keep it as for a `Check`, and answer with
+    /// [`Sequencer::snapshot_read`].
+    ReadFromArchive { claim: SnapshotClaim, link: Link },
     /// Tell every edge that a snapshot has lost its backing, for good.
     Withdraw(Withdrawal),
     /// Run [`ReportScan::run`] on another thread, and answer with [`Sequencer::scan_finished`]. A
@@ -99,6 +112,7 @@ pub struct Sequencer {
     all_votes_closed: bool,
     /// How many of the match's withdrawals of snapshots the edges have been told of.
     withdrawals_told: usize,
+    suspension: Option<Box<Suspension>>,
 }
 
 impl Sequencer {
@@ -121,6 +135,7 @@ impl Sequencer {
             snapshot_every: snapshot_vote::interval(&spec),
             all_votes_closed: false,
             withdrawals_told: room.state.snapshot_votes.withdrawals.count,
+            suspension: Suspension::of(&room.state, now),
             spec,
         }
     }
@@ -307,6 +322,7 @@ impl Sequencer {
     /// the next record is saved.
     pub fn request_end(&mut self) {
         self.lifecycle.request_end();
+        self.suspension.iter_mut().for_each(|it| it.cut_short());
     }
 
     /// Acts on a match whose turns take `bytes`, which is over the limit of `bytes_max`. It is ended
@@ -336,10 +352,12 @@ impl Sequencer {
         self.detector.record_reports(&mut self.record);
         self.close_snapshot_votes();
         let phase = self.record.state.phase;
-        let took_inputs = phase != Phase::Ending;
+        let suspending = self.review_suspension(now);
         let (sending, is_compared) = (self.inputs.waiting(), || self.detector.has_compared_all());
-        let has_turn =
-            self.lifecycle.review(now, &self.spec, sending, is_compared, &mut self.record);
+        let has_turn = suspending.unwrap_or_else(|| {
+            self.lifecycle.review(now, &self.spec, sending, is_compared, &mut self.record)
+        });
+        let took_inputs = !self.conclude_suspension() && phase != Phase::Ending;
         if self.record.state.phase != phase {
             self.note_times(phase, unix_s);
         }
@@ -411,7 +429,8 @@ impl Sequencer {
 
     fn announce_snapshot(&mut self) {
         let state = &self.record.state;
-        let due = state.turns > 0 && state.turns.is_multiple_of(self.snapshot_every);
+        let is_last = self.suspension.is_some() && self.snapshot_every > 0;
+        let due = is_last || state.turns > 0 && state.turns.is_multiple_of(self.snapshot_every);
         if due && state.ending.is_none() {
             self.record.event(Event::SnapshotDue);
             self.all_votes_closed = false;
@@ -435,9 +454,17 @@ impl Sequencer {
     }
 
     /// Looks for the newest snapshot of a turn below `before`, on behalf of `requester`. The answer
-    /// is a [`RoomEffect::Found`], which comes no later than the first poll a second from now.
-    pub fn find_snapshot(&mut self, now: Time, room: &Room, requester: u64, before: TurnNumber) {
-        self.uploads.find(now, room, requester, before);
+    /// is a [`RoomEffect::Found`], which comes no later than the first poll a second from now, unless the requester
+    /// `can_wait`. It is then sent [`RoomEffect::StillFinding`] twice a second.
+    pub fn find_snapshot(
+        &mut self,
+        now: Time,
+        room: &Room,
+        requester: u64,
+        can_wait: bool,
+        before: TurnNumber,
+    ) {
+        self.uploads.find(now, room, Asker::Edge { requester, can_wait }, before);
         self.uploads_idle = false;
     }
 
@@ -466,6 +493,11 @@ impl Sequencer {
         kept: Option<(PackedDigest, u32)>,
     ) {
         self.uploads.checked(turn, seat, kept);
+    }
+
+    /// Takes the answer to a [`RoomEffect::ReadFromArchive`]: the snapshot that is kept, if it could be read.
+    pub fn snapshot_read(&mut self, now: Time, turn: TurnNumber, kept: Option<StoredSnapshot>) {
+        self.uploads.read(now, turn, kept);
     }
 
     /// Notes that the caller no longer holds the bytes of this name.
@@ -517,6 +549,7 @@ impl Sequencer {
         room: &Room,
         upload_len_max: u32,
     ) -> Option<RoomEffect> {
+        self.advance_suspension(now, room);
         let effect = self.next_withdrawal().or_else(|| self.detector.poll(now, room));
         if effect.is_some() || self.uploads_idle {
             return effect;

@@ -84,6 +84,11 @@ impl SnapshotVote {
         everyone(&self.claims)
     }
 
+    /// The seats that have made a claim, or given a hash in its place.
+    pub fn speakers(&self) -> SeatSet {
+        self.hashes.reporters()
+    }
+
     /// Whether this claim should be counted. Once a claim has won, a seat can take back its vote only
     /// with another hash, which is flagged. Otherwise one cheat could make others start again unseen.
     pub fn is_new(&self, seat: Seat, claim: SnapshotClaim) -> bool {
@@ -157,8 +162,21 @@ impl SnapshotVotes {
         self.position(turn).map(|at| &self.all[at])
     }
 
-    pub fn is_winner(&self, claim: SnapshotClaim) -> bool {
-        self.get(claim.turn).and_then(SnapshotVote::winner).is_some_and(|(won, _)| won == claim)
+    /// Who is for and against a claim that has won, unless it has been withdrawn or is long forgotten.
+    pub fn backing_of(&self, claim: SnapshotClaim) -> Option<Backing> {
+        let Some(vote) = self.get(claim.turn) else { return self.withdrawals.backing_of(claim) };
+        let (won, backing) = vote.leading_claim().filter(|_| vote.stage == Stage::Won)?;
+        (won == claim).then_some(backing)
+    }
+
+    /// Takes over a win of the match that this one was forked from. It supersedes the recorded log's votes so far.
+    pub fn inherit(&mut self, SnapshotClaim { turn, hash, .. }: SnapshotClaim, backing: Backing) {
+        self.all.retain(|vote| vote.turn > turn);
+        self.newest = self.newest.max(turn);
+        let mut hashes = VoteHashes::default();
+        backing.backers.iter().for_each(|seat| _ = hashes.count(seat, hash));
+        let (standing, barred) = (Standing::Backed(backing), SeatSet::EMPTY);
+        self.withdrawals.watch(Win { turn, hash, standing, hashes, barred });
     }
 
     /// Changes the vote on `turn`, if it is still kept, and counts it again.

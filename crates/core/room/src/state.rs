@@ -6,6 +6,7 @@ use crate::announcements::Announcements;
 use crate::officials::Officials;
 use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
+use crate::saves::Saves;
 use crate::seating::Seating;
 use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
@@ -99,6 +100,8 @@ pub(crate) struct MatchState {
     #[serde(default, with = "Since::<2>")]
     pub logins: BTreeMap<Seat, InputSeq>,
     #[serde(default, with = "Since::<2>")]
+    pub saves: Saves,
+    #[serde(default, with = "Since::<2>")]
     pub seating: Seating,
     #[serde(default, with = "Since::<2>")]
     pub announcements: Announcements,
@@ -136,6 +139,7 @@ impl MatchState {
             absent_at: PerSeat::filled(spec.seats, None),
             joined_at: BTreeMap::new(),
             logins: BTreeMap::new(),
+            saves: Saves::default(),
             seating: Seating::default(),
             announcements: Announcements::default(),
         }
@@ -173,6 +177,8 @@ impl MatchState {
                 self.announce(key, *announcement, grace)
             }
             Note::Substituted(_, seat) => self.substitute(seat),
+            Note::Suspending(_) => self.saves.suspended_at = Some(self.turns),
+            Note::SnapshotArchived(_, claim, link) => self.saves.note_archived(*claim, link),
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
     }

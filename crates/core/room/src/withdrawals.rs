@@ -4,6 +4,7 @@
 //! kept of each old win, which are enough to tell when it has lost its backing, and to flag it then.
 
 use crate::vote_hashes::VoteHashes;
+use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Since;
 use ironfield_protocol::limits::WITHDRAWALS_KEPT;
 use ironfield_protocol::turn::Divergence;
@@ -85,6 +86,17 @@ impl Withdrawals {
         self.old_wins.insert(self.old_wins.partition_point(|it| it.turn < win.turn), win);
         if self.old_wins.len() > OLD_WINS_MAX {
             self.old_wins.remove(0);
+        }
+    }
+
+    /// The backing of an old win that still stands.
+    pub fn backing_of(&self, claim: SnapshotClaim) -> Option<Backing> {
+        let at = self.old_wins.binary_search_by_key(&claim.turn, |win| win.turn).ok()?;
+        match self.old_wins[at] {
+            Win { hash, standing: Standing::Backed(backing), .. } if hash == claim.hash => {
+                Some(backing)
+            }
+            _ => None,
         }
     }
 

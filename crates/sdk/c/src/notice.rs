@@ -35,6 +35,9 @@ pub enum IronfieldNoticeKind {
     /// The servers may have lost a turn, so the match was cut off, and has no result. `number` turns
     /// were kept. `FAILED` follows.
     CutOff,
+    /// The backend has suspended the match, and can give out passes for a fork that goes on from here.
+    /// `ENDED` follows.
+    Suspended,
 }
 
 /// News for the game's user interface.
@@ -62,6 +65,7 @@ impl From<Notice> for IronfieldNotice {
             Notice::Ended => (Kind::Ended, 0),
             Notice::Failed(Failure::CutOff { turns }) => (Kind::CutOff, turns),
             Notice::Failed(_) => (Kind::Failed, 0),
+            Notice::Suspended => (Kind::Suspended, 0),
             Notice::LeaveRefused => (Kind::LeaveRefused, 0),
         };
         IronfieldNotice { kind, number }

@@ -60,6 +60,8 @@ pub enum Notice {
     /// come, and they were back before that reached the room, so this player would have been the quitter.
     /// Play on, or call `leave` again.
     LeaveRefused,
+    /// The backend has suspended the match, and can give out passes for a fork that goes on from here. `Ended` follows.
+    Suspended,
 }
 
 /// The reason why a client has stopped trying to connect. `renew` makes it try again.

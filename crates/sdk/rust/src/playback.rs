@@ -67,6 +67,8 @@ pub(crate) struct Playback {
     pub goal: TurnNumber,
     /// The turn that held `Ending`, whose hash the room is waiting for.
     pub ending: Option<TurnNumber>,
+    /// Whether that turn suspended the match.
+    pub is_suspended: bool,
     /// The game's hash after that turn.
     pub final_hash: Option<StateHash>,
     /// A desync that the owner has not been told of yet.
@@ -159,6 +161,7 @@ impl Playback {
             self.request = Some(Request::Hash { turn: number });
         }
         if has_events {
+            self.is_suspended |= turn.turn().suspends();
             let worth_saving =
                 seat.is_some() && number.saturating_add(useful_turns(spec)) >= self.goal;
             for event in turn.turn().events() {

@@ -20,6 +20,8 @@ const CHUNK_EVERY_MAX: Duration = Duration::from_millis(125);
 const WINDOW_MAX: usize = 32;
 /// The most queueing delay that an upload may add to an input.
 const QUEUE_MAX: Duration = Duration::from_millis(15);
+/// A game that polls once a frame sees a `Pong` up to this long after it came, which is no sign of a queue.
+const UNSEEN_MAX: Duration = Duration::from_millis(17);
 const REQUESTS_MAX: usize = 8;
 
 /// The token of the `Ping` that follows a chunk. `Pong`s arrive in order, so one token does for
@@ -41,6 +43,8 @@ pub(crate) struct Uploads {
     /// The time at which each unacknowledged chunk was sent.
     in_flight: VecDeque<Time>,
     window: usize,
+    /// The last two times at which the session was run.
+    polled: [Time; 2],
 }
 
 impl Uploads {
@@ -55,7 +59,9 @@ impl Uploads {
 
     pub fn answered(&mut self, now: Time, round_trip: Duration, jitter: Duration) {
         let Some(sent) = self.in_flight.pop_front() else { return };
-        let window = if now - sent <= round_trip + 2 * jitter + QUEUE_MAX {
+        let before = self.polled[usize::from(self.polled[1] < now)];
+        let unseen = UNSEEN_MAX.min(now - before);
+        let window = if now - sent <= round_trip + 2 * jitter + unseen + QUEUE_MAX {
             self.window + 1
         } else {
             self.window.saturating_sub(1)
@@ -65,6 +71,9 @@ impl Uploads {
     }
 
     pub fn flush(&mut self, now: Time, conn: ConnId, saved_states: &SavedStates, out: &mut Output) {
+        if self.polled[1] < now {
+            self.polled = [self.polled[1], now];
+        }
         while self.in_flight.len() < self.window.max(1) {
             let Some(Transfer { turn, packed, offset }) = &mut self.transfer else {
                 let Some(turn) = self.requests.pop_front() else { return };

@@ -4,8 +4,9 @@
 use crate::admission::{Demand, RequestId};
 use crate::leader::{AtCore, AtLeader, CoreResult, status_in, unexpected};
 use crate::matches::Inspect;
-use crate::recorded::{Piece, Recorded};
+use crate::recorded::{LastInputs, Piece, Recorded};
 use crate::rpc::Rpc;
+use crate::saves::rpcs::EnsureUpgraded;
 use crate::seed::Seed;
 use crate::{Error, Node, Result, passes};
 use ironfield_core_host::{
@@ -18,6 +19,28 @@ use ironfield_server_membership::Stage;
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// What becomes of a match's loading once it has its recorded turns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Loading {
+    Ends,
+    GoesOn,
+}
+
+/// Checks a request, and returns the match that it asks for, with no key.
+pub fn new_match(request: &CreateMatch, log: &Option<Recorded>) -> Result<NewMatch> {
+    let CreateMatch { spec, label, players, policy, cell, .. } = request.clone();
+    spec.check().map_err(Error::bad_request)?;
+    if label.len() > LABEL_BYTES_MAX {
+        return Err(Error::bad_request(format_args!("`label` is over {LABEL_BYTES_MAX} bytes")));
+    }
+    let removed = log.as_ref().map(|log| log.removed).unwrap_or_default();
+    let players = Registration::players_of(&players).map_err(Error::bad_request)?;
+    let registration = Registration { players, policy, removed, parent: None };
+    registration.check(&spec).map_err(Error::bad_request)?;
+    Ok(NewMatch { spec, label, registration, recorded: log.is_some(), key: None, cell })
+}
 
 impl Node {
     /// Creates a match, or finds the one that an earlier request with the same `key` created. `log`
@@ -25,48 +48,46 @@ impl Node {
     pub(crate) async fn create(
         &self,
         key: Option<&[u8]>,
-        mut request: CreateMatch,
+        request: CreateMatch,
         seed: Seed,
         log: Option<Recorded>,
     ) -> Result<Created> {
-        request.spec.check().map_err(Error::bad_request)?;
-        if request.label.len() > LABEL_BYTES_MAX {
-            return Err(Error::bad_request(format_args!(
-                "`label` is over {LABEL_BYTES_MAX} bytes"
-            )));
-        }
+        let mut wanted = new_match(&request, &log)?;
         let lifetime = passes::lifetime(request.ticket_ttl_s)?;
-        let registration = Registration {
-            players: Registration::players_of(&request.players).map_err(Error::bad_request)?,
-            policy: request.policy,
-            removed: log.as_ref().map(|log| log.removed).unwrap_or_default(),
-        };
-        registration.check(&request.spec).map_err(Error::bad_request)?;
-        let key =
-            key.map(|key| (Digest::of(key), fingerprint(&request, &registration, seed, &log)));
-        match request.cell {
-            Some(cell) => self.ensure_cell_exists(cell)?,
-            None if key.is_some() => self.ensure_homes_of_keys_known()?,
-            None => {}
-        }
-        request.spec.seed = seed.choose(request.spec.seed);
-        let CreateMatch { spec, label, cell, .. } = request;
-        let taken = SeatSet::all(spec.seats) - registration.open_seats();
-        let wanted = NewMatch { spec, label, registration, recorded: log.is_some(), key, cell };
+        wanted.key = key
+            .map(|key| (Digest::of(key), fingerprint(&request, &wanted.registration, seed, &log)));
+        wanted.spec.seed = seed.choose(wanted.spec.seed);
         let last_inputs = log.as_ref().map(|log| log.last_inputs.clone()).unwrap_or_default();
-        let status = self.preload(self.run_creation(wanted).await?, log).await?;
-        // These are the first players' passes. A late retry must not hand one of them a pass for a
-        // seat that has since been reissued or removed.
+        let open = wanted.registration.open_seats();
+        let status = self.preload(self.run_creation(wanted).await?, log, Loading::Ends).await?;
+        self.with_first_passes(status, open, &last_inputs, lifetime).await
+    }
+
+    /// Adds the first players' passes. A late retry must not hand one of them a pass for a seat that has
+    /// since been reissued or removed.
+    pub(crate) async fn with_first_passes(
+        &self,
+        status: MatchStatus,
+        open: SeatSet,
+        last_inputs: &LastInputs,
+        lifetime: Duration,
+    ) -> Result<Created> {
         let first = |seat| (seat, PassGeneration::first_after(last_inputs.get(&seat).copied()));
-        let seats = taken.iter().map(first);
+        let seats = (SeatSet::all(status.spec.seats) - open).iter().map(first);
         let passes = self.seat_passes(&status, seats, lifetime).await?;
         Ok(Created { status, passes })
     }
 
-    async fn run_creation(&self, wanted: NewMatch) -> Result<MatchStatus> {
+    pub(crate) async fn run_creation(&self, wanted: NewMatch) -> Result<MatchStatus> {
+        match wanted.cell {
+            Some(cell) => self.ensure_cell_exists(cell)?,
+            None if wanted.key.is_some() => self.ensure_homes_of_keys_known()?,
+            None => {}
+        }
         let (cells, mut rng) = (self.membership.view().cells_for_matches(), fastrand::Rng::new());
         let demand = Demand::Match { seats: wanted.spec.seats, turn_hz: wanted.spec.turn_hz };
-        let mut admission = Admission { demand, decided: BTreeMap::new() };
+        let is_fork = wanted.registration.parent.is_some();
+        let mut admission = Admission { demand, is_fork, decided: BTreeMap::new() };
         let (mut creation, mut step) = Creation::begin(wanted, cells, clock::now(), &mut rng);
         // The cause of the latest refusal, if it did not come from a core. It tells a caller more.
         let mut failure = None;
@@ -114,7 +135,12 @@ impl Node {
     }
 
     /// Sends the recorded turns that the match's leader does not have yet, a piece at a time.
-    async fn preload(&self, mut status: MatchStatus, log: Option<Recorded>) -> Result<MatchStatus> {
+    pub(crate) async fn preload(
+        &self,
+        mut status: MatchStatus,
+        log: Option<Recorded>,
+        then: Loading,
+    ) -> Result<MatchStatus> {
         let id = status.id;
         let Some(log) = log else { return Ok(status) };
         let mut pieces = log.pieces().await?;
@@ -123,7 +149,8 @@ impl Node {
         {
             pieces = rest;
             if is_last || status.room.turns < end {
-                let preload = AtLeader(Call::Preload { id, turns, last: is_last });
+                let preload =
+                    AtLeader(Call::Preload { id, turns, last: is_last && then == Loading::Ends });
                 status = status_in(self.call_cell(id.cell(), &preload).await??)?;
             }
         }
@@ -142,6 +169,7 @@ fn no_key_group(cell: CellId, why: &Error) -> Error {
 /// The admission of one new match. Each cell is asked once, however often allocation is retried.
 struct Admission {
     demand: Demand,
+    is_fork: bool,
     decided: BTreeMap<CellId, Result<()>>,
 }
 
@@ -151,7 +179,13 @@ impl Admission {
             return decision.clone();
         }
         let decision = if *node.membership.view().stage(cell) == Stage::Open {
-            node.admit(cell, self.demand, RequestId::random()).await
+            async {
+                if self.is_fork {
+                    node.call_cell(cell, &EnsureUpgraded).await?;
+                }
+                node.admit(cell, self.demand, RequestId::random()).await
+            }
+            .await
         } else {
             Err(Error::overloaded(format_args!("cell {cell} is closed to new matches")))
         };

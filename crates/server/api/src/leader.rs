@@ -118,7 +118,9 @@ impl Rpc for AtLeader {
 
 fn group_of(call: &Call) -> Option<GroupId> {
     match call {
-        Call::Create { id, .. } | Call::Preload { id, .. } => Some(id.group()),
+        Call::Create { id, .. } | Call::Preload { id, .. } | Call::Save(_, id, _) => {
+            Some(id.group())
+        }
         Call::Officiate(id, _) | Call::Inspect(id) | Call::End(id) | Call::Recording(id) => {
             Some(id.group())
         }

@@ -32,6 +32,7 @@ mod results;
 mod retirement;
 mod roll_call;
 mod rpc;
+mod saves;
 mod seed;
 pub mod telemetry;
 mod transfer;

@@ -104,7 +104,7 @@ async fn without_a_stale_denial<T>(
 pub fn unless_cut_off(status: MatchStatus) -> Result<MatchStatus> {
     match status.cut_off {
         Some(CutOff { turns, .. }) => Err(Error::conflict(format_args!(
-            "the match was cut off after {turns} turns, and has no result; to go on, send its replay to \
+            "the match was cut off after {turns} turns, and has no result; to go on, fork it, or send its replay to \
              POST /v1/matches/from-replay"
         ))),
         None => Ok(status),

@@ -10,7 +10,7 @@ use ironfield_protocol::api::ProblemCode;
 use ironfield_protocol::replay::stream::{self, StreamError, Turns};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Header, MATCH_BYTES_MAX, ReplayError};
 use ironfield_protocol::turn::{Event, Turn};
-use ironfield_protocol::{InputSeq, Seat, SeatResult, SeatSet, TurnNumber, frame};
+use ironfield_protocol::{InputSeq, MatchResult, Seat, SeatSet, TurnNumber, frame};
 use ironfield_server_archive::Blob;
 use std::collections::BTreeMap;
 
@@ -40,22 +40,25 @@ pub struct Piece {
     pub is_last: bool,
 }
 
-/// The ids of the players at the end of a `log` from this replay: none, unless every seat has one or is open.
-pub fn players_in(file: &Blob, log: Option<&Recorded>) -> Result<Vec<Option<String>>> {
-    let seats = seats_in(file, log.map_or(0, |log| log.turns))?;
-    let is_named = seats.iter().all(|seat| seat.open || seat.player.is_some());
-    Ok(seats.into_iter().filter(|_| is_named).map(|seat| seat.player).collect())
-}
-
-fn seats_in(file: &Blob, turns: TurnNumber) -> Result<Vec<SeatResult>> {
-    let result = stream::result(file.reader(), file.size()).map_err(refused)?;
-    Ok(result.unwrap_or_default().as_of(turns).seats)
+/// What a new match takes from a replay.
+pub struct Resumed {
+    pub header: Header,
+    /// It is `None` if there is no turn to resume.
+    pub log: Option<Recorded>,
+    /// The ids of the players at the log's end: none, unless every seat has one or is open.
+    pub players: Vec<Option<String>>,
 }
 
 impl Recorded {
-    /// Checks the whole file, and blocks meanwhile. It gives `None` if there is no turn to resume.
-    pub fn check(file: &Blob, wanted: Option<TurnNumber>) -> Result<(Header, Option<Recorded>)> {
+    /// Checks the whole file, and blocks meanwhile. A `result` that is given counts in place of the file's.
+    pub fn check(
+        file: &Blob,
+        wanted: Option<TurnNumber>,
+        result: Option<MatchResult>,
+    ) -> Result<Resumed> {
         stream::check_sum(file.reader(), file.size()).map_err(refused)?;
+        let own = stream::result(file.reader(), file.size()).map_err(refused)?;
+        let result = result.or(own).unwrap_or_default();
         let mut pieces = Pieces::new(file, wanted.unwrap_or(TurnNumber::MAX))?;
         let (mut last, mut bytes) = (None, 0);
         while let Some(piece) = pieces.cut()? {
@@ -80,18 +83,25 @@ impl Recorded {
                 format!("a match holds {most} MiB of turns at most; ask for fewer `turns`");
             return Err(Error::new(ProblemCode::TooLarge, message));
         }
-        let seats =
-            SeatSet::all(pieces.turns.header().spec.seats).iter().zip(seats_in(file, count)?);
+        let result = result.as_of(count);
+        let seats = SeatSet::all(pieces.turns.header().spec.seats).iter().zip(&result.seats);
         let removed = seats.filter(|(_, result)| result.removed).map(|(seat, _)| seat);
         let removed = removed.filter(|&seat| is_whole || pieces.left.contains(seat)).collect();
-        let recorded = last.map(|last| Recorded {
+        let log = last.map(|last| Recorded {
             file: file.clone(),
             turns: count,
             last_piece: last.turns,
             removed,
             last_inputs: std::mem::take(&mut pieces.last_inputs),
         });
-        Ok((pieces.turns.header().clone(), recorded))
+        let is_named = result.seats.iter().all(|seat| seat.open || seat.player.is_some());
+        let players =
+            result.seats.into_iter().filter(|_| is_named).map(|seat| seat.player).collect();
+        Ok(Resumed { header: pieces.turns.header().clone(), log, players })
+    }
+
+    pub fn turns(&self) -> TurnNumber {
+        self.turns
     }
 
     pub async fn pieces(self) -> Result<Pieces> {

@@ -8,7 +8,7 @@ use crate::{Error, Node, Result};
 use ironfield_core_host::{Call, Refusal, Reply};
 use ironfield_protocol::api::{MatchStatus, ProblemCode};
 use ironfield_protocol::replay::{Codec, stream};
-use ironfield_protocol::{MatchId, MatchResult, Remarks};
+use ironfield_protocol::{MatchId, MatchResult, Remarks, TurnNumber};
 use ironfield_server_archive::streaming::Waiter;
 use ironfield_server_archive::{Blob, Lookup, Name, Part};
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,7 @@ impl Node {
         codec: Codec,
         with_result: bool,
     ) -> Result<ReplayFile> {
-        let (download, cell) = (&Download(id), self.cell_to_read(id));
+        let cell = self.cell_to_read(id);
         // The archive keeps the result in the match's status, beside a file of version 1. The status is read
         // first, so that a cut-off's prefix is never given a result that has only just turned up.
         let result = match with_result {
@@ -47,13 +47,7 @@ impl Node {
             }
             false => None,
         };
-        let found = if self.is_host_of(cell) {
-            download.clone().handle(self, None).await
-        } else {
-            let at = |to| async move { self.transfer_at(&to, download, None).await };
-            self.at_any_host_of(cell, at).await
-        };
-        let blob = found?.ok_or_else(unexpected)?;
+        let blob = self.transfer_in(cell, Download(id), None).await?.ok_or_else(unexpected)?;
         if codec == Codec::Zstd && !with_result {
             return Ok(ReplayFile { reader: Box::new(blob.reader()), len: Some(blob.size()) });
         }
@@ -86,7 +80,7 @@ fn rewrite(
 
 /// Asks a host for a whole replay, from wherever in its cell it is.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Download(MatchId);
+pub struct Download(pub MatchId);
 
 impl Transfer for Download {
     const NAME: &str = "download";
@@ -161,11 +155,16 @@ impl Transfer for Assemble {
     const NAME: &str = "assemble";
 
     async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
-        let core = &node.host()?.core;
-        let Reply::Recording(recording) = core.call(Call::Recording(self.0)).await.map_err(gone)?
-        else {
-            return Err(unexpected());
-        };
-        Ok(Some(core.replay(*recording).await?))
+        assemble(node, Call::Recording(self.0), TurnNumber::MAX).await
     }
+}
+
+/// Makes a replay of at most `turns` turns, from the recording that this host's core gives for `call`.
+pub async fn assemble(node: &Node, call: Call, turns: TurnNumber) -> Result<Option<Blob>> {
+    let core = &node.host()?.core;
+    let Reply::Recording(mut recording) = core.call(call).await.map_err(gone)? else {
+        return Err(unexpected());
+    };
+    recording.status.room.turns = turns.min(recording.status.room.turns);
+    Ok(Some(core.replay(*recording).await?))
 }

@@ -11,8 +11,8 @@ use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use futures_util::TryStreamExt;
-use ironfield_protocol::NodeInfo;
 use ironfield_protocol::format::Format;
+use ironfield_protocol::{CellId, NodeInfo};
 use ironfield_server_archive::{Blob, streaming};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +27,9 @@ pub trait Transfer: Serialize + DeserializeOwned + Clone + Send + Sync + 'static
     /// Its name in the URL. A request is sent in the oldest format that can say it, whatever the other
     /// node speaks. So it may gain a variant, but needs a new name for any other change.
     const NAME: &str;
+    /// The format that added this transfer. The test of layouts leaves it out of earlier ones.
+    #[cfg_attr(not(test), expect(dead_code))]
+    const SINCE: Format = Format::FIRST;
 
     /// Whether the file that comes back may take the caller's reserve of disk space.
     fn may_use_reserve(&self) -> bool {
@@ -83,6 +86,21 @@ impl Node {
             return request.handle(self, sent).await;
         }
         self.transfer_at(&self.target(to)?, &request, sent).await
+    }
+
+    /// Calls any host of `cell` that answers. If this node is such a host, it answers itself.
+    pub(crate) async fn transfer_in<T: Transfer>(
+        &self,
+        cell: CellId,
+        request: T,
+        sent: Option<Blob>,
+    ) -> Result<Option<Blob>> {
+        if self.is_host_of(cell) {
+            return request.handle(self, sent).await;
+        }
+        let (request, sent) = (&request, &sent);
+        let at = |to| async move { self.transfer_at(&to, request, sent.clone()).await };
+        self.at_any_host_of(cell, at).await
     }
 
     pub(crate) async fn transfer_at<T: Transfer>(

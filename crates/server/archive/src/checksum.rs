@@ -1,12 +1,13 @@
 //! Every object carries a BLAKE3 checksum, so that damage is found and never copied.
 //!
-//! A replay file ends with one. A JSON object gets two members in front of its own, and so stays
+//! A replay or a snapshot ends with one. A JSON object gets two members in front of its own, and so stays
 //! readable by any tool: `{"checksum":"<hex>","format":1,...}`. That checksum covers all that
 //! follows its comma. Neither depends on the format, so a newer object is never mistaken for a
 //! damaged one.
 //!
 //! Each object also says inside what it is, and one that is found under another's name is damaged.
 
+use crate::saves::digest_of_snapshot;
 use crate::streaming::Waiter;
 use crate::{Blob, Name, Result};
 use anyhow::Context;
@@ -63,10 +64,14 @@ pub async fn verify(name: Name, blob: &Blob) -> Option<Checksum> {
 /// damage too. A replay, which may be large, is read through `reader`.
 pub fn check(name: Name, blob: &Blob, reader: impl Read) -> Option<Checksum> {
     let hash = match name {
-        Name::Replay(id) | Name::Prefix(_, id, _) => verify_replay(reader, blob.size())
+        Name::Replay(id) | Name::Prefix(_, id, _) => verify_trailer(reader, blob.size())
             .ok()?
             .filter(|_| may_be_replay_of(id, name.turns_kept(), blob)),
+        Name::Snapshot(..) => {
+            verify_trailer(reader, blob.size()).ok()?.and_then(|_| digest_of_snapshot(name, blob))
+        }
         Name::Status(_)
+        | Name::Fork(..)
         | Name::CutOffStatus(..)
         | Name::Batch { .. }
         | Name::InheritedBatch { .. } => {
@@ -77,7 +82,7 @@ pub fn check(name: Name, blob: &Blob, reader: impl Read) -> Option<Checksum> {
     Some(Checksum(hash?.into()))
 }
 
-fn verify_replay(mut reader: impl Read, len: u64) -> io::Result<Option<blake3::Hash>> {
+fn verify_trailer(mut reader: impl Read, len: u64) -> io::Result<Option<blake3::Hash>> {
     let mut written = [0; blake3::OUT_LEN];
     let covered = (&mut reader).take(len.saturating_sub(written.len() as u64));
     let hash = blake3::Hasher::new().update_reader(covered)?.finalize();

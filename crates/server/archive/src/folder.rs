@@ -1,6 +1,6 @@
 //! An archive folder on a file system. Every method may block.
 
-use crate::layout::{self, CUT_OFFS, FEED, Partition, REPLAYS};
+use crate::layout::{self, CUT_OFFS, FEED, FORKS, Partition, REPLAYS};
 use crate::stamp::Stamp;
 use crate::store::{FOLDERS, FOREIGN_FOLDER};
 use crate::{Blob, Home, Lookup, Name};
@@ -196,10 +196,12 @@ impl Folder {
         match partition {
             Partition::Group(..) => {
                 for_each_entry(&path, add)?;
-                for_each_entry(&path.join(CUT_OFFS), |file_name, _| {
-                    names.extend(partition.name_of_cut_off(self.cell, file_name));
-                    Ok(())
-                })?;
+                for subfolder in [CUT_OFFS, FORKS] {
+                    for_each_entry(&path.join(subfolder), |file_name, _| {
+                        names.extend(partition.name_in(self.cell, subfolder, file_name));
+                        Ok(())
+                    })?;
+                }
             }
             Partition::Stream(..) => {
                 for_each_entry(&path, |_, shelf| for_each_entry(&shelf.path(), &mut add))?;

@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 enum Request {
     Archive(Box<Ended<Blob>>),
     AnnounceDivergences(Vec<MatchStatus>),
+    StoreOne(Name, Blob),
 }
 
 type Submission = (Request, oneshot::Sender<Result<()>>);
@@ -37,6 +38,11 @@ impl Archive {
         self.submit(Request::Archive(Box::new(ended))).await
     }
 
+    /// Succeeds once this object is safe.
+    pub(crate) async fn ingest_one(&self, name: Name, file: Blob) -> Result<()> {
+        self.submit(Request::StoreOne(name, file)).await
+    }
+
     /// Succeeds once the divergences of these matches are in the feed.
     pub async fn announce_divergences(&self, matches: Vec<MatchStatus>) -> Result<()> {
         self.submit(Request::AnnounceDivergences(matches)).await
@@ -55,23 +61,24 @@ impl Archive {
         let mut last_failure = String::from("there is no other machine to keep a copy");
         loop {
             tokio::select! {
-                Some((request, reply)) = submissions.recv() => {
-                    core.set_keepers(cell.keepers());
-                    let id = match request {
-                        Request::Archive(ended) => core.archive(*ended),
-                        Request::AnnounceDivergences(all) => core.announce_divergences(&all),
-                    };
-                    replies.insert(id, reply);
-                }
-                Some((write, result)) = writes.next() => {
-                    let result: Result<()> = result;
-                    core.set_time(self.latest_unix_s());
-                    core.on_written(write, result.is_ok());
-                    if let Err(error) = result {
-                        last_failure = format!("host {}: {error:#}", write.host);
-                    }
-                }
-            }
+                            Some((request, reply)) = submissions.recv() => {
+                                core.set_keepers(cell.keepers());
+                                let id = match request {
+                                    Request::Archive(ended) => core.archive(*ended),
+                                    Request::AnnounceDivergences(all) => core.announce_divergences(&all),
+            Request::StoreOne(name, file) => core.store_one(name, file),
+                                };
+                                replies.insert(id, reply);
+                            }
+                            Some((write, result)) = writes.next() => {
+                                let result: Result<()> = result;
+                                core.set_time(self.latest_unix_s());
+                                core.on_written(write, result.is_ok());
+                                if let Err(error) = result {
+                                    last_failure = format!("host {}: {error:#}", write.host);
+                                }
+                            }
+                        }
             while let Some(effect) = core.poll() {
                 match effect {
                     Effect::Write { write, name, content } => writes.push(async move {

@@ -3,6 +3,8 @@
 //! ```text
 //! replays/<cell>/<group>/<match>.replay
 //! replays/<cell>/<group>/<match>.json          its last status
+//! replays/<cell>/<group>/<match>.<turn>.snapshot
+//! replays/<cell>/<group>/forks/<match>.<turns>.<fork>.json   says that the match has that fork
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.cut    a replay of the turns that a cut-off kept
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.json   the status that goes with it
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed, or in stream 0 a reader's bookmark
@@ -13,11 +15,13 @@
 //! ```
 
 use crate::Name;
-use ironfield_protocol::{CellId, GroupId, MatchId};
+use ironfield_protocol::api::Relative;
+use ironfield_protocol::{CellId, GroupId};
 use serde::{Deserialize, Serialize};
 
 pub const REPLAYS: &str = "replays";
-/// A group's cut-offs are in a subfolder, because they can only be found by listing it.
+/// A group's cut-offs and forks are in subfolders, because they can only be found by listing those.
+pub const FORKS: &str = "forks";
 pub const CUT_OFFS: &str = "cut-off";
 pub const FEED: &str = "feed";
 pub const CELLS: &str = "cells";
@@ -39,6 +43,8 @@ impl Partition {
             Name::Replay(id)
             | Name::Status(id)
             | Name::Prefix(_, id, _)
+            | Name::Snapshot(_, id, _)
+            | Name::Fork(_, id, _)
             | Name::CutOffStatus(_, id, _) => Partition::Group(id.cell(), id.group()),
             Name::Batch { stream, .. } => Partition::Stream(own, stream),
             Name::InheritedBatch { cell, stream, .. } => Partition::Stream(cell, stream),
@@ -57,6 +63,9 @@ impl Partition {
         let name = match (self, file_name.split_once('.')?) {
             (Partition::Group(..), (id, "replay")) => Name::Replay(id.parse().ok()?),
             (Partition::Group(..), (id, "json")) => Name::Status(id.parse().ok()?),
+            (Partition::Group(..), (id, rest)) => {
+                Name::of_snapshot(id.parse().ok()?, rest.strip_suffix(".snapshot")?.parse().ok()?)
+            }
             (Partition::Stream(cell, stream), (number, "json")) => {
                 Name::batch(own, cell, stream, number.parse().ok()?)
             }
@@ -65,12 +74,15 @@ impl Partition {
         (Partition::of(own, name) == self).then_some(name)
     }
 
-    /// The same for a file among this partition's [`CUT_OFFS`].
-    pub fn name_of_cut_off(self, own: CellId, file_name: &str) -> Option<Name> {
+    /// The same for a file among this partition's [`CUT_OFFS`] or [`FORKS`].
+    pub fn name_in(self, own: CellId, subfolder: &str, file_name: &str) -> Option<Name> {
         let mut parts = file_name.split('.');
-        let names = Name::of_cut_off(parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-        let found = format!("{}/{CUT_OFFS}/{file_name}", self.path());
-        names.into_iter().find(|&name| path(own, name) == found)
+        let (id, turns) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+        let fork =
+            parts.next()?.parse().map(|fork| Name::of_fork(id, Relative { id: fork, turns }));
+        let mut names = Name::of_cut_off(id, turns).into_iter().chain(fork);
+        let found = format!("{}/{subfolder}/{file_name}", self.path());
+        names.find(|&name| path(own, name) == found)
     }
 }
 
@@ -90,10 +102,6 @@ pub fn tokens_path(cell: CellId) -> String {
     format!("{CELLS}/{cell}/tokens")
 }
 
-pub fn cut_offs_path(id: MatchId) -> String {
-    format!("{}/{CUT_OFFS}", Partition::Group(id.cell(), id.group()).path())
-}
-
 pub fn path(cell: CellId, name: Name) -> String {
     let partition = Partition::of(cell, name).path();
     match name {
@@ -101,6 +109,10 @@ pub fn path(cell: CellId, name: Name) -> String {
         Name::Status(id) => format!("{partition}/{id}.json"),
         Name::Prefix(_, id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.cut"),
         Name::CutOffStatus(_, id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.json"),
+        Name::Snapshot(_, id, turn) => format!("{partition}/{id}.{turn}.snapshot"),
+        Name::Fork(_, id, fork) => {
+            format!("{partition}/{FORKS}/{id}.{}.{}.json", fork.turns, fork.id)
+        }
         Name::Batch { number, .. } | Name::InheritedBatch { number, .. } => {
             format!("{partition}/{}/{number}.json", number / BATCHES_PER_SHELF)
         }
@@ -111,9 +123,9 @@ pub fn path(cell: CellId, name: Name) -> String {
 pub fn name_at(own: CellId, path: &str) -> Option<Name> {
     let partition = match Vec::from_iter(path.split('/'))[..] {
         [REPLAYS, cell, group, _] => Partition::Group(cell.parse().ok()?, group.parse().ok()?),
-        [REPLAYS, cell, group, CUT_OFFS, file_name] => {
+        [REPLAYS, cell, group, subfolder, file_name] => {
             let partition = Partition::Group(cell.parse().ok()?, group.parse().ok()?);
-            return partition.name_of_cut_off(own, file_name);
+            return partition.name_in(own, subfolder, file_name);
         }
         [FEED, cell, stream, _, _] => Partition::Stream(cell.parse().ok()?, stream.parse().ok()?),
         _ => return None,

@@ -1,4 +1,4 @@
-//! The archive: a replicated object store for replays, last statuses and the results feed.
+//! The archive: a replicated object store for replays, last statuses, snapshots and the results feed.
 //!
 //! It is either an S3 bucket, which keeps its own copies, or a folder on each host. Folders keep
 //! three copies of each object between them, by these means:
@@ -39,6 +39,7 @@ mod matches;
 mod monitor;
 mod pacer;
 mod read_back;
+mod saves;
 mod scrub;
 mod search;
 mod stamp;
@@ -57,6 +58,7 @@ pub use ironfield_server_storage::Blob;
 pub use lookup::Lookup;
 pub use monitor::{Epoch, Probe, ProbeAnswer, Reliance, Testimony};
 pub use pacer::Pacer;
+pub use saves::SnapshotFile;
 pub use store::{Location, Store};
 
 use anyhow::Result;

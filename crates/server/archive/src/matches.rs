@@ -197,6 +197,9 @@ impl Outline {
             policy,
             result,
             held: false,
+            suspended: false,
+            parent: None,
+            archived_snapshots: Vec::new(),
             cut_off,
         }
     }

@@ -15,6 +15,7 @@ use crate::{
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ironfield_core_archive::Storage;
+use ironfield_protocol::api::Relative;
 use ironfield_protocol::{CellId, MatchId, NodeId};
 use ironfield_server_net::{Faults, Traffic};
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -379,16 +380,29 @@ impl Store {
 
     /// The objects of a match's cut-offs, sound or not. Its result's status is listed too, if it is here.
     pub async fn cut_offs(&self, id: MatchId) -> Result<Vec<Name>> {
-        self.reach_own()?;
-        let partition = Partition::Group(id.cell(), id.group());
-        let files = self.entries(layout::cut_offs_path(id)).await?;
-        let names = files.iter().filter_map(|file| partition.name_of_cut_off(self.cell, file));
-        let mut names = Vec::from_iter(names.filter(|name| name.match_id() == Some(id)));
+        let mut names = self.names_in(layout::CUT_OFFS, id).await?;
         if !matches!(self.read(Name::Status(id), 0).await?, Lookup::Absent) {
             names.push(Name::Status(id));
         }
         ensure!(self.is_in_place().await?, "the archive is not in its place");
         Ok(names)
+    }
+
+    /// The forks of a match that this store has notes of.
+    pub async fn forks(&self, id: MatchId) -> Result<Vec<Relative>> {
+        let names = self.names_in(layout::FORKS, id).await?;
+        ensure!(self.is_in_place().await?, "the archive is not in its place");
+        let fork = |name| if let Name::Fork(.., fork) = name { Some(fork) } else { None };
+        Ok(names.into_iter().filter_map(fork).collect())
+    }
+
+    /// A match's objects in a subfolder of its group's.
+    async fn names_in(&self, subfolder: &str, id: MatchId) -> Result<Vec<Name>> {
+        self.reach_own()?;
+        let partition = Partition::Group(id.cell(), id.group());
+        let files = self.entries(format!("{}/{subfolder}", partition.path())).await?;
+        let names = files.iter().filter_map(|file| partition.name_in(self.cell, subfolder, file));
+        Ok(names.filter(|name| name.match_id() == Some(id)).collect())
     }
 
     async fn numbers_in(&self, path: String, suffix: &str) -> Result<Vec<u64>> {

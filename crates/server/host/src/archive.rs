@@ -1,7 +1,8 @@
 //! The hook through which ended matches leave the host. The archive itself is another crate.
 
 use crate::mailbox::{Mailbox, Message};
-use ironfield_core_host::{Done, InArchive};
+use bytes::Bytes;
+use ironfield_core_host::{Done, InArchive, SnapshotTask};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{MatchId, NodeId};
 use ironfield_server_storage::Blob;
@@ -20,6 +21,27 @@ pub enum ArchiveJob {
         receipt: Receipt,
     },
     Ask(Question),
+    Snapshot(SnapshotJob),
+}
+
+/// A snapshot to store or to read. Dropping it answers the core, with a failure unless `outcome` has been set.
+pub struct SnapshotJob {
+    pub task: SnapshotTask,
+    /// The bytes to store, or `None` if they are to be read.
+    pub to_store: Option<Bytes>,
+    /// The bytes, once they are stored or read.
+    pub outcome: Option<Bytes>,
+    pub(crate) mailbox: Mailbox,
+}
+
+impl Drop for SnapshotJob {
+    fn drop(&mut self) {
+        let (task, packed) = (self.task, self.outcome.take());
+        self.mailbox.post(Message::Done(match self.to_store {
+            Some(_) => Done::SnapshotArchived { task, ok: packed.is_some() },
+            None => Done::SnapshotRead { task, packed },
+        }));
+    }
 }
 
 /// Asks whether the archive has a match, as [`Job::AskArchive`](ironfield_core_host::Job) describes.

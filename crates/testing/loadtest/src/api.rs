@@ -167,6 +167,18 @@ impl Api {
         self.json(Method::POST, &format!("/v1/matches/{id}/end"), |it| it)
     }
 
+    pub fn suspend(&self, id: MatchId) -> Result<MatchStatus, ApiError> {
+        self.json(Method::POST, &format!("/v1/matches/{id}/suspend"), |it| {
+            it.timeout(TRANSFER_TIMEOUT)
+        })
+    }
+
+    pub fn fork(&self, id: MatchId, key: &str) -> Result<Created, ApiError> {
+        self.json(Method::POST, &format!("/v1/matches/{id}/fork"), |it| {
+            it.header("Idempotency-Key", key).timeout(TRANSFER_TIMEOUT)
+        })
+    }
+
     pub fn replay(&self, id: MatchId) -> Result<Vec<u8>, ApiError> {
         self.call(Method::GET, &format!("/v1/matches/{id}/replay"), |it| {
             it.timeout(TRANSFER_TIMEOUT)

@@ -10,6 +10,7 @@ use fastrand::Rng;
 use ironfield_core_archive::{
     Archiver, Content, Effect, Ended, Keeper, Name, RequestId, Storage, WriteId,
 };
+use ironfield_core_host::{Done, SnapshotTask};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use std::collections::BTreeMap;
@@ -30,7 +31,12 @@ pub enum Next {
     /// Call [`ArchiveDriver::perform`] after this long.
     Write(Duration, Write),
     /// Tell the host's core how its job went.
-    Finished { room: MatchId, ok: bool },
+    Finished(Done),
+}
+
+enum Job {
+    Match(MatchId),
+    Snapshot(SnapshotTask),
 }
 
 /// A fault that makes some writes of one kind of object fail, until a job finishes.
@@ -47,7 +53,7 @@ struct WriteFailure {
 pub struct ArchiveDriver {
     machine: usize,
     core: Archiver<Bytes>,
-    jobs: BTreeMap<RequestId, MatchId>,
+    jobs: BTreeMap<RequestId, Job>,
     write_failure: Option<WriteFailure>,
     write_failures: u32,
     rng: Rng,
@@ -68,19 +74,29 @@ impl ArchiveDriver {
     }
 
     pub fn begin(&mut self, status: MatchStatus, turns: Bytes, world: &World) {
+        self.prepare(world);
+        let (room, ended) = (status.id, Ended { status, status_file: None, replay: Some(turns) });
+        self.jobs.insert(self.core.archive(ended), Job::Match(room));
+    }
+
+    pub fn begin_snapshot(&mut self, task: SnapshotTask, packed: Bytes, world: &World) {
+        self.prepare(world);
+        let name = Name::of_snapshot(task.room, task.header.claim.turn);
+        self.jobs.insert(self.core.store_one(name, packed), Job::Snapshot(task));
+    }
+
+    fn prepare(&mut self, world: &World) {
         let keeper = |at| Keeper::alone(node(at));
         self.core.set_keepers((0..world.roster()).map(keeper).collect());
         if self.write_failures < WRITE_FAILURES_MAX && self.rng.bool() {
             self.write_failures += 1;
             self.write_failure = Some(self.draw_write_failure(world.roster()));
         }
-        let (room, ended) = (status.id, Ended { status, status_file: None, replay: Some(turns) });
-        self.jobs.insert(self.core.archive(ended), room);
     }
 
     fn draw_write_failure(&mut self, hosts: usize) -> WriteFailure {
         let kinds: [fn(Name) -> bool; 3] = [
-            |name| matches!(name, Name::Replay(_)),
+            |name| matches!(name, Name::Replay(_) | Name::Snapshot(..)),
             |name| matches!(name, Name::Status(_)),
             |name| matches!(name, Name::Batch { .. }),
         ];
@@ -115,10 +131,15 @@ impl ArchiveDriver {
                 }
                 Effect::Stored { .. } => {}
                 Effect::Finished { request, is_safe } => {
-                    let room = self.jobs.remove(&request).expect("a request finishes once");
+                    let job = self.jobs.remove(&request).expect("a request finishes once");
                     self.write_failure = None;
-                    world.oracle.on_archive_verdict(room, is_safe);
-                    return Some(Next::Finished { room, ok: is_safe });
+                    return Some(Next::Finished(match job {
+                        Job::Match(room) => {
+                            world.oracle.on_archive_verdict(room, is_safe);
+                            Done::Archived { room, ok: is_safe }
+                        }
+                        Job::Snapshot(task) => Done::SnapshotArchived { task, ok: is_safe },
+                    }));
                 }
             }
         }

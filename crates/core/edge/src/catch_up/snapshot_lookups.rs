@@ -49,6 +49,8 @@ pub enum Lookup {
 pub struct SnapshotLookups {
     /// Whether an answer has said that the match names its players.
     pub is_ranked: bool,
+    /// When the leader last said that a snapshot is on its way, which is progress for those who wait for one.
+    pub still_finding_at: Time,
     asked: Vec<(TurnNumber, Time)>,
     answers: Vec<Answer>,
     /// The last snapshots that the leader has withdrawn.
@@ -85,6 +87,13 @@ impl SnapshotLookups {
             self.answers.remove(0);
         }
         self.answers.push(Answer { before, snapshot, at: now });
+    }
+
+    /// Notes the leader's word that the answer to this query is on its way.
+    pub fn still_finding(&mut self, now: Time, before: TurnNumber) {
+        for (_, at) in self.asked.iter_mut().filter(|(asked, _)| *asked == before) {
+            (*at, self.still_finding_at) = (now, now);
+        }
     }
 
     /// Whether the edge has heard of every withdrawal from before `since`.

@@ -92,6 +92,7 @@ impl Edge {
             | ToEdge::Page { feed, .. }
             | ToEdge::TurnsLost { feed, .. }
             | ToEdge::Snapshot { feed, .. }
+            | ToEdge::StillFinding { feed, .. }
             | ToEdge::SnapshotPart { feed, .. }
             | ToEdge::UploadWanted { feed, .. } => feed,
         };
@@ -177,6 +178,9 @@ impl Edge {
             ToEdge::TurnsLost { feed, from } => {
                 self.upstream(route).fetches.answered(Fetch::Page { feed, from });
                 self.dismiss_waiters_for(now, key, from);
+            }
+            ToEdge::StillFinding { before, .. } => {
+                self.feeds[key].snapshot_lookups.still_finding(now, before)
             }
             ToEdge::Snapshot { before, snapshot, is_ranked, .. } => {
                 self.feeds[key].snapshot_lookups.is_ranked |= is_ranked;

@@ -6,7 +6,7 @@ use crate::api::keys::{KeyRequest, OtherKeys};
 use crate::ids::SegmentNumber;
 use bytes::Bytes;
 use ironfield_core_room::Order;
-use ironfield_protocol::api::{MatchStatus, Phase};
+use ironfield_protocol::api::{ArchivedSnapshot, MatchStatus, Phase};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::registration::Registration;
@@ -97,6 +97,25 @@ pub enum Call {
     /// Says that the cell had another founding before this one, which has this number. So it may have
     /// had groups of which no disk has a trace. The answer is `Reply::Done`.
     NoteRefounding(u64),
+    /// Asks whether the cell's upgrade is final, so that it takes a `Save`. The answer is `Reply::Done`.
+    MaySave(Needs<2>),
+    /// Takes a step in suspending or forking a match.
+    Save(Needs<2>, MatchId, SaveCall),
+}
+
+/// A step in suspending or forking a match.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SaveCall {
+    /// Suspends the match. Repeat it while the answer is `Reply::Done`. That is `Reply::Status` once the match is over.
+    Suspend,
+    /// Archives the newest snapshot of a turn below `before` that a seat can deliver. Repeat it while the answer is
+    /// `Reply::Done`, until that is `Reply::Status`.
+    ArchiveSnapshot { before: TurnNumber },
+    /// As [`Call::Recording`], for the turns that are saved so far.
+    Recording,
+    /// Ends the loading of a fork that has all its parent's turns, in place of a last `Preload`. The snapshot's
+    /// bytes must be in the archive under the fork's id. The answer is `Reply::Status`.
+    FinishFork(Option<Box<ArchivedSnapshot>>),
 }
 
 /// The answer to a [`Call`] that succeeded.

@@ -70,6 +70,10 @@ pub enum Recipient {
 
 /// What the driver must do next.
 #[derive(Debug)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "each step is carried out at once, and none is stored"
+)]
 pub enum Step {
     /// Wait for `after`, make the call, and pass the result to [`Creation::on_answer`]. No answer
     /// counts as [`Refusal::Unavailable`].

@@ -32,6 +32,9 @@ impl Hosted {
             result: Some(self.room.result()),
             held: self.held.is_some(),
             cut_off: None,
+            suspended: self.room.is_suspended(),
+            parent: self.room.parent(),
+            archived_snapshots: self.room.archived_snapshots(),
         };
         status.room.phase = self.phase();
         if status.held && self.room.is_ended() {
@@ -66,7 +69,8 @@ fn cut(status: &mut MatchStatus, cut_off: CutOff) {
             (seat.finished, seat.outcome, seat.turns_at_outcome) = (false, None, None);
         }
     }
-    (status.held, status.cut_off) = (false, Some(cut_off));
+    status.archived_snapshots.retain(|it| it.claim.turn < turns);
+    (status.held, status.suspended, status.cut_off) = (false, false, Some(cut_off));
 }
 
 impl Context {

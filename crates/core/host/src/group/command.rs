@@ -3,6 +3,7 @@
 use crate::api::keys::{KeyRequest, OtherKeys};
 use crate::group::hold::{Claims, Hold, KnownTurns};
 use crate::ids::SegmentNumber;
+use ironfield_protocol::api::ArchivedSnapshot;
 use ironfield_protocol::format::{Needs, REHEARSAL, Since};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::registration::Registration;
@@ -87,6 +88,8 @@ pub enum Command<'a> {
     CutOff(Needs<2>, MatchId, CutOffReason),
     /// Keeps a match on its replicas for as long after its end as any may stay.
     AwaitSlowReader(Needs<2>, MatchId),
+    /// Ends the loading of a fork, which takes over this snapshot of its parent's.
+    FinishFork(Needs<2>, MatchId, Option<Box<ArchivedSnapshot>>),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

@@ -25,6 +25,7 @@ impl Host {
             | Call::Inspect(room)
             | Call::End(room)
             | Call::Officiate(room, _)
+            | Call::Save(_, room, _)
             | Call::Recording(room) => match cx.cell.is_sealed(room.group()) {
                 true => Err(match (self.refuse_for_sealed(room.group(), Some(room)), call) {
                     (Refusal::NoSuchMatch, Call::Preload { .. }) => Refusal::LoadingInterrupted,
@@ -35,6 +36,7 @@ impl Host {
             Call::List { after, search, phase, limit } => {
                 Ok(Reply::Matches(self.list(after, &search, phase, limit)))
             }
+            Call::MaySave(_) => cx.require_saves().map(|_| Reply::Done),
             Call::Overview => Ok(Reply::Overview(self.overview())),
             Call::Drain(draining) => {
                 cx.draining = draining;

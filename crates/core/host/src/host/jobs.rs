@@ -3,10 +3,11 @@
 use crate::host::replicas::Replica;
 use crate::host::state::Host;
 use crate::ids::{SegmentId, SegmentNumber};
-use crate::interface::{Block, Done};
+use crate::interface::{Block, Done, SnapshotTask};
 use crate::leader::pages::block_read;
 use crate::pending::Purpose;
 use ironfield_core_room::{CheckedSnapshot, Sequencer};
+use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{MatchId, Time};
 
 impl Host {
@@ -37,6 +38,19 @@ impl Host {
             Done::Read { token, blocks } => self.on_read(token, blocks),
             Done::ReportsScanned { token, answer } => self.on_reports_scanned(token, answer),
             Done::SnapshotChecked { token, checked } => self.on_snapshot_checked(token, checked),
+            Done::SnapshotArchived { task, ok } => {
+                if let Some(mut leading) = self.replicas.leading(task.room.group(), cx) {
+                    leading.on_snapshot_archived(task, ok);
+                }
+            }
+            Done::SnapshotRead { task, packed: Some(packed) } => {
+                cx.pending.check(task, None, packed, &mut cx.out)
+            }
+            Done::SnapshotRead { task: SnapshotTask { room, term, header }, packed: None } => {
+                self.tell_sequencer(room, Some(term), |it, now| {
+                    it.snapshot_read(now, header.claim.turn, None)
+                });
+            }
             Done::Archived { room, ok } => {
                 cx.pending.finish_archiving(room);
                 if let Some(mut leading) = self.replicas.leading(room.group(), cx).filter(|_| ok) {
@@ -97,14 +111,14 @@ impl Host {
     }
 
     fn on_snapshot_checked(&mut self, token: u64, checked: Option<CheckedSnapshot>) {
-        let Some(Purpose::Check { room, term, seat, turn, packed }) = self.cx.pending.finish(token)
-        else {
+        let Some(Purpose::Check { task, seat, packed }) = self.cx.pending.finish(token) else {
             return;
         };
-        let mut kept = None;
+        let (SnapshotTask { room, term, mut header }, mut kept) = (task, None);
         if let Some(CheckedSnapshot { name, repacked }) = checked {
             let packed = repacked.map_or(packed, Into::into);
-            kept = Some((name, packed.len() as u32));
+            header.packed_len = packed.len() as u32;
+            kept = Some(StoredSnapshot { header, name });
             self.cx.stats.snapshots_accepted += 1;
             let bytes = packed.len() + size_of_val(&(room, name));
             for (room, name) in self.cx.snapshots.insert((room, name), packed, bytes) {
@@ -113,8 +127,12 @@ impl Host {
         } else {
             self.cx.stats.snapshots_rejected += 1;
         }
-        self.tell_sequencer(room, Some(term), |sequencer, _| {
-            sequencer.snapshot_checked(turn, seat, kept)
+        self.tell_sequencer(room, Some(term), |sequencer, now| match seat {
+            Some(seat) => {
+                let kept = kept.map(|it| (it.name, it.header.packed_len));
+                sequencer.snapshot_checked(header.claim.turn, seat, kept);
+            }
+            None => sequencer.snapshot_read(now, header.claim.turn, kept),
         });
     }
 

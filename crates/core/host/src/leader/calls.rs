@@ -102,12 +102,15 @@ impl Leading<'_> {
             Call::Create { id, ref spec, ref label, recorded, ref registration } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
                 let seats = spec.seats;
-                self.require_format(
+                self.cx.require_format(
                     spec.oldest_format(),
                     format_args!("`seats` is {seats}, but must be from 2 to 8"),
                 )?;
                 if !registration.open_seats().is_empty() {
-                    self.require_format(Format(2), "`players` cannot leave a seat open")?;
+                    self.cx.require_format(Format(2), "`players` cannot leave a seat open")?;
+                }
+                if registration.parent.is_some() {
+                    self.cx.require_saves()?;
                 }
                 if label.len() > LABEL_BYTES_MAX {
                     return Err(Refusal::Invalid(format!(
@@ -144,7 +147,8 @@ impl Leading<'_> {
                 (Some(Command::GiveUpSegments(self.cx.segments.given_up(group))), Operation::Done)
             }
             Call::Inspect(id) => (None, Operation::Status(id)),
-            Call::Recording(id) => (None, Operation::Recording(id)),
+            Call::Recording(id) => (None, Operation::Recording { id, must_be_over: true }),
+            Call::Save(_, id, ref call) => self.on_save_call(id, call)?,
             _ => return Err(Refusal::Invalid("that call is not for a group".into())),
         };
         let waiter =
@@ -274,7 +278,7 @@ impl Leading<'_> {
                 return;
             }
         };
-        if let Operation::Recording(id) = *operation
+        if let Operation::Recording { id, .. } = *operation
             && self.state.find(id).is_ok()
             && let Some(segment) = self.cx.segments.gone_segment(id, &self.cx.cell)
         {
@@ -310,9 +314,9 @@ impl Leading<'_> {
                 hosted if hosted.is_over() => status(hosted),
                 _ => return Ok(None),
             },
-            Operation::Recording(id) => match find(id)? {
+            Operation::Recording { id, must_be_over } => match find(id)? {
                 _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::Unavailable),
-                hosted if hosted.is_over() => {
+                hosted if hosted.is_over() || !must_be_over && hosted.held.is_none() => {
                     Reply::Recording(hosted.recording(self.status(hosted)))
                 }
                 hosted if hosted.held.is_some() => return Err(self.held()),

@@ -149,7 +149,8 @@ impl Leading<'_> {
             ToHost::FindSnapshot { before, .. } => {
                 if let Some(&(_, name)) = subscribers.feeds.iter().find(|(other, _)| *other == feed)
                 {
-                    sequencer.find_snapshot(now, &hosted.room, name, before);
+                    let can_wait = self.cx.out.edge_format(edge) > Format::FIRST;
+                    sequencer.find_snapshot(now, &hosted.room, name, can_wait, before);
                 }
             }
             ToHost::Had { turns, .. } => self.leader.hear_edge(hosted, turns),

@@ -13,23 +13,8 @@ use ironfield_protocol::format::Format;
 use ironfield_protocol::turn::{Event, Turn};
 use ironfield_protocol::upstream::{FeedCloseReason, ToHost};
 use ironfield_protocol::{MatchId, frame};
-use std::fmt::Display;
 
 impl Leading<'_> {
-    /// Refuses `what` a caller asks for, unless the cell uses the `needed` format.
-    pub(super) fn require_format(&self, needed: Format, what: impl Display) -> Result<(), Refusal> {
-        if needed <= self.cx.formats.in_use {
-            Ok(())
-        } else if self.cx.formats.may_reach(needed, &self.cx.cell, self.cx.me()) {
-            // A new cell, or one whose last old node has just gone, is about to use it.
-            Err(Refusal::Unavailable)
-        } else {
-            Err(Refusal::NoEffect(format!(
-                "{what} until every node of the cell is upgraded and it uses format {needed}"
-            )))
-        }
-    }
-
     /// Refuses recorded turns that a replica of format 1 could not read.
     pub(super) fn require_format_of_turns(&self, framed: &[u8]) -> Result<(), Refusal> {
         let mut events =
@@ -37,7 +22,7 @@ impl Leading<'_> {
         let is_announcement =
             |it| matches!(it, Event::Assigned { .. } | Event::BackendInput { .. });
         if self.cx.formats.in_use == Format::FIRST && events.any(is_announcement) {
-            return self.require_format(Format(2), "the replay cannot be resumed");
+            return self.cx.require_format(Format(2), "the replay cannot be resumed");
         }
         Ok(())
     }
@@ -46,7 +31,7 @@ impl Leading<'_> {
     pub(super) fn officiate(&mut self, id: MatchId, order: &Order) -> Result<(), Refusal> {
         let ((slot, _), now) = (self.state.find(id)?, self.cx.now);
         if matches!(order, Order::Start(_) | Order::Announce { .. }) {
-            self.require_format(Format(2), "that cannot be done")?;
+            self.cx.require_format(Format(2), "that cannot be done")?;
         }
         // The sequencer cannot take an order back, so its record must be sure of a place in the
         // log.

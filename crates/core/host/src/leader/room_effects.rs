@@ -4,12 +4,14 @@
 use crate::group::command::Slot;
 use crate::group::state::Hosted;
 use crate::ids::SegmentId;
-use crate::interface::Job;
+use crate::interface::{Job, SnapshotTask};
 use crate::leader::state::{Leading, Led};
 use crate::pending::Purpose;
 use crate::storage::late_reports_job::LateReportsJob;
 use crate::wire::PeerMessage;
 use ironfield_core_room::{ReportScan, RoomEffect, Sequencer};
+use ironfield_protocol::client::SnapshotHeader;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{ToEdge, Urgency};
 use ironfield_protocol::{MatchId, Time};
 use std::sync::Arc;
@@ -43,10 +45,8 @@ impl Leading<'_> {
                     }
                 }
                 RoomEffect::Check { seat, header, packed } => {
-                    let (turn, packed) = (header.claim.turn, bytes::Bytes::from(packed));
-                    let purpose = Purpose::Check { room, term, seat, turn, packed: packed.clone() };
-                    let token = self.cx.pending.begin(purpose);
-                    self.cx.out.job(Job::CheckSnapshot { token, header, packed });
+                    let task = SnapshotTask { room, term, header };
+                    self.cx.pending.check(task, Some(seat), packed.into(), &mut self.cx.out);
                 }
                 RoomEffect::Found { requester, before, snapshot } => {
                     if let Some(stored) = snapshot {
@@ -59,6 +59,21 @@ impl Leading<'_> {
                             ToEdge::Snapshot { feed: feed.id, before, snapshot, is_ranked };
                         self.cx.out.edge(feed.edge, &answer);
                     }
+                }
+                RoomEffect::StillFinding { requester, before } => {
+                    if let Some(feed) = subscribers.named(requester)
+                        && let Some(needs) = Needs::met_by(self.cx.out.edge_format(feed.edge))
+                    {
+                        self.cx.out.edge(
+                            feed.edge,
+                            &ToEdge::StillFinding { needs, feed: feed.id, before },
+                        );
+                    }
+                }
+                RoomEffect::WriteToArchive(stored) => self.write_to_archive(room, stored),
+                RoomEffect::ReadFromArchive { claim, link } => {
+                    let header = SnapshotHeader { claim, link, packed_len: 0 };
+                    self.cx.out.job(Job::ReadSnapshot(SnapshotTask { room, term, header }));
                 }
                 RoomEffect::Withdraw(withdrawal) => {
                     for feed in subscribers.feeds() {

@@ -66,7 +66,10 @@ pub(super) fn close(feed: Feed, why: FeedCloseReason, cx: &mut Context) {
 pub(super) enum Operation {
     Status(MatchId),
     Ended(MatchId),
-    Recording(MatchId),
+    Recording {
+        id: MatchId,
+        must_be_over: bool,
+    },
     /// The status, once the turn that follows from an official's order is saved.
     Ordered(MatchId),
     /// The turn of the announcement with this key, which may have assigned a seat.

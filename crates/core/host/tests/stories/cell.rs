@@ -661,7 +661,9 @@ impl Cell {
                 };
                 Done::ReportsScanned { token, answer: job.run(read) }
             }
-            Job::CheckSnapshot { .. } => panic!("no story needs {job:?}"),
+            Job::CheckSnapshot { .. } | Job::ArchiveSnapshot { .. } | Job::ReadSnapshot(_) => {
+                panic!("no story needs {job:?}")
+            }
         };
         self.give(host, Input::Done(done));
     }

@@ -29,7 +29,7 @@ impl Sequencer {
         if state.announcements.is_repeat(key, announcement)? {
             return Ok(false);
         }
-        if state.ending.is_some() {
+        if state.is_closed_to_officials() {
             return Err(OrderError::Over);
         }
         if let Announcement::Assignment { seat, player, .. } = announcement {

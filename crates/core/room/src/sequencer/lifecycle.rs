@@ -43,6 +43,11 @@ const IDLE_STEP: Duration = Duration::from_secs(1);
 /// inputs wait meanwhile, so a longer delay would break P7 (inputs are answered).
 const REJOIN_DELAY: Duration = Duration::from_secs(1);
 
+/// A seat gets the time to play a recorded log at this many times its speed, since it may have no snapshot. It gets
+/// at least the time to download a large one.
+const LOADING_SPEED_MIN: u32 = 3;
+const LOADING_TIME_MIN: Duration = Duration::from_secs(120);
+
 /// A tick that is later than this shows that the leader has stalled.
 const STALL_MIN: Duration = Duration::from_secs(1);
 
@@ -418,7 +423,11 @@ impl Lifecycle {
         let mut present = expected & self.attached & self.attendance.ready;
         let waited = Duration::from_millis(record.state.waited_ms.into()) + (now - self.since);
         let seating = &record.state.seating;
-        let is_time = waited >= seconds(spec.start_timeout_s) || seating.is_start_ordered;
+        let is_anyone_loading =
+            !((expected & self.attendance.seen) - self.attendance.ready).is_empty();
+        let to_load =
+            if is_anyone_loading { loading_time(spec, record.state.turns) } else { Duration::ZERO };
+        let is_time = waited >= seconds(spec.start_timeout_s) + to_load || seating.is_start_ordered;
         let awaits_a_first = expected.is_empty() && !self.attendance.leaving.covers(seating.open);
         let starts = (present == expected && !awaits_a_first)
             || (is_time && now >= self.settled_at)
@@ -604,6 +613,12 @@ impl Lifecycle {
             record.event(Event::Ended { hashes: hashes.clone() });
         }
     }
+}
+
+/// How much longer the start waits for a seat that has come, and is still loading this many recorded turns.
+fn loading_time(spec: &MatchSpec, turns: TurnNumber) -> Duration {
+    let to_play = spec.period() * turns / LOADING_SPEED_MIN;
+    if turns == 0 { Duration::ZERO } else { to_play.max(LOADING_TIME_MIN) }
 }
 
 /// Whether `ayes` are enough of the `voters` to begin or end a pause. A small match needs them all. In

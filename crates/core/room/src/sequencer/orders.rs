@@ -125,7 +125,7 @@ impl Sequencer {
         };
         match order {
             _ if is_repeat => Ok(false),
-            _ if state.ending.is_some() => Err(OrderError::Over),
+            _ if state.is_closed_to_officials() => Err(OrderError::Over),
             Order::Pause { .. } | Order::Resume { .. } if state.phase == Phase::Waiting => {
                 Err(OrderError::NotStarted)
             }

@@ -1,23 +1,24 @@
-//! Gets the bytes of a winning snapshot from one of the seats that backed it, and answers the edges
-//! that ask for a snapshot.
+//! Gets the bytes of a winning snapshot from the archive, or from one of the seats that backed it, and
+//! answers the requests for a snapshot.
 //!
-//! One seat is asked at first. Until an upload finishes, another backer is asked as well every
+//! One seat is asked at first. Until an upload finishes, more backers are asked as well every
 //! `HEDGE_AFTER`, and the first to finish wins. So the fastest backer decides how long a snapshot
 //! takes, and a slow seat cannot hold it up. A seat has one upload at a time, of no more than the
 //! length that was voted on. None of this is saved: a new leader simply asks again.
 
 use super::RoomEffect;
+use super::archive_reads::ArchiveReads;
+use super::archive_writes::ArchiveWrites;
 use super::lifecycle::RECONNECT_GRACE;
-use crate::snapshot_vote::{SnapshotVote, SnapshotVotes};
+use super::snapshot_requests::{Asker, BRIEF_WAIT, Progress, REASSURE_EVERY, Request};
+use crate::saves::Winner;
+use crate::snapshot_vote::SnapshotVotes;
 use crate::{Room, UploadPolicy, snapshot};
 use ironfield_protocol::client::SnapshotHeader;
 use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{PackedDigest, Seat, SeatSet, Time, TurnNumber};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
-
-/// How long a request waits for an upload before it is answered with an older snapshot, or none.
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(900);
 
 /// The most requests that may wait. Any more are answered at once. An edge asks once for all its
 /// clients, so a cell makes far fewer than this.
@@ -77,6 +78,8 @@ pub(super) struct Uploads {
     /// The `before` of recent requests. The search for a snapshot goes on after its request has
     /// timed out, so that the next request finds it. There is at most one for each vote, newest first.
     searches: Vec<TurnNumber>,
+    archive_reads: ArchiveReads,
+    pub archive_writes: ArchiveWrites,
 }
 
 #[derive(Debug)]
@@ -85,6 +88,7 @@ struct Upload {
     header: SnapshotHeader,
     stage: UploadStage,
     asked_at: Time,
+    progress: Progress,
     deadline: Time,
 }
 
@@ -93,14 +97,6 @@ enum UploadStage {
     Receiving(Vec<u8>),
     Received(Vec<u8>),
     Checking,
-}
-
-/// An edge's request for the newest snapshot of a turn below `before`.
-#[derive(Clone, Copy, Debug)]
-struct Request {
-    requester: u64,
-    before: TurnNumber,
-    deadline: Time,
 }
 
 impl Uploads {
@@ -120,6 +116,8 @@ impl Uploads {
             under_way: Vec::new(),
             requests: VecDeque::new(),
             searches: Vec::new(),
+            archive_reads: ArchiveReads::default(),
+            archive_writes: ArchiveWrites::default(),
         }
     }
 
@@ -135,17 +133,16 @@ impl Uploads {
         }
     }
 
-    pub fn find(&mut self, now: Time, room: &Room, requester: u64, before: TurnNumber) {
-        let request = Request { requester, before, deadline: now + REQUEST_TIMEOUT };
-        if self.requests.len() < REQUESTS_MAX {
-            self.requests.push_back(request);
-        } else {
-            self.requests.push_front(Request { deadline: now, ..request });
-        }
+    pub fn find(&mut self, now: Time, room: &Room, asker: Asker, before: TurnNumber) {
         // Requests that want the same snapshot share one search.
-        let newest =
+        let closed =
             room.state.snapshot_votes.iter().rev().find(|b| b.turn < before && b.is_closed());
-        if let Some(before) = newest.map(|vote| vote.turn + 1)
+        let newest =
+            closed.map(|vote| vote.turn).max(room.winners(before).next().map(|it| it.claim.turn));
+        let search = newest.map(|turn| turn + 1);
+        let sought = search.unwrap_or(0);
+        self.requests.push_back(Request { asker, before, sought, since: now, reassured_at: now });
+        if let Some(before) = search
             && !self.searches.contains(&before)
         {
             self.searches.insert(self.searches.partition_point(|&it| it > before), before);
@@ -171,6 +168,7 @@ impl Uploads {
             return;
         }
         packed.extend_from_slice(chunk.bytes);
+        upload.progress.note(now, packed.len() as u32);
         if packed.len() == chunk.packed_len as usize {
             upload.stage = UploadStage::Received(std::mem::take(packed));
             upload.deadline = now + CHECK_TIMEOUT;
@@ -200,6 +198,12 @@ impl Uploads {
             (None, Some(_)) => {}
             (_, None) => self.liars.insert(seat),
         }
+    }
+
+    /// Takes the answer to a read of the archive.
+    pub fn read(&mut self, now: Time, turn: TurnNumber, stored: Option<StoredSnapshot>) {
+        self.archive_reads.finish(now, turn, stored.is_some());
+        self.checked.extend(stored.map(|it| (turn, it)));
     }
 
     /// Notes a snapshot that passed its check, and gives up the other uploads of it.
@@ -256,7 +260,8 @@ impl Uploads {
 
     /// Whether polls will find nothing to do until the next call to `find`.
     pub fn is_idle(&self) -> bool {
-        let unwanted = self.requests.is_empty() && self.searches.is_empty();
+        let unwanted =
+            self.requests.is_empty() && self.searches.is_empty() && self.archive_writes.is_empty();
         unwanted && self.under_way.is_empty() && self.policy == UploadPolicy::OnDemand
     }
 
@@ -266,21 +271,24 @@ impl Uploads {
         while let Some(overdue) = self.under_way.iter().find(|upload| now >= upload.deadline) {
             self.give_up(overdue.seat);
         }
+        while let Some(before) = self.archive_writes.next_to_find(now) {
+            self.find(now, room, Asker::Archive, before);
+        }
         let check = self.under_way.iter_mut().find_map(Upload::check);
         check.or_else(|| self.ask(now, room)).or_else(|| self.answer(now, room, unsaved))
     }
 
     fn ask(&mut self, now: Time, room: &Room) -> Option<RoomEffect> {
         if self.policy == UploadPolicy::Periodic
-            && let Some(vote) = winners(room, TurnNumber::MAX).next()
-            && let Some(effect) = self.ask_for(now, room, vote)
+            && let Some(winner) = room.winners(TurnNumber::MAX).next()
+            && let Some(effect) = self.ask_for(now, room, &winner)
         {
             return Some(effect);
         }
         let mut at = 0;
         while let Some(&before) = self.searches.get(at) {
-            match self.best(now, room, before).filter(|vote| !self.is_checked(vote)) {
-                Some(vote) => match self.ask_for(now, room, vote) {
+            match self.missing(now, room, before) {
+                Some(winner) => match self.ask_for(now, room, &winner) {
                     Some(effect) => return Some(effect),
                     None => at += 1,
                 },
@@ -290,81 +298,140 @@ impl Uploads {
         None
     }
 
-    fn ask_for(&mut self, now: Time, room: &Room, vote: &SnapshotVote) -> Option<RoomEffect> {
-        let is_slow =
-            |upload: &Upload| upload.is_receiving() && now - upload.asked_at >= HEDGE_AFTER;
-        // A seat that sits on one snapshot must hold up no other.
-        if !self.under_way.iter().filter(|it| it.header.claim.turn == vote.turn).all(is_slow) {
+    fn ask_for(&mut self, now: Time, room: &Room, winner: &Winner) -> Option<RoomEffect> {
+        let Winner { claim, link, .. } = *winner;
+        if claim.len > self.len_max || self.stored(winner).is_some() {
             return None;
         }
-        let (claim, _) = vote
-            .winner()
-            .filter(|(claim, _)| claim.len <= self.len_max && !self.is_checked(vote))?;
-        let busy: SeatSet = self.under_way.iter().map(|upload| upload.seat).collect();
-        let busy = if now < self.ask_again_at { busy | self.resting } else { busy };
-        let seat = ((self.untried(vote) & self.attached) - busy).iter().min_by_key(|&seat| {
-            // All else being equal, the seats upload in rotation, since an upload costs bandwidth.
-            let rotation = seat.0.wrapping_add(vote.link.0[0]) % room.spec().seats;
-            (self.stallers.contains(seat), room.state.lagging.contains(seat), rotation)
+        if self.is_in_archive(now, room, winner) {
+            let is_due = self.archive_reads.begin(now, claim.turn);
+            return is_due.then_some(RoomEffect::ReadFromArchive { claim, link });
+        }
+        // A seat that sits on one snapshot must hold up no other. As many more seats are asked as have been
+        // slow with this one, so that a crowd of slow ones is soon passed.
+        let slow = self.uploads_of(winner).filter(|upload| upload.is_slow(now)).count();
+        let stalled = self.failed.get(&claim.turn).map_or(0, |&it| (it & self.stallers).len());
+        if self.uploads_of(winner).count() - slow >= (slow + stalled).max(1) {
+            return None;
+        }
+        let seat = (self.askable(now, winner) & self.attached).iter().min_by_key(|&seat| {
+            // All else being equal, the seats take turns, since an upload costs bandwidth. A team's are apart.
+            let lot = u64::from_le_bytes(link.0).wrapping_mul(u64::from(seat.0) + 1);
+            (self.stallers.contains(seat), room.state.lagging.contains(seat), lot)
         })?;
         let is_kept = |turn: &TurnNumber| room.state.snapshot_votes.get(*turn).is_some();
         self.failed.retain(|turn, _| is_kept(turn));
-        self.checked.retain(|turn, _| is_kept(turn));
+        self.checked
+            .retain(|turn, it| is_kept(turn) || room.state.saves.is_archived(it.header.claim));
         self.under_way.push(Upload {
             seat,
-            header: SnapshotHeader { claim, link: vote.link, packed_len: 0 },
+            header: SnapshotHeader { claim, link, packed_len: 0 },
             stage: UploadStage::Receiving(Vec::new()),
             asked_at: now,
+            progress: Progress::new(now),
             deadline: now + STALL,
         });
-        Some(RoomEffect::AskUpload { seat, turn: vote.turn })
+        Some(RoomEffect::AskUpload { seat, turn: claim.turn })
     }
 
     fn answer(&mut self, now: Time, room: &Room, unsaved: &SnapshotVotes) -> Option<RoomEffect> {
-        let at = self.requests.iter().position(|request| {
-            now >= request.deadline
-                || self.best(now, room, request.before).is_none_or(|best| self.is_checked(best))
-        })?;
-        let Request { requester, before, .. } = self.requests.remove(at)?;
-        let mut held = winners(room, before).filter_map(|vote| self.stored(vote));
-        let snapshot = held.find(|stored| unsaved.is_winner(stored.header.claim));
-        Some(RoomEffect::Found { requester, before, snapshot })
-    }
-
-    /// The vote of the newest snapshot that the host holds or may yet get.
-    fn best<'a>(&self, now: Time, room: &'a Room, before: TurnNumber) -> Option<&'a SnapshotVote> {
-        let reachable =
-            if now < self.settled_at { room.state.attendance.connected } else { SeatSet::EMPTY };
-        winners(room, before).find(|vote| {
-            self.is_checked(vote)
-                || self.under_way.iter().any(|upload| upload.header.claim.turn == vote.turn)
-                || !(self.untried(vote) & (self.attached | reachable)).is_empty()
+        while let Some(at) = self.requests.iter().enumerate().position(|(at, request)| {
+            (at >= REQUESTS_MAX && request.asker != Asker::Archive)
+                || !self.keeps_waiting(now, room, request)
+        }) {
+            let Request { asker, before, .. } = self.requests.remove(at)?;
+            let snapshot =
+                self.held(room, before).find(|it| unsaved.backing_of(it.header.claim).is_some());
+            let effect = match asker {
+                Asker::Edge { requester, .. } => {
+                    Some(RoomEffect::Found { requester, before, snapshot })
+                }
+                Asker::Archive => self.archive_writes.found(now, room, before, snapshot),
+            };
+            if effect.is_some() {
+                return effect;
+            }
+        }
+        self.requests.iter_mut().find_map(|request| match request.asker {
+            Asker::Edge { requester, can_wait: true }
+                if now - request.reassured_at >= REASSURE_EVERY =>
+            {
+                request.reassured_at = now;
+                Some(RoomEffect::StillFinding { requester, before: request.before })
+            }
+            _ => None,
         })
     }
 
-    /// The bytes that the host holds of the vote's present winner.
-    fn stored(&self, vote: &SnapshotVote) -> Option<StoredSnapshot> {
-        let (claim, _) = vote.winner()?;
-        self.checked.get(&vote.turn).copied().filter(|stored| stored.header.claim == claim)
+    fn keeps_waiting(&self, now: Time, room: &Room, request: &Request) -> bool {
+        let Some(wanted) = self.missing(now, room, request.sought) else { return false };
+        if now - request.since < BRIEF_WAIT {
+            return true;
+        }
+        let held = self.held(room, request.before).next().map(|it| it.header.claim.turn);
+        let (deadline, search_ends) =
+            (request.deadline(room.spec(), wanted.claim, held), request.search_ends());
+        let is_coming = |it: &Upload| it.asked_at < search_ends && it.may_finish_by(now, deadline);
+        let can_ask = now < search_ends
+            && !(self.askable(now, &wanted) & self.reachable(now, room)).is_empty();
+        let has_source = can_ask || self.is_in_archive(now, room, &wanted);
+        // The archive gets no second chance, so it also waits for the host to have room.
+        let has_room = wanted.claim.len <= self.len_max || request.asker == Asker::Archive;
+        // A seat that is busy with another snapshot is asked for this one next.
+        let is_next = |it: &Upload| now < search_ends && self.untried(&wanted).contains(it.seat);
+        let mut uploads =
+            self.under_way.iter().filter(|it| it.header.claim == wanted.claim || is_next(it));
+        now < deadline && (uploads.any(is_coming) || has_source && has_room)
     }
 
-    fn is_checked(&self, vote: &SnapshotVote) -> bool {
-        self.stored(vote).is_some()
+    /// The newest snapshot that the host may yet get, unless it holds that or a newer one.
+    fn missing(&self, now: Time, room: &Room, before: TurnNumber) -> Option<Winner> {
+        let best = room.winners(before).find(|winner| {
+            self.stored(winner).is_some()
+                || self.is_in_archive(now, room, winner)
+                || self.uploads_of(winner).next().is_some()
+                || !(self.untried(winner) & self.reachable(now, room)).is_empty()
+        });
+        best.filter(|winner| self.stored(winner).is_none())
     }
 
-    /// The backers of a vote's winner that may still be asked for it.
-    fn untried(&self, vote: &SnapshotVote) -> SeatSet {
-        let failed = self.failed.get(&vote.turn).copied().unwrap_or_default();
-        vote.winner().map_or(SeatSet::EMPTY, |(_, backers)| backers - failed - self.liars)
+    /// The snapshots that the host holds and may serve, newest first.
+    fn held(&self, room: &Room, before: TurnNumber) -> impl Iterator<Item = StoredSnapshot> {
+        room.winners(before).filter_map(|winner| self.stored(&winner))
     }
-}
 
-/// The votes on turns below `before` that have a winner which is not too large, newest first.
-fn winners(room: &Room, before: TurnNumber) -> impl Iterator<Item = &SnapshotVote> {
-    room.state.snapshot_votes.iter().rev().filter(move |vote| {
-        vote.turn < before
-            && vote.winner().is_some_and(|(claim, _)| claim.len <= room.spec().snapshot_bytes_max)
-    })
+    fn stored(&self, Winner { claim, .. }: &Winner) -> Option<StoredSnapshot> {
+        self.checked.get(&claim.turn).copied().filter(|stored| stored.header.claim == *claim)
+    }
+
+    fn is_in_archive(&self, now: Time, room: &Room, Winner { claim, .. }: &Winner) -> bool {
+        room.state.saves.is_archived(*claim) && !self.archive_reads.is_given_up(now, claim.turn)
+    }
+
+    fn uploads_of(&self, winner: &Winner) -> impl Iterator<Item = &Upload> {
+        self.under_way.iter().filter(|upload| upload.header.claim.turn == winner.claim.turn)
+    }
+
+    /// The seats that are attached, or may be on their way from the last leader.
+    fn reachable(&self, now: Time, room: &Room) -> SeatSet {
+        match now < self.settled_at {
+            true => self.attached | room.state.attendance.connected,
+            false => self.attached,
+        }
+    }
+
+    /// The backers of a snapshot that may still be asked for it.
+    fn untried(&self, winner: &Winner) -> SeatSet {
+        let failed = self.failed.get(&winner.claim.turn).copied().unwrap_or_default();
+        winner.backers - failed - self.liars
+    }
+
+    /// Those of them that are free to be asked now.
+    fn askable(&self, now: Time, winner: &Winner) -> SeatSet {
+        let busy: SeatSet = self.under_way.iter().map(|upload| upload.seat).collect();
+        let resting = if now < self.ask_again_at { self.resting } else { SeatSet::EMPTY };
+        self.untried(winner) - busy - resting
+    }
 }
 
 impl Upload {
@@ -378,6 +445,16 @@ impl Upload {
             UploadStage::Receiving(packed) => packed.len() as u32,
             _ => self.header.packed_len,
         }
+    }
+
+    /// Whether it has had its time alone.
+    fn is_slow(&self, now: Time) -> bool {
+        self.is_receiving() && now - self.asked_at >= HEDGE_AFTER
+    }
+
+    fn may_finish_by(&self, now: Time, deadline: Time) -> bool {
+        !self.is_slow(now)
+            || self.progress.is_on_course(now, self.len(), self.header.packed_len, deadline)
     }
 
     fn is_receiving(&self) -> bool {

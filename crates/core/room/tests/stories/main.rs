@@ -9,6 +9,7 @@ mod logins;
 mod officials;
 mod recorded;
 mod results;
+mod saves;
 mod seating;
 mod sizes;
 mod snapshots;

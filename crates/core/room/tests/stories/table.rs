@@ -4,9 +4,10 @@ use ironfield_core_room::{
     Order, OrderError, ReportScan, Room, RoomEffect, Sequencer, UploadPolicy, check_snapshot,
 };
 use ironfield_protocol::client::{Action, SnapshotClaim};
-use ironfield_protocol::format::Format;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::registration::{Policy, Registration};
 use ironfield_protocol::turn::{Divergence, Event, Turn};
+use ironfield_protocol::upstream::StoredSnapshot;
 use ironfield_protocol::{Digest, MatchSpec, Seat, SeatSet, Time, TurnNumber, frame};
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,6 +40,10 @@ pub struct Table {
     pub asked: Vec<(u8, TurnNumber)>,
     pub found: Vec<Option<TurnNumber>>,
     pub withdrawn: Vec<TurnNumber>,
+    /// Whether the edge that asks for snapshots can be told to wait, as one of format 2 can.
+    pub can_wait: bool,
+    pub archive: Vec<StoredSnapshot>,
+    pub is_archive_down: bool,
     /// Seats that report the true hash of each hash turn as it is saved.
     pub reporting: SeatSet,
 }
@@ -77,6 +82,9 @@ impl Table {
             asked: Vec::new(),
             found: Vec::new(),
             withdrawn: Vec::new(),
+            can_wait: false,
+            archive: Vec::new(),
+            is_archive_down: false,
             reporting: SeatSet::EMPTY,
         }
     }
@@ -213,7 +221,7 @@ impl Table {
     }
 
     pub fn find_snapshot(&mut self, before: TurnNumber) {
-        self.sequencer.find_snapshot(self.now, &self.room, 0, before);
+        self.sequencer.find_snapshot(self.now, &self.room, 0, self.can_wait, before);
         self.perform_effects();
     }
 
@@ -225,6 +233,21 @@ impl Table {
                 RoomEffect::AskUpload { seat, turn } => self.asked.push((seat.0, turn)),
                 RoomEffect::Found { snapshot, .. } => {
                     self.found.push(snapshot.map(|stored| stored.header.claim.turn));
+                }
+                RoomEffect::StillFinding { .. } => assert!(self.can_wait),
+                RoomEffect::WriteToArchive(stored) => {
+                    let (needs, is_safe) =
+                        (Needs::met_by(self.format).unwrap(), !self.is_archive_down);
+                    self.archive.extend(is_safe.then_some(stored));
+                    self.sequencer.snapshot_written(self.now, needs, stored.header, is_safe);
+                }
+                RoomEffect::ReadFromArchive { claim, .. } => {
+                    let stored = self.archive.iter().copied().find(|it| it.header.claim == claim);
+                    self.sequencer.snapshot_read(
+                        self.now,
+                        claim.turn,
+                        stored.filter(|_| !self.is_archive_down),
+                    );
                 }
                 RoomEffect::Withdraw(it) => self.withdrawn.push(it.turn),
                 RoomEffect::Check { seat, header, packed } => {

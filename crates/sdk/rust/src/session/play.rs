@@ -42,6 +42,9 @@ impl Session {
                 self.fail(Failure::CutOff { turns });
             } else {
                 self.state = SessionState::Ended;
+                if self.playback.is_suspended {
+                    self.out.notify(Notice::Suspended);
+                }
                 self.out.notify(Notice::Ended);
             }
         }

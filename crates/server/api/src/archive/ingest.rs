@@ -1,9 +1,12 @@
-//! Takes ended matches and divergences from this host's core to the archive.
+//! Takes ended matches, snapshots and divergences from this host's core to the archive.
 
 use super::failed;
 use crate::leader::unexpected;
 use crate::{Host, Node, Result};
-use ironfield_core_host::{Call, InArchive, Listing, Reply};
+use anyhow::Context;
+use bytes::Bytes;
+use ironfield_core_host::{Call, InArchive, Listing, Reply, SnapshotTask};
+use ironfield_server_archive::{Name, SnapshotFile};
 use ironfield_server_host::ArchiveJob;
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,6 +51,15 @@ impl Node {
                     }
                 }
             }
+            ArchiveJob::Snapshot(mut job) => {
+                match self.store_or_read(job.task, job.to_store.clone()).await {
+                    Ok(packed) => job.outcome = Some(packed),
+                    Err(error) => {
+                        let (id, turn) = (job.task.room, job.task.header.claim.turn);
+                        tracing::warn!(%id, turn, %error, "the archive cannot take or give a snapshot");
+                    }
+                }
+            }
             ArchiveJob::Ask(mut question) => {
                 let id = question.room;
                 match archive.complete_match(self, id, &question.lost_hosts).await {
@@ -59,6 +71,22 @@ impl Node {
                 }
             }
         }
+    }
+
+    /// Stores a snapshot's bytes, or else reads them.
+    async fn store_or_read(
+        &self,
+        task: SnapshotTask,
+        to_store: Option<Bytes>,
+    ) -> anyhow::Result<Bytes> {
+        let (archive, SnapshotTask { room: id, header, .. }) = (&self.host()?.archive, task);
+        if let Some(packed) = to_store {
+            archive.add_snapshot(SnapshotFile { id, header, packed: packed.clone() }).await?;
+            return Ok(packed);
+        }
+        let name = Name::of_snapshot(id, header.claim.turn);
+        let file = archive.find(self, name).await.found().context("no sound copy was found")?;
+        Ok(SnapshotFile::read(name, file).await?.packed)
     }
 
     /// Announces divergences while their match still runs. One that a failover hides from this scan

@@ -25,6 +25,7 @@ pub use tls::NODE_PROTOCOL;
 use crate::archive::{self, peers};
 use crate::removal;
 use crate::rpc::{self, Rpc};
+use crate::saves::rpcs as saves;
 use crate::transfer::{self, Transfer};
 use crate::{Error, Node, health};
 use crate::{
@@ -101,7 +102,9 @@ fn transfer<T: Transfer>() -> Route {
         router: Router::new().route(&(transfer::path::<T>() + "{request}"), post(serve)),
         #[cfg(test)]
         add_layout: |layouts| {
-            layouts.add::<T>(&format!("transfer {}", T::NAME));
+            if layouts.format() >= T::SINCE {
+                layouts.add::<T>(&format!("transfer {}", T::NAME));
+            }
         },
     }
 }
@@ -152,10 +155,17 @@ fn rpcs() -> Vec<Route> {
         route::<peers::Locate>(),
         route::<peers::Probe>(),
         route::<removal::Testify>(),
+        route::<saves::AddFork>(),
+        route::<saves::EnsureUpgraded>(),
+        route::<saves::ListForks>(),
+        route::<saves::OwnForks>(),
         transfer::<peers::Get>(),
         transfer::<peers::Put>(),
         transfer::<replays::Assemble>(),
         transfer::<replays::Download>(),
+        transfer::<saves::AssembleSoFar>(),
+        transfer::<saves::GetSnapshot>(),
+        transfer::<saves::PutSnapshot>(),
     ]
 }
 

@@ -11,9 +11,10 @@ use crate::cluster::Scrape;
 use crate::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
 use crate::members::RunOf;
-use crate::recorded::{Recorded, blocking, players_in};
+use crate::recorded::{Recorded, Resumed, blocking};
 use crate::results::ReadResults;
 use crate::rpc::Rpc;
+use crate::saves::ForkRequest;
 use crate::seed::Seed;
 use crate::{Error, Node, Result};
 use axum::body::Body;
@@ -62,6 +63,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(ReadOnly, "/v1/matches", get(list))
         .add(ReadOnly, "/v1/matches/{id}", get(inspect))
         .add(ReadOnly, "/v1/matches/{id}/replay", get(download))
+        .add(ReadOnly, "/v1/matches/{id}/forks", get(forks))
         .add(ReadOnly, "/v1/feed", get(results))
         .add(ReadOnly, "/v1/cluster", get(cluster))
         .add(ReadOnly, "/v1/node", get(this_node))
@@ -71,6 +73,9 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Matchmaker, "/v1/matches/from-replay", post(resume))
         .add(Matchmaker, "/v1/matches/{id}/passes", post(passes))
         .add(Matchmaker, "/v1/matches/{id}/end", post(end))
+        .add(Matchmaker, "/v1/matches/{id}/suspend", post(suspend))
+        .add(Matchmaker, "/v1/matches/{id}/save", post(save))
+        .add(Matchmaker, "/v1/matches/{id}/fork", post(fork))
         .add(Matchmaker, "/v1/matches/{id}/pause", post(pause))
         .add(Matchmaker, "/v1/matches/{id}/resume", post(end_pause))
         .add(Matchmaker, "/v1/matches/{id}/seats/{seat}/remove", post(remove))
@@ -179,16 +184,55 @@ async fn resume(
     let _upload = caller.begin_upload();
     let file = extract::file(body, BODY_BYTES_MAX, &node.scratch, node.reserve_bytes()).await?;
     let policy = request.policy();
-    let ResumeMatch { turns, label, cell, ticket_ttl_s, .. } = request;
+    let ResumeMatch { turns, label, start_timeout_s, cell, ticket_ttl_s, .. } = request;
     // The check goes on if the caller hangs up, so it takes the slot with it.
-    let check = move || {
-        let (header, log) = Recorded::check(&file, turns)?;
-        Ok((header, players_in(&file, log.as_ref())?, log, slot))
-    };
-    let (header, players, log, _slot) = blocking(check).await?;
+    let (Resumed { mut header, log, players }, _slot) =
+        blocking(move || Ok((Recorded::check(&file, turns, None)?, slot))).await?;
+    header.spec.start_timeout_s = start_timeout_s.unwrap_or(header.spec.start_timeout_s);
     let label = label.unwrap_or(header.label);
     let request = CreateMatch { spec: header.spec, label, players, policy, cell, ticket_ttl_s };
     node.create(key.as_deref(), request, Seed::Given, log).await.map(created)
+}
+
+async fn fork(
+    State(node): Shared,
+    _: Query<Nothing>,
+    Extension(api_key): Extension<KeyName>,
+    Id(id): Id<MatchId>,
+    IdempotencyKey(key): IdempotencyKey,
+    body: JsonText,
+) -> Result<impl IntoResponse> {
+    let request = body.parse::<ForkRequest>()?.with_body(body.parse()?)?;
+    let slot = node.limits.shares.take(api_key, Resource::Upload).await?;
+    // It goes on if the caller hangs up, and keeps its slot, so that no fork is left half loaded.
+    let fork = tokio::spawn(async move { (node.fork(id, key.as_deref(), request).await, slot).0 });
+    fork.await.map_err(Error::unavailable)?.map(created)
+}
+
+async fn forks(
+    State(node): Shared,
+    _: Query<Nothing>,
+    Id(id): Id<MatchId>,
+) -> Result<Reply<Forks>> {
+    node.forks(id).await.map(Reply)
+}
+
+async fn suspend(
+    State(node): Shared,
+    _: Query<Nothing>,
+    Id(id): Id<MatchId>,
+    _: Json<Nothing>,
+) -> Result<Reply<MatchStatus>> {
+    node.suspend(id).await.map(Reply)
+}
+
+async fn save(
+    State(node): Shared,
+    _: Query<Nothing>,
+    Id(id): Id<MatchId>,
+    _: Json<Nothing>,
+) -> Result<Reply<MatchStatus>> {
+    node.save(id).await.map(Reply)
 }
 
 async fn list(State(node): Shared, Query(query): Query<MatchQuery>) -> Result<Reply<MatchPage>> {

@@ -195,6 +195,10 @@ impl Host<'_> {
             Name::CutOffStatus(_, id, turns) => {
                 format!("replays/0/{}/cut-off/{id}.{turns}.json", id.group())
             }
+            Name::Snapshot(_, id, turn) => format!("replays/0/{}/{id}.{turn}.snapshot", id.group()),
+            Name::Fork(_, id, fork) => {
+                format!("replays/0/{}/forks/{id}.{}.{}.json", id.group(), fork.turns, fork.id)
+            }
             Name::Batch { stream, number } => format!("feed/0/{stream}/0/{number}.json"),
             Name::InheritedBatch { .. } => unreachable!("no cell is retired here"),
         })

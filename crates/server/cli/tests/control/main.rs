@@ -32,6 +32,7 @@ mod passes;
 mod player;
 mod removal;
 mod retirement;
+mod saves;
 mod scopes;
 mod season;
 mod seats;

@@ -67,6 +67,13 @@ fn every_operation_works_over_tls_as_it_is_described() {
     // This one succeeds only once every disk is damaged, which the cluster tests arrange.
     let sound_group = api.call("POST /v1/groups/0123456789ab/accept-damage");
     sound_group.assert_refused(409, Conflict, "nothing changed");
+    let saved = api.create_running("saved");
+    api.status_once(saved, |status| status.room.turns > 0);
+    for (method, verb) in
+        [("POST", "save"), ("POST", "suspend"), ("POST", "fork"), ("GET", "forks")]
+    {
+        api.call(&format!("{method} /v1/matches/{saved}/{verb}")).bytes();
+    }
     // This one only once the archive has moved, or has lost something.
     api.call("POST /v1/cluster/accept-archive").assert_refused(409, Conflict, "nothing changed");
     api.covered.borrow_mut().insert("acceptArchive".into());

@@ -2,6 +2,7 @@
 
 use ironfield_client::{Client, Notice, Options, Request};
 use ironfield_demo_game::World;
+use ironfield_protocol::TurnNumber;
 use ironfield_protocol::api::Pass;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -13,9 +14,23 @@ pub fn play(pass: &Pass, is_honest: bool) -> JoinHandle<World> {
 
 /// Does what [`play`] does, with a chosen transport and trust.
 pub fn play_over(pass: &Pass, options: Options, is_honest: bool) -> JoinHandle<World> {
+    let sitting = sit(pass, options, is_honest);
+    std::thread::spawn(|| sitting().world)
+}
+
+/// What a client has had of a match.
+pub struct Sitting {
+    pub world: World,
+    /// The turn of the snapshot that it began from.
+    pub restored: Option<TurnNumber>,
+    pub notices: Vec<Notice>,
+}
+
+/// Connects, and returns a function that plays until the match is over.
+pub fn sit(pass: &Pass, options: Options, is_honest: bool) -> impl FnOnce() -> Sitting + use<> {
     let mut client = Client::connect(pass.clone(), options).unwrap();
-    std::thread::spawn(move || {
-        let mut world = World::new(&Default::default());
+    move || {
+        let (mut world, mut restored) = (World::new(&Default::default()), None);
         while !client.is_over() {
             match client.next_request() {
                 Some(Request::Begin { spec }) => {
@@ -24,8 +39,8 @@ pub fn play_over(pass: &Pass, options: Options, is_honest: bool) -> JoinHandle<W
                         world.corrupt();
                     }
                 }
-                Some(Request::Restore { state, .. }) => {
-                    world = World::decode(&state).unwrap();
+                Some(Request::Restore { turn, state }) => {
+                    (world, restored) = (World::decode(&state).unwrap(), Some(turn));
                     client.restored(Some(world.hash()));
                 }
                 Some(Request::Play(saved)) => world.step(&saved.turn()),
@@ -34,9 +49,8 @@ pub fn play_over(pass: &Pass, options: Options, is_honest: bool) -> JoinHandle<W
                 None => client.wait(Duration::from_millis(50)),
             }
         }
-        while let Some(notice) = client.next_notice() {
-            assert!(!matches!(notice, Notice::Failed(_)), "{notice:?}");
-        }
-        world
-    })
+        let notices = Vec::from_iter(std::iter::from_fn(|| client.next_notice()));
+        assert_eq!(notices.iter().find(|it| matches!(it, Notice::Failed(_))), None);
+        Sitting { world, restored, notices }
+    }
 }

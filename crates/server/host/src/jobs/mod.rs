@@ -14,12 +14,15 @@ mod writer;
 pub use scrub::Scrubbed;
 
 use crate::Tuning;
-use crate::archive::{ArchiveJob, Archiver, Question, Receipt};
+use crate::archive::{ArchiveJob, Archiver, Question, Receipt, SnapshotJob};
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use budget::Class;
+use bytes::Bytes;
 use crossbeam_channel::Sender;
 use fair_queue::FairQueue;
-use ironfield_core_host::{Done, InArchive, Job, Recording, Refusal, SegmentId, SegmentNumber};
+use ironfield_core_host::{
+    Done, InArchive, Job, Recording, Refusal, SegmentId, SegmentNumber, SnapshotTask,
+};
 use ironfield_protocol::MatchId;
 use ironfield_protocol::upstream::Urgency;
 use ironfield_server_storage::segment::{self, Segments};
@@ -163,6 +166,8 @@ impl Jobs {
                 })
             }
             Job::Archive(recording) => self.archive(*recording),
+            Job::ArchiveSnapshot { task, packed } => self.snapshot(task, Some(packed)),
+            Job::ReadSnapshot(task) => self.snapshot(task, None),
             Job::AskArchive { room, term, lost_hosts } => {
                 let archiver = self.archiver.clone();
                 run(&self.archive, move |reader| {
@@ -213,6 +218,14 @@ impl Jobs {
             } else if let replay @ Some(_) = reader.replay(&recording, 0) {
                 archiver(ArchiveJob::Store { status: recording.status.into(), replay, receipt });
             }
+        });
+    }
+
+    fn snapshot(&self, task: SnapshotTask, to_store: Option<Bytes>) {
+        let archiver = self.archiver.clone();
+        run(&self.archive, move |reader| {
+            let mailbox = reader.mailbox.clone();
+            archiver(ArchiveJob::Snapshot(SnapshotJob { task, to_store, outcome: None, mailbox }));
         });
     }
 

@@ -28,12 +28,24 @@ pub struct Archived {
     batches: BTreeMap<Name, Bytes>,
     results: BTreeMap<MatchId, Option<MatchResult>>,
     without_replay: BTreeSet<MatchId>,
+    pub snapshots: BTreeMap<Name, Snapshot>,
+}
+
+/// A snapshot's packed bytes, the machines that have written them, and where.
+#[derive(Clone)]
+pub struct Snapshot(Bytes, BTreeSet<usize>, Storage);
+
+fn are_enough(machines: usize, storage: Storage) -> bool {
+    machines >= if storage == Storage::Bucket { 1 } else { 2 }
 }
 
 impl Archived {
     fn is_safe(&self, version: Version, part: Part, storage: Storage) -> bool {
-        let machines = self.holders.get(&(version, part)).map_or(0, BTreeSet::len);
-        machines >= if storage == Storage::Bucket { 1 } else { 2 }
+        are_enough(self.holders.get(&(version, part)).map_or(0, BTreeSet::len), storage)
+    }
+
+    pub fn is_snapshot_safe(&self, name: Name) -> bool {
+        self.snapshots.get(&name).is_some_and(|it| are_enough(it.1.len(), it.2))
     }
 }
 
@@ -53,6 +65,12 @@ impl Oracle {
             Name::Status(id) | Name::CutOffStatus(_, id, _) => {
                 (Part::Status, vec![(id, name.turns_kept())])
             }
+            Name::Snapshot(..) => {
+                let first = Snapshot(bytes.clone(), BTreeSet::new(), storage);
+                self.archived.snapshots.entry(name).or_insert(first).1.insert(machine);
+                return;
+            }
+            Name::Fork(..) => unreachable!("only the HTTP API writes these"),
             Name::Batch { .. } | Name::InheritedBatch { .. } => {
                 (Part::Event, self.events_in(name, bytes))
             }
@@ -129,6 +147,11 @@ impl Oracle {
         if let Some(room) = lost {
             self.fail("P18", format!("match {room} was released before it was safe"));
         }
+    }
+
+    pub fn read_snapshot(&mut self, id: MatchId, turn: TurnNumber) -> Option<Bytes> {
+        self.tally.add("snapshots read from the archive", 1);
+        self.archived.snapshots.get(&Name::of_snapshot(id, turn)).map(|it| it.0.clone())
     }
 
     pub fn is_archived(&self, id: MatchId) -> bool {

@@ -1,0 +1,27 @@
+//! Refuses the calls that the cell's format has no place for yet.
+
+use crate::api::call::Refusal;
+use crate::context::Context;
+use ironfield_protocol::format::{Format, Needs};
+use std::fmt::Display;
+
+impl Context {
+    /// Refuses `what` a caller asks for, unless the cell uses the `needed` format.
+    pub fn require_format(&self, needed: Format, what: impl Display) -> Result<(), Refusal> {
+        if needed <= self.formats.in_use {
+            Ok(())
+        } else if self.formats.may_reach(needed, &self.cell, self.me()) {
+            // A new cell, or one whose last old node has just gone, is about to use it.
+            Err(Refusal::Unavailable)
+        } else {
+            Err(Refusal::NoEffect(format!(
+                "{what} until every node of the cell is upgraded and it uses format {needed}"
+            )))
+        }
+    }
+
+    pub fn require_saves(&self) -> Result<Needs<2>, Refusal> {
+        self.require_format(Format(2), "no match can be suspended or forked")?;
+        Needs::met_by(self.formats.in_use).ok_or(Refusal::Unavailable)
+    }
+}

@@ -1,0 +1,124 @@
+//! Gets a snapshot from a seat into the archive, and notes in the log that it is there.
+
+use super::{RoomEffect, Sequencer};
+use crate::Room;
+use crate::record::Note;
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::client::{SnapshotClaim, SnapshotHeader};
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::upstream::StoredSnapshot;
+use ironfield_protocol::{Time, TurnNumber};
+use std::task::Poll;
+use std::time::Duration;
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// An archive that has refused a snapshot for this long is given up on.
+const RETRIED_FOR: Duration = Duration::from_secs(600);
+
+/// How long the end of a write is remembered, for those who are asking about it.
+const SETTLED_FOR: Duration = Duration::from_secs(3);
+
+/// The snapshots that are on their way to the archive. There is at most one write for each vote.
+#[derive(Debug, Default)]
+pub(super) struct ArchiveWrites(Vec<Write>);
+
+/// The archiving of the newest snapshot of a turn below `before` that can be had.
+#[derive(Debug)]
+struct Write {
+    before: TurnNumber,
+    since: Time,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Due(Time),
+    Finding,
+    Writing(SnapshotClaim),
+    Settled(Option<SnapshotClaim>, Time),
+}
+
+impl ArchiveWrites {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The `before` of a write that needs its snapshot found. Answer with [`ArchiveWrites::found`].
+    pub fn next_to_find(&mut self, now: Time) -> Option<TurnNumber> {
+        self.0.retain(|it| !matches!(it.stage, Stage::Settled(_, at) if now - at >= SETTLED_FOR));
+        let write = self.0.iter_mut().find(|it| matches!(it.stage, Stage::Due(at) if at <= now))?;
+        write.stage = Stage::Finding;
+        Some(write.before)
+    }
+
+    pub fn found(
+        &mut self,
+        now: Time,
+        room: &Room,
+        before: TurnNumber,
+        snapshot: Option<StoredSnapshot>,
+    ) -> Option<RoomEffect> {
+        let write = self.0.iter_mut().find(|it| it.before == before)?;
+        let unarchived = snapshot.filter(|it| !room.state.saves.is_archived(it.header.claim));
+        write.stage = match unarchived {
+            Some(stored) => Stage::Writing(stored.header.claim),
+            None => Stage::Settled(snapshot.map(|it| it.header.claim), now),
+        };
+        unarchived.map(RoomEffect::WriteToArchive)
+    }
+
+    fn written(&mut self, now: Time, claim: SnapshotClaim, is_safe: bool) {
+        for write in self.0.iter_mut().filter(|it| it.stage == Stage::Writing(claim)) {
+            write.stage = match is_safe || now - write.since >= RETRIED_FOR {
+                true => Stage::Settled(is_safe.then_some(claim), now),
+                false => Stage::Due(now + RETRY_AFTER),
+            };
+        }
+    }
+}
+
+impl Sequencer {
+    /// Has the newest snapshot of a turn below `before` put in the archive, of those that a seat can deliver. Ask
+    /// until that is saved. The answer is the snapshot's turn, if there is one. The cell must use format 2.
+    pub fn archive_snapshot(
+        &mut self,
+        now: Time,
+        room: &Room,
+        before: TurnNumber,
+    ) -> Poll<Option<TurnNumber>> {
+        let (votes, saves) = (&room.state.snapshot_votes, &room.state.saves);
+        let is_voting = votes.iter().any(|vote| vote.turn < before && !vote.is_closed());
+        if is_voting && room.phase() == Phase::Playing {
+            return Poll::Pending;
+        }
+        let newest = room.winners(before).next().map(|it| it.claim);
+        let Some(wanted) = newest.filter(|&claim| !saves.is_archived(claim)) else {
+            return Poll::Ready(newest.map(|claim| claim.turn));
+        };
+        let (writes, before) = (&mut self.uploads.archive_writes.0, wanted.turn + 1);
+        match writes.iter().find(|it| it.before == before).map(|it| it.stage) {
+            Some(Stage::Settled(claim, _)) if claim.is_none_or(|it| saves.is_archived(it)) => {
+                return Poll::Ready(claim.map(|claim| claim.turn));
+            }
+            Some(_) => {}
+            None => writes.push(Write { before, since: now, stage: Stage::Due(now) }),
+        }
+        self.uploads_idle = false;
+        Poll::Pending
+    }
+
+    /// Takes the answer to a [`RoomEffect::WriteToArchive`].
+    pub fn snapshot_written(
+        &mut self,
+        now: Time,
+        needs: Needs<2>,
+        header: SnapshotHeader,
+        is_safe: bool,
+    ) {
+        self.uploads.archive_writes.written(now, header.claim, is_safe);
+        if is_safe && self.record.state.phase != Phase::Ended {
+            self.record.note(Note::SnapshotArchived(needs, Box::new(header.claim), header.link));
+        }
+    }
+}

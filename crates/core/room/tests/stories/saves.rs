@@ -1,0 +1,282 @@
+//! Snapshots that take a while to upload, suspension, and forks.
+
+use crate::table::{TRUE, Table, claim, seats, spec};
+use ironfield_core_room::{Order, OrderError, Room, UploadPolicy, heritable};
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::client::Action;
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::turn::{EndReason, Event, Turn};
+use ironfield_protocol::{Digest, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber};
+use std::sync::LazyLock;
+
+/// A state of 1.5 MB that does not compress, and its packed form.
+static LARGE: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| with_packing(1_500_000));
+static SMALL: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| with_packing(1000));
+
+fn with_packing(len: usize) -> [Vec<u8>; 2] {
+    let state = Vec::from_iter((0u32..).flat_map(|at| Digest::of(&at.to_le_bytes()).0).take(len));
+    let packed = lz4_flex::block::compress(&state);
+    [state, packed]
+}
+
+fn vouch(table: &mut Table, voters: impl IntoIterator<Item = u8>, state: &[u8]) {
+    let claim = claim(table.room.turns() - 1, TRUE, state);
+    voters.into_iter().for_each(|seat| table.act(seat, Action::Vouch(claim)));
+}
+
+/// A match in which every seat has vouched for `state` at turn 600.
+fn with_snapshot(count: u8, state: &[u8]) -> Table {
+    let mut table = Table::playing(spec(count));
+    table.can_wait = true;
+    table.run_through(600);
+    vouch(&mut table, 0..count, state);
+    table.run(10);
+    table
+}
+
+/// Runs until `is_done`, and returns the ticks that took. In each, a seat that has been asked sends as many bytes as
+/// `rate` says, given its place among those asked and what it has sent so far.
+fn upload_until(
+    table: &mut Table,
+    packed: &[u8],
+    rate: impl Fn(usize, usize) -> usize,
+    is_done: impl Fn(&Table) -> bool,
+) -> u32 {
+    let mut offsets = Vec::new();
+    for ticks in 0..10_000 {
+        if is_done(table) {
+            return ticks;
+        }
+        offsets.resize(table.asked.len(), 0);
+        for (place, offset) in offsets.iter_mut().enumerate() {
+            let ((seat, turn), packed_len) = (table.asked[place], packed.len() as u32);
+            let bytes = &packed[*offset..packed.len().min(*offset + rate(place, *offset))];
+            if !bytes.is_empty() {
+                table.act(seat, Action::Upload { turn, packed_len, offset: *offset as u32, bytes });
+            }
+            *offset += bytes.len();
+        }
+        table.run(1);
+    }
+    panic!("it never got there");
+}
+
+/// What a joiner gets, and after how many ticks.
+fn join_beside(count: u8, rate: impl Fn(usize, usize) -> usize) -> (Option<TurnNumber>, u32) {
+    let mut table = with_snapshot(count, &LARGE[0]);
+    table.find_snapshot(TurnNumber::MAX);
+    let ticks = upload_until(&mut table, &LARGE[1], rate, |it| !it.found.is_empty());
+    (table.found[0], ticks)
+}
+
+#[test]
+fn a_joiner_waits_for_an_upload_that_is_on_course() {
+    assert_eq!(join_beside(2, |_, _| 25_000), (Some(600), 61));
+}
+
+#[test]
+fn a_joiner_does_not_wait_for_seats_that_stall_drip_or_slow_down() {
+    let slows_down = |_, sent| if sent < 1_400_000 { 200_000 } else { 1 };
+    for rate in [|_, _| 0, |_, _| 4000, slows_down] {
+        let (found, ticks) = join_beside(2, rate);
+        assert!(found.is_none() && ticks <= 45, "{found:?} after {ticks} ticks");
+    }
+}
+
+#[test]
+fn a_joiner_gets_its_snapshot_past_a_crowd_of_seats_that_drip() {
+    for (count, drippers) in [(2, 1), (8, 3), (160, 15)] {
+        let rate = |place, _| if place < drippers { 4000 } else { 250_000 };
+        assert_eq!(join_beside(count, rate).0, Some(600), "{drippers} of {count}");
+    }
+}
+
+#[test]
+fn a_seat_that_reconnects_to_be_asked_again_cannot_hold_a_joiner() {
+    let mut table = with_snapshot(2, &LARGE[0]);
+    table.vanish(1);
+    table.find_snapshot(TurnNumber::MAX);
+    for _ in 0..11 {
+        table.join(0);
+        table.run(10);
+    }
+    assert_eq!(table.found, [None]);
+}
+
+fn suspend(table: &mut Table) -> Result<(), OrderError> {
+    table.sequencer.suspend(table.now, Needs::met_by(table.format).unwrap())?;
+    table.run(1);
+    Ok(())
+}
+
+/// Has every seat upload what it is asked for, until the match has ended. Returns the ticks until `Ending`.
+fn conclude(table: &mut Table) -> u32 {
+    let ticks = upload_until(table, &SMALL[1], |_, _| 2000, |it| it.room.phase() != Phase::Paused);
+    table.run(30);
+    assert!(table.room.is_ended() && table.room.is_suspended());
+    ticks
+}
+
+fn archived(room: &Room) -> Vec<TurnNumber> {
+    room.archived_snapshots().iter().map(|it| it.claim.turn).collect()
+}
+
+/// A match that was suspended at turn 611, for which every seat has vouched.
+fn suspended(count: u8) -> Table {
+    let mut table = with_snapshot(count, &SMALL[0]);
+    suspend(&mut table).unwrap();
+    vouch(&mut table, 0..count, &SMALL[0]);
+    conclude(&mut table);
+    table
+}
+
+#[test]
+fn a_suspension_archives_the_last_turns_snapshot_and_only_then_ends_the_match() {
+    let mut table = with_snapshot(2, &SMALL[0]);
+    table.is_archive_down = true;
+    table.act(0, Action::Input { seq: 0, payload: b"in time" });
+    suspend(&mut table).unwrap();
+    vouch(&mut table, 0..2, &SMALL[0]);
+    table.act(0, Action::Input { seq: 1, payload: b"too late" });
+    (0..2).for_each(|seat| table.act(seat, Action::Finish));
+    let began = table.now;
+    upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| (it.now - began).as_secs() > 60);
+    assert_eq!((table.room.phase(), table.room.turns()), (Phase::Paused, 612));
+    assert_eq!((table.resume(), suspend(&mut table)), (Err(OrderError::Over), Ok(())));
+
+    table.is_archive_down = false;
+    conclude(&mut table);
+    assert_eq!((archived(&table.room), table.inputs()), (vec![611], vec![(611, 0, 0)]));
+    assert_eq!(table.room.status().end_reason, Some(EndReason::Requested));
+    let marked = table.turns.iter().position(|it| Turn::parse(it).unwrap().suspends());
+    assert_eq!(marked, Some(612));
+}
+
+#[test]
+fn only_a_match_under_way_can_be_suspended_and_a_paused_one_gets_one_more_turn() {
+    assert_eq!(suspend(&mut Table::waiting(spec(2))), Err(OrderError::NotStarted));
+    let mut table = Table::playing(spec(2));
+    table.sequencer.request_end();
+    table.run(1);
+    assert_eq!(suspend(&mut table), Err(OrderError::Over));
+
+    let mut table = with_snapshot(2, &SMALL[0]);
+    table.pause().unwrap();
+    table.run(50);
+    suspend(&mut table).unwrap();
+    let last = table.events().into_iter().filter(|(turn, _)| *turn == 612).map(|(_, it)| it);
+    assert_eq!(Vec::from_iter(last), [Event::Resumed, Event::Paused, Event::SnapshotDue]);
+    vouch(&mut table, 0..2, &SMALL[0]);
+    conclude(&mut table);
+    assert_eq!(archived(&table.room), [600, 612]);
+}
+
+#[test]
+fn a_seat_that_does_not_vouch_delays_a_suspension_only_so_long() {
+    for (count, kept, ticks_max) in [(3, vec![600, 611], 40), (2, vec![600], 110)] {
+        let mut table = with_snapshot(count, &SMALL[0]);
+        suspend(&mut table).unwrap();
+        vouch(&mut table, 1..count, &SMALL[0]);
+        assert!(conclude(&mut table) <= ticks_max);
+        assert_eq!(archived(&table.room), kept);
+    }
+}
+
+#[test]
+fn a_suspension_outlives_its_leader_at_every_step() {
+    for ticks in 0..4 {
+        let mut table = with_snapshot(2, &SMALL[0]);
+        suspend(&mut table).unwrap();
+        vouch(&mut table, 0..2, &SMALL[0]);
+        let until = table.now + table.room.spec().period() * ticks;
+        upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| it.now >= until);
+        table.fail_over();
+        table.asked.clear();
+        table.run(20);
+        table.seat_everyone();
+        vouch(&mut table, 0..2, &SMALL[0]);
+        conclude(&mut table);
+        assert_eq!(archived(&table.room), [600, 611], "after {ticks} ticks");
+    }
+}
+
+/// A fork of a match that was suspended at turn 611.
+fn fork(parent: &Table) -> Table {
+    let mut room = Room::new(MatchSpec { start_timeout_s: 5, ..parent.room.spec().clone() }, true);
+    parent.turns[..612].iter().for_each(|turn| room.preload(turn).unwrap());
+    room.inherit(*parent.room.archived_snapshots().last().unwrap());
+    room.finish_loading();
+    let mut table = Table::around(room, UploadPolicy::OnDemand);
+    (table.archive, table.can_wait) = (parent.archive.clone(), true);
+    table
+}
+
+#[test]
+fn a_fork_serves_its_parents_snapshot_from_the_archive_or_does_without() {
+    let mut table = fork(&suspended(2));
+    table.find_snapshot(612);
+    table.find_snapshot(611);
+    assert_eq!((&table.found[..], table.asked.len()), (&[Some(611), None][..], 0));
+    for (outage_ticks, found) in [(30, Some(611)), (70, None)] {
+        table.fail_over();
+        (table.found, table.is_archive_down) = (vec![], true);
+        table.find_snapshot(612);
+        table.run(outage_ticks);
+        table.is_archive_down = false;
+        table.run(5);
+        assert_eq!(table.found, [found]);
+    }
+}
+
+#[test]
+fn an_archived_snapshot_is_withdrawn_like_any_other_in_the_parent_and_in_its_fork() {
+    let mut table = with_snapshot(2, &SMALL[0]);
+    suspend(&mut table).unwrap();
+    vouch(&mut table, 0..2, &SMALL[0]);
+    upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| archived(&it.room) == [611]);
+    table.report(1, 611, 666);
+    conclude(&mut table);
+    assert_eq!(archived(&table.room), [600]);
+
+    let remove =
+        |table: &mut Table| table.order(Order::Remove(Seat(0), PassGeneration(0))).unwrap();
+    for withdraw in [remove, |table: &mut Table| table.report(1, 611, 666)] {
+        let mut table = fork(&suspended(2));
+        table.find_snapshot(612);
+        table.sequencer.attach(table.now, Seat(1));
+        withdraw(&mut table);
+        table.run(1);
+        table.find_snapshot(612);
+        assert_eq!((table.found, table.withdrawn), (vec![Some(611), None], vec![611]));
+        assert_eq!(archived(&table.room), []);
+    }
+}
+
+#[test]
+fn a_fork_does_not_count_the_word_of_players_whom_it_has_replaced() {
+    let parent = suspended(3).room;
+    let snapshot = *parent.archived_snapshots().last().unwrap();
+    let backers = |reseated| heritable(snapshot, parent.spec(), reseated).map(|it| it.backers);
+    assert_eq!((backers(seats(&[0])), backers(seats(&[0, 1]))), (Some(seats(&[1, 2])), None));
+    let small = MatchSpec { snapshot_bytes_max: 999, ..spec(3) };
+    assert_eq!(heritable(snapshot, &small, SeatSet::EMPTY), None);
+}
+
+#[test]
+fn a_fork_waits_for_a_player_who_is_loading_but_not_for_ever_nor_for_one_who_never_came() {
+    let parent = suspended(2);
+    for (has_come, ready_after, waited_s, present) in
+        [(true, 900, 90, &[0, 1][..]), (true, 9999, 125, &[0]), (false, 9999, 5, &[0])]
+    {
+        let mut table = fork(&parent);
+        table.join(0);
+        has_come.then(|| table.sequencer.attach(table.now, Seat(1)));
+        let ticks = (0..).find(|&tick| {
+            (tick == ready_after).then(|| table.act(1, Action::Ready));
+            table.run(1);
+            table.room.phase() == Phase::Playing
+        });
+        assert_eq!((ticks.unwrap() + 1) / 10, waited_s);
+        assert_eq!(table.events()[0], (612, Event::Started { present: seats(present) }));
+    }
+}

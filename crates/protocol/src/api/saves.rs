@@ -1,0 +1,34 @@
+//! What the HTTP API says of forks, and of the snapshots that they start from.
+
+use crate::client::SnapshotClaim;
+use crate::{Link, MatchId, SeatSet, TurnNumber};
+use serde::{Deserialize, Serialize};
+
+/// The match that another was forked from, or one that was forked from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Relative {
+    /// That match's id.
+    pub id: MatchId,
+    /// How many turns the two matches share.
+    pub turns: TurnNumber,
+}
+
+/// The answer to `GET /v1/matches/{id}/forks`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forks {
+    /// The matches that were forked from this one, in the order of their ids.
+    pub forks: Vec<Relative>,
+}
+
+/// A snapshot whose bytes are in the archive, and which still has its backing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedSnapshot {
+    /// The claim that won the vote.
+    pub claim: SnapshotClaim,
+    /// The link of the claim's turn.
+    pub link: Link,
+    /// The seats that back the claim.
+    pub backers: SeatSet,
+    /// The seats that count against it.
+    pub against: SeatSet,
+}

@@ -1,0 +1,85 @@
+//! The body of `POST /v1/matches/{id}/fork`. Whatever it leaves out is as in the parent.
+
+use crate::{Error, Result};
+use ironfield_protocol::api::{CreateMatch, MatchStatus};
+use ironfield_protocol::registration::Policy;
+use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, TurnNumber};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ForkRequest {
+    /// How many of the parent's turns to keep. By default, all that come before it began to end.
+    pub turns: Option<TurnNumber>,
+    spec: MatchSpec,
+    label: Option<String>,
+    players: Option<Vec<Option<String>>>,
+    policy: Policy,
+    cell: Option<CellId>,
+    ticket_ttl_s: Option<u32>,
+    /// The body itself, since parsed settings cannot tell one that was left out from its default.
+    #[serde(skip)]
+    body: Value,
+}
+
+impl ForkRequest {
+    pub fn with_body(self, body: Value) -> Result<ForkRequest> {
+        // Serde takes a list for a struct, and the settings in one would go unseen.
+        if [&body, &body["spec"], &body["policy"]].iter().any(|it| it.is_array()) {
+            return Err(Error::bad_request(
+                "the body, its `spec` and its `policy` must be objects",
+            ));
+        }
+        Ok(ForkRequest { body, ..self })
+    }
+
+    /// The settings of the fork of `parent`, whose seats had these `players` at that turn.
+    pub fn settings(
+        &self,
+        parent: &MatchStatus,
+        players: &[Option<String>],
+    ) -> Result<CreateMatch> {
+        let (old, spec) = (&parent.spec, changed(&parent.spec, self.given("spec", &self.spec)));
+        let fixed = [
+            ("seats", spec.seats == old.seats),
+            ("turn_hz", spec.turn_hz == old.turn_hz),
+            ("seed", spec.seed == old.seed),
+            ("setup", spec.setup == old.setup),
+        ];
+        if let Some((field, _)) = fixed.iter().find(|(_, is_same)| !is_same) {
+            return Err(Error::bad_request(format_args!(
+                "`spec.{field}` must be the parent's, since its turns were played with that"
+            )));
+        }
+        Ok(CreateMatch {
+            spec,
+            label: self.label.as_ref().unwrap_or(&parent.label).clone(),
+            players: self.players.as_deref().unwrap_or(players).to_vec(),
+            policy: changed(&parent.policy, self.given("policy", &self.policy)),
+            cell: self.cell,
+            ticket_ttl_s: self.ticket_ttl_s,
+        })
+    }
+
+    /// Tells a retry from another request with the same idempotency key. Nothing of the parent but its id has a part
+    /// in it, since that may have played on in between.
+    pub fn fingerprint(&self, parent: MatchId) -> Digest {
+        let (spec, policy) = (self.given("spec", &self.spec), self.given("policy", &self.policy));
+        let all = json!([parent, self.turns, spec, self.label, self.players, policy, self.cell]);
+        Digest::of(all.to_string().as_bytes())
+    }
+
+    /// The members of `settings` that the body has under `name`.
+    fn given(&self, name: &str, settings: &impl Serialize) -> Vec<(String, Value)> {
+        let Value::Object(all) = json!(settings) else { unreachable!("settings are a struct") };
+        all.into_iter().filter(|(field, _)| !self.body[name][field].is_null()).collect()
+    }
+}
+
+fn changed<T: Serialize + DeserializeOwned>(settings: &T, changes: Vec<(String, Value)>) -> T {
+    let mut settings = json!(settings);
+    changes.into_iter().for_each(|(field, value)| settings[field] = value);
+    serde_json::from_value(settings).expect("each member has come from such a value")
+}

@@ -1,0 +1,253 @@
+//! Suspending and forking matches, on real processes.
+
+use crate::archive::{HASTY, follow, plan_s3, replay, result_of, start_s3};
+use crate::cells::{await_cells, init, start_etcd};
+use crate::lab::{Lab, until};
+use crate::openapi::{Answer, Api};
+use crate::player::{Sitting, sit};
+use ironfield_client::{Notice, Options};
+use ironfield_demo_game::World;
+use ironfield_loadtest::cluster::disk;
+use ironfield_protocol::api::{Created, FeedEvent, Forks, MatchPage, MatchStatus, Phase, Relative};
+use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
+use ironfield_protocol::{CellId, MatchId, TurnNumber};
+use serde_json::{Value, json};
+use std::path::PathBuf;
+use std::thread::JoinHandle;
+
+struct Game {
+    id: MatchId,
+    players: Vec<JoinHandle<Sitting>>,
+}
+
+impl Game {
+    fn join(created: &Created) -> Game {
+        let players = created.passes.iter().map(|pass| sit(pass, Options::default(), true));
+        Game { id: created.status.id, players: players.map(std::thread::spawn).collect() }
+    }
+
+    /// A duel that has agreed on two snapshots.
+    fn begin(api: &Api, cell: Option<u16>) -> Game {
+        let setup = ironfield_demo_game::setup(1_500_000);
+        let spec = json!({ "turn_hz": 50, "snapshot_every_turns": 100, "setup": setup });
+        let body =
+            json!({ "spec": spec, "players": ["ann", "bob"], "label": "final", "cell": cell });
+        let game = Game::join(&api.create("final", body));
+        api.status_once(game.id, |it| it.room.snapshots.len() >= 2);
+        game
+    }
+
+    /// Plays for a while and ends the match. Its players must have begun from `snapshot`, and have come to the state
+    /// that its replay gives from the seed.
+    fn play_out(self, api: &Api, snapshot: Option<TurnNumber>) -> Replay {
+        let began = api.status_once(self.id, |it| it.room.phase == Phase::Playing).room.turns;
+        api.status_once(self.id, |it| it.room.turns > began + 20);
+        post(api, self.id, "end", None, json!({})).bytes();
+        let replay = Replay::read(&replay(api, self.id), BODY_BYTES_MAX).unwrap();
+        let mut world = World::new(&replay.header().spec);
+        replay.turns().for_each(|turn| world.step(&turn));
+        for sitting in self.players.into_iter().map(|it| it.join().unwrap()) {
+            assert_eq!((sitting.restored, sitting.world.hash()), (snapshot, world.hash()));
+            assert!(!sitting.notices.contains(&Notice::Suspended));
+        }
+        replay
+    }
+}
+
+/// Retries as a backend should.
+fn post(api: &Api, id: MatchId, verb: &str, key: Option<&str>, body: Value) -> Answer {
+    let line = format!("POST /v1/matches/{id}/{verb}");
+    until(&line, || api.try_send(&line, key, body.to_string().into()).filter(|it| it.status != 503))
+}
+
+fn forks(api: &Api, id: MatchId) -> Vec<Relative> {
+    until("its forks are listed", || api.try_get::<Forks>(&format!("/v1/matches/{id}/forks"))).forks
+}
+
+fn newest_snapshot(status: &MatchStatus) -> Option<TurnNumber> {
+    status.archived_snapshots.last().map(|it| it.claim.turn)
+}
+
+/// Suspends a duel, restarts the whole cell once `meanwhile` has run, and plays its fork.
+fn outlive_a_sitting(lab: &mut Lab, meanwhile: impl FnOnce(&mut Lab)) {
+    let api = lab.api(1);
+    let game = Game::begin(&api, None);
+    let parent: MatchStatus = post(&api, game.id, "suspend", None, json!({})).json();
+    assert!(parent.suspended && parent.room.phase == Phase::Ended);
+    for player in game.players {
+        assert!(player.join().unwrap().notices.ends_with(&[Notice::Suspended, Notice::Ended]));
+    }
+    let events = follow(&api, &mut String::new(), result_of(parent.id));
+    assert!(matches!(events.last(), Some(FeedEvent::Result { status }) if status.suspended));
+    api.status_once(parent.id, |it| it.replicas.is_empty());
+    assert!(post(&api, parent.id, "suspend", None, json!({})).json::<MatchStatus>().suspended);
+    meanwhile(lab);
+    let restart = |lab: &mut Lab| {
+        (1..=3).for_each(|host| lab.kill(host));
+        (1..=3).for_each(|host| lab.start(host));
+    };
+    restart(lab);
+
+    let body = json!({ "spec": { "start_timeout_s": 600 }, "policy": { "end_on_no_show": true } });
+    let fork: Created = post(&api, parent.id, "fork", Some("tomorrow"), body).json();
+    let (status, last) = (&fork.status, newest_snapshot(&parent).unwrap());
+    assert_eq!(status.parent, Some(Relative { id: parent.id, turns: last + 1 }));
+    assert_eq!(forks(&lab.api(2), parent.id), [Relative { id: status.id, turns: last + 1 }]);
+    assert_eq!((status.spec.start_timeout_s, status.spec.snapshot_every_turns), (600, 100));
+    assert!(status.policy.end_on_no_show && status.label == "final");
+    assert_eq!(status.result.as_ref().unwrap().seats[1].player.as_deref(), Some("bob"));
+    restart(lab);
+    lab.await_members(1, 3);
+    Game::join(&fork).play_out(&api, Some(last));
+}
+
+#[test]
+fn a_suspended_match_goes_on_after_a_restart_from_a_snapshot_that_folders_have_repaired() {
+    outlive_a_sitting(&mut Lab::new(false).with_cell(HASTY), |lab| {
+        let snapshots = |lab: &Lab, host| -> Vec<PathBuf> {
+            let files = disk::files(&lab.path(&format!("data-{host}.archive/replays"))).into_iter();
+            files.filter(|it| it.extension().is_some_and(|it| it == "snapshot")).collect()
+        };
+        let count = snapshots(lab, 1).len();
+        snapshots(lab, 2).iter().for_each(|it| std::fs::remove_file(it).unwrap());
+        snapshots(lab, 3).iter().for_each(|it| std::fs::write(it, "damaged").unwrap());
+        for host in [2, 3] {
+            lab.kill(host);
+            lab.start(host);
+            let is_whole = |it: &PathBuf| it.metadata().is_ok_and(|it| it.len() > 100);
+            until("its copies are back", || {
+                (snapshots(lab, host).into_iter().filter(is_whole).count() == count).then_some(())
+            });
+        }
+        snapshots(lab, 1).iter().for_each(|it| std::fs::remove_file(it).unwrap());
+    });
+}
+
+#[test]
+fn a_suspended_match_goes_on_after_a_restart_from_a_snapshot_in_a_bucket() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    outlive_a_sitting(&mut lab.with_cell(&format!("{HASTY} --archive s3://bucket/saves")), |_| {});
+}
+
+#[test]
+fn a_live_match_is_forked_once_for_each_key_though_it_plays_on_and_its_leader_dies() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let game = Game::begin(&lab.api(1), None);
+    let saved: MatchStatus = post(&lab.api(1), game.id, "save", None, json!({})).json();
+    let forking = [1, 2, 3].map(|host| {
+        let (api, id) = (lab.api(host), game.id);
+        std::thread::spawn(move || {
+            post(&api, id, "fork", Some("once"), json!({})).json::<Created>()
+        })
+    });
+    let [first, second, third] = forking.map(|it| it.join().unwrap());
+    let leader = saved.leader.unwrap().0;
+    lab.kill(leader);
+    let api = lab.api(leader % 3 + 1);
+    let late: Created = post(&api, game.id, "fork", Some("once"), json!({ "spec": {} })).json();
+    for other in [second, third, late] {
+        assert_eq!((other.status.id, other.status.parent), (first.status.id, first.status.parent));
+    }
+    assert_eq!(post(&api, game.id, "fork", Some("once"), json!({ "turns": 5 })).status, 409);
+    assert_eq!(forks(&api, game.id).len(), 1);
+    assert!(newest_snapshot(&first.status) >= newest_snapshot(&saved));
+    Game::join(&first).play_out(&api, newest_snapshot(&first.status));
+
+    let (id, early) = (game.id, newest_snapshot(&saved).unwrap());
+    let whole = game.play_out(&api, None);
+    for (key, body, snapshot) in [
+        ("rewind", json!({ "turns": early + 7 }), Some(early)),
+        ("before", json!({ "turns": early }), None),
+        ("rematch", json!({ "turns": 0 }), None),
+        ("substitute", json!({ "turns": early + 7, "players": ["ann", "cat"] }), None),
+    ] {
+        let turns = body["turns"].as_u64().unwrap() as usize;
+        let fork =
+            Game::join(&post(&api, id, "fork", Some(key), body).json()).play_out(&api, snapshot);
+        let links =
+            |replay: &Replay| Vec::from_iter(replay.turns().take(turns).map(|it| it.link()));
+        assert_eq!(links(&fork), links(&whole));
+    }
+}
+
+#[test]
+fn a_fork_in_another_cell_takes_its_snapshot_along() {
+    let mut lab = Lab::new(false);
+    let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
+    let _etcd = start_etcd(&lab, "etcd", ports);
+    let hosts = [11, 12, 13, 21, 22, 23];
+    for id in hosts {
+        lab.plan(id, "host", &format!("--etcd http://{} --cell {}", ports[0], id / 10));
+        lab.start(id);
+    }
+    init(&lab, 11);
+    [11, 21].into_iter().for_each(|id| lab.await_members(id, 3));
+    hosts.into_iter().for_each(|id| await_cells(&lab, id, 2));
+    let id = Game::begin(&lab.api(11), Some(1)).id;
+    let parent: MatchStatus = post(&lab.api(21), id, "suspend", None, json!({})).json();
+    let moved = [12, 22].map(|host| {
+        post(&lab.api(host), id, "fork", Some(&host.to_string()), json!({ "cell": 2 }))
+            .json::<Created>()
+    });
+    assert_eq!(forks(&lab.api(23), id).len(), 2);
+    [11, 12, 13].into_iter().for_each(|id| lab.kill(id));
+    for fork in moved {
+        assert_eq!(fork.status.id.cell(), CellId(2));
+        Game::join(&fork).play_out(&lab.api(21), Some(newest_snapshot(&parent).unwrap()));
+    }
+}
+
+#[track_caller]
+fn assert_refused(answer: Answer, status: u16, words: &str) {
+    let text = String::from_utf8_lossy(&answer.body);
+    assert!(answer.status == status && text.contains(words), "{}: {text}", answer.status);
+}
+
+#[test]
+fn a_bad_request_to_fork_or_suspend_names_its_field_and_changes_nothing() {
+    let lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let (waiting, id) = (api.create("waiting", json!({})).status.id, api.create_running("over"));
+    crate::archive::end(&api, id);
+    for (body, field) in [
+        (json!({ "turns": 100_000 }), "`turns`"),
+        (json!({ "turns": -1 }), "turns"),
+        (json!({ "turn": 5 }), "`turn`"),
+        (json!({ "spec": { "seed": 1 } }), "spec.seed"),
+        (json!({ "spec": { "seats": 3 } }), "spec.seats"),
+        (json!({ "spec": { "turn_hz": 10 } }), "spec.turn_hz"),
+        (json!({ "spec": { "setup": "other" } }), "spec.setup"),
+        (json!({ "spec": { "drop_after_s": 0 } }), "drop_after_s"),
+        (json!({ "spec": [3] }), "spec"),
+        (json!({ "policy": { "finish_timeout_s": 0 } }), "finish_timeout_s"),
+        (json!({ "players": ["ann"] }), "`players`"),
+        (json!({ "label": "x".repeat(200) }), "`label`"),
+    ] {
+        assert_refused(post(&api, id, "fork", Some("key"), body), 400, field);
+    }
+    for verb in ["suspend", "save"] {
+        assert_refused(post(&api, waiting, verb, None, json!({})), 409, "has not started");
+        assert_refused(post(&api, id, verb, None, json!({})), 409, "is over");
+    }
+    assert_eq!(api.call("GET /v1/matches").json::<MatchPage>().matches.len(), 2);
+    assert_eq!(forks(&api, id), []);
+    assert_eq!(post(&api, id, "fork", Some("key"), json!({ "spec": { "seats": 2 } })).status, 201);
+
+    let line = "POST /v1/matches/from-replay?start_timeout_s=600";
+    let resumed: Created = api.send(line, None, replay(&api, id)).json();
+    assert_eq!(resumed.status.spec.start_timeout_s, 600);
+}
+
+#[test]
+fn nothing_is_suspended_or_forked_before_the_upgrade_is_final() {
+    let lab = Lab::new(false).with_unwell_hosts(["", "", "--format-max=1 --avoid-leading"]);
+    let api = lab.api(1);
+    let id = api.create_running("old");
+    api.status_once(id, |it| it.room.turns > 0);
+    for verb in ["suspend", "save", "fork"] {
+        assert_refused(post(&api, id, verb, None, json!({})), 409, "format 2");
+    }
+    assert_eq!(api.status_once(id, |_| true).room.phase, Phase::Playing);
+}

@@ -1,0 +1,89 @@
+//! A matchmaker's part in suspending its match, or rewinding it while it plays on, and in making the fork.
+
+use super::{Matchmaker, MatchmakerState};
+use crate::oracle::Inheritance;
+use crate::sim::{Sim, World};
+use ironfield_core_host::{Call, Reply, SaveCall};
+use ironfield_protocol::api::{MatchStatus, Phase};
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::{MatchId, Time, TurnNumber};
+
+/// How a match gets its fork.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Saving {
+    Suspend,
+    /// The match plays on, and the fork has this many of its turns.
+    Rewind(TurnNumber),
+}
+
+impl Saving {
+    pub(super) fn call(self, id: MatchId) -> Call {
+        match self {
+            Saving::Suspend => save_call(id, SaveCall::Suspend),
+            Saving::Rewind(before) => save_call(id, SaveCall::ArchiveSnapshot { before }),
+        }
+    }
+}
+
+pub(super) fn save_call(id: MatchId, call: SaveCall) -> Call {
+    Call::Save(Needs::met_by(Format::NEWEST).expect("this build speaks format 2"), id, call)
+}
+
+impl Matchmaker {
+    /// Says how to fork the match, if it is under way and the time for that has come.
+    pub(super) fn saving_due(&mut self, status: &MatchStatus, world: &mut World) -> Option<Saving> {
+        let is_under_way =
+            matches!(status.room.phase, Phase::Playing | Phase::Paused) && !status.held;
+        self.forks_at.pop_if(|at| is_under_way && Time::ZERO + *at <= world.events.now)?;
+        let turns = status.room.turns.saturating_sub(world.events.rng.u32(..60));
+        // An official would take the end of its match for a lost order.
+        let may_end = world.plans[self.room].steps.is_empty();
+        Some(if may_end && !world.events.one_in(3) {
+            Saving::Suspend
+        } else {
+            Saving::Rewind(turns)
+        })
+    }
+
+    pub(super) fn on_save_reply(
+        &mut self,
+        id: MatchId,
+        saving: Saving,
+        reply: Reply,
+        world: &mut World,
+    ) -> MatchmakerState {
+        let Reply::Status(status) = reply else { return self.state };
+        let turns = if let Saving::Rewind(turns) = saving { turns } else { status.room.turns };
+        if status.cut_off.is_none() && !world.oracle.may_have_forgotten(self.room) {
+            self.to_fork = Some((status.clone(), turns, self.called_at));
+        }
+        if saving != Saving::Suspend {
+            return MatchmakerState::Live(id);
+        }
+        world.oracle.tally.add("matches suspended", status.suspended.into());
+        self.end_at = world.events.now;
+        MatchmakerState::Replay(id)
+    }
+}
+
+impl Sim<'_> {
+    /// Makes the forks that are due, once the oracle has seen their turns.
+    pub(crate) fn fork_matches(&mut self) {
+        for room in 0..self.matchmakers.len() {
+            let (parent, oracle) = (&mut self.matchmakers[room], &mut self.world.oracle);
+            let Some((status, turns, asked_at)) =
+                parent.to_fork.take_if(|it| it.1 <= oracle.models[room].turns())
+            else {
+                continue;
+            };
+            let recorded = oracle.models[room].turns_to_resume(turns);
+            let inheritance: Inheritance =
+                oracle.on_fork(room, &status, recorded.len() as TurnNumber, asked_at);
+            let forks_at = std::mem::take(&mut parent.forks_at);
+            let fork = self.go_on_from(room, recorded);
+            self.world.oracle.inherit(fork, room, &inheritance);
+            (self.matchmakers[fork].inheritance, self.matchmakers[fork].forks_at) =
+                (Some(inheritance), forks_at);
+        }
+    }
+}
