@@ -459,8 +459,8 @@ It also traced the two seeds above. 300213 [is cured](bugs/a-hold-refused-the-re
 | 516259 of `churn,backups`; 516381 and apparently 522581, of `plain,backups,officials` | One seat stayed away, and the others had restarted or were over 3 s behind, so none confirmed the log. | A stated limit. The fault model had promised more, and now says so. |
 | 516073 of `churn,backups`, 517777 of `plain,backups,losses` | Backups undid an ending, so nobody returned. Handovers kept starting the hold's ten minutes again. | A stated limit. |
 | 521357 of `plain,sizes,officials` | Apparently a handover started a hold's 30 s again, which the check does not allow for. | A stated limit. |
-| 504041 of `plain,backups`, 515761 of `plain,backups,officials`, and apparently 526895 of `plain,losses,forget` | No disk had the group of a match that was being made. A create or a preload never looks its group up, so it gets a bare 503 for as long as it is retried. | None yet, and no test. |
-| 515551 of `churn,forget` | The turns were lost, but the check looked only after the replica that said so had been dropped. | The check is wrong. |
-| 508353 of `plain,backups,losses`, and apparently 532321 of `restarts,forget,losses` | A create met a sealed group. The check judged the host's refusal, which the API turns into a 503. | The check is wrong. |
-| 517249 of `plain,backups,officials`, 530894 of `plain,losses,forget` | Apparently right refusals: of a preload whose match the backups lacked, and of a create whose match a seal had archived. | Not traced further. |
-| 519706 and 526929 of `upgrade,forget`, 522336 of `plain,forget` | The simulator itself panics: `causes.unproven` names a machine that is no host. | None yet. |
+| 504041 of `plain,backups`, 515761 of `plain,backups,officials`, and apparently 526895 of `plain,losses,forget` | No disk had the group of a match that was being made. A create or a preload never looks its group up, so it gets a bare 503 for as long as it is retried. | Fixed: they look it up, and name the remedy. |
+| 515551 of `churn,forget` | The turns were lost, but the check looked only after the replica that said so had been dropped. | It passes since a sealed replica asks every host. The check is unchanged. |
+| 508353 of `plain,backups,losses`, and apparently 532321 of `restarts,forget,losses` | A create met a sealed group. The check judged the host's refusal, which the API turns into a 503. | The check now allows that for a group that was given up. |
+| 517249 of `plain,backups,officials`, 530894 of `plain,losses,forget` | Apparently right refusals: of a preload whose match the backups lacked, and of a create whose match a seal had archived. | Allowed for a group that was rolled back, or given up. |
+| 519706 and 526929 of `upgrade,forget`, 522336 of `plain,forget` | The simulator itself panics: `causes.unproven` names a machine that is no host. | Fixed. |

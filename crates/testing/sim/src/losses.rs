@@ -140,7 +140,11 @@ impl Sim<'_> {
             Call::Init => machine.is_lost(),
             _ => false,
         };
-        let named: Vec<_> = self.machines.iter().filter(is_named).map(|it| it.index).collect();
+        let named: Vec<_> = self.machines[..self.world.scenario.hosts]
+            .iter()
+            .filter(is_named)
+            .map(|it| it.index)
+            .collect();
         if !named.is_empty() {
             self.world.oracle.causes.unproven.extend(&named);
             self.world.builds.written_off.extend(&named);

@@ -62,10 +62,10 @@ impl Host {
 
     fn call_group(&mut self, group: GroupId, id: CallId, call: Call) {
         let cx = &mut self.cx;
+        let is_loading = matches!(call, Call::Preload { .. });
+        let denial = if is_loading { Refusal::LoadingInterrupted } else { Refusal::NoSuchMatch };
         if cx.cell.tombstones().contains(group) {
-            let is_loading = matches!(call, Call::Preload { .. });
-            let why = if is_loading { Refusal::LoadingInterrupted } else { Refusal::NoSuchMatch };
-            return cx.out.reply(id, Err(why));
+            return cx.out.reply(id, Err(denial));
         }
         let is_held = self.replicas.wake(group).is_some();
         if let Some(mut leading) = self.replicas.leading(group, cx) {
@@ -75,17 +75,13 @@ impl Host {
             return cx.out.reply(id, Err(Refusal::LogLost(group)));
         }
         let hint = cx.cell.last_leader(group);
-        // Only these calls can name a group that never existed. An id that is being created came
-        // from a real group, although the news of that group may still be on its way.
-        let may_be_bogus = matches!(
-            call,
-            Call::Inspect(_) | Call::End(_) | Call::Recording(_) | Call::Officiate(..)
-        );
-        if may_be_bogus && !is_held && cx.cell.possible_holder(group, cx.me()).is_none() {
+        let is_for_keys =
+            matches!(call, Call::Claim { .. } | Call::ClaimAtHome { .. } | Call::FindKey(_));
+        if !is_for_keys && !is_held && cx.cell.possible_holder(group, cx.me()).is_none() {
             if !cx.cell.is_connected(cx.now) {
                 cov_mark::hit!(isolated_host_asked_about_an_unknown_group);
             }
-            return self.look_up(group, id);
+            return self.look_up(group, id, denial);
         }
         let hint = hint.filter(|&host| host != cx.me() && !cx.cell.is_silent(cx.now, host));
         cx.out.reply(id, Err(Refusal::NotLeader { hint }));

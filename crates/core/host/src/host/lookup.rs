@@ -19,17 +19,17 @@ use std::time::Duration;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Host {
-    /// Asks every other host where `group` is, on behalf of `call`.
-    pub(super) fn look_up(&mut self, group: GroupId, call: CallId) {
-        self.ask_every_host(group, call, false);
+    /// Asks every other host where `group` is, on behalf of `call`. That gets `denial` if it is nowhere.
+    pub(super) fn look_up(&mut self, group: GroupId, call: CallId, denial: Refusal) {
+        self.ask_every_host(group, call, denial, false);
     }
 
     /// Carries out `AcceptDamage` for a group that this host does not hold, unless another does.
     pub(super) fn give_up_if_unheld(&mut self, group: GroupId, call: CallId) {
-        self.ask_every_host(group, call, true);
+        self.ask_every_host(group, call, Refusal::NoSuchMatch, true);
     }
 
-    fn ask_every_host(&mut self, group: GroupId, call: CallId, gives_up: bool) {
+    fn ask_every_host(&mut self, group: GroupId, call: CallId, denial: Refusal, gives_up: bool) {
         let cx = &mut self.cx;
         let nonce = cx.rng.u64(..);
         let unanswered: BTreeSet<_> = cx.cell.others().collect();
@@ -37,9 +37,8 @@ impl Host {
         cx.cell.broadcast(&mut cx.out, &PeerMessage::Locate { nonce, group });
         let until = cx.now + LOOKUP_TIMEOUT;
         let in_doubt = cx.wal.doubt().map(|_| cx.me()).into_iter().collect();
-        self.lookups
-            .0
-            .insert(nonce, Lookup { call, group, gives_up, until, unanswered, hosts, in_doubt });
+        let lookup = Lookup { call, group, denial, gives_up, until, unanswered, hosts, in_doubt };
+        self.lookups.0.insert(nonce, lookup);
     }
 
     pub(super) fn on_locate(&mut self, from: NodeId, nonce: u64, group: GroupId) {
@@ -96,7 +95,7 @@ impl Host {
             let refusal = if is_certain && awaited.clone().all(|host| cx.cell.is_lost(host)) {
                 match cx.cell.may_have_lost(lookup.group) {
                     true => Refusal::NoTrace(lookup.group),
-                    false => Refusal::NoSuchMatch,
+                    false => lookup.denial.clone(),
                 }
             } else if cx.now >= lookup.until || awaited.all(|host| cx.cell.is_silent(cx.now, host))
             {

@@ -1,6 +1,6 @@
 //! What a host holds. The other files of `host` act on it, each for one concern.
 
-use crate::api::call::CallId;
+use crate::api::call::{CallId, Refusal};
 use crate::context::Context;
 use crate::host::replicas::Replicas;
 use crate::ids::BatchNumber;
@@ -83,6 +83,8 @@ pub struct Lookups(pub(super) BTreeMap<u64, Lookup>);
 pub(super) struct Lookup {
     pub(super) call: CallId,
     pub(super) group: GroupId,
+    /// The answer if the group does not exist.
+    pub(super) denial: Refusal,
     /// Whether the call gives the group up if no host has it.
     pub(super) gives_up: bool,
     pub(super) until: Time,

@@ -77,6 +77,14 @@ fn two_hosts_that_joined_idle_do_not_pass_for_new_ones_when_they_are_wiped() {
     old.into_iter().for_each(|host| cell.restart(host));
     cell.run_ms(15_000);
     assert_all_say(&mut cell, id, Refusal::NoTrace(id.group()));
+
+    // A create or an upload that is retried is told the remedy too.
+    let preload = Call::Preload { id, turns: Default::default(), last: true };
+    for retry in [create_call(id, Default::default()), preload.clone()] {
+        assert_eq!(cell.call(old[0], retry), Err(Refusal::NoTrace(id.group())));
+    }
+    assert_eq!(cell.call(old[0], Call::AcceptDamage(id.group())), Ok(Reply::Done));
+    assert_eq!(cell.call(old[0], preload), Err(Refusal::LoadingInterrupted));
 }
 
 #[test]
