@@ -17,7 +17,7 @@ A snapshot is blamed only for a break directly after it. `Bye Ended` without an 
 
 ## Test
 
-`a_fork_is_not_blamed_on_a_snapshot_that_later_turns_have_followed`, `a_match_that_has_ended_short_of_the_clients_turn_is_a_fork`,
+`a_split_is_not_blamed_on_a_snapshot_that_later_turns_have_followed`, `a_match_that_has_ended_short_of_the_clients_turn_is_a_split`,
 and the same in `web/test/client.test.ts`.
 
 ## Cost

@@ -33,6 +33,8 @@ namespace Ironfield
         LeaveRefused,
         /// <summary>The match was cut off with <c>Number</c> turns, and has no result. <c>Failed</c> follows.</summary>
         CutOff,
+        /// <summary>The backend has suspended the match, and can give out passes for a fork of it. <c>Ended</c> follows.</summary>
+        Suspended,
     }
 
     /// <summary>News for the game's user interface.</summary>

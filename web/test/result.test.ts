@@ -46,6 +46,15 @@ test("an undecided match is resumed, unless a forfeit settles it or the backend 
   assert.equal(ruleAtOnce([{ kind: "dropped", seat: 1 }, ending("finished")]).resumeFrom, null);
 });
 
+test("a suspended match is resumed, and who was away has not quit", () => {
+  const ending = [
+    { kind: "ending", reason: "requested" },
+    { kind: "pause_asked", seats: [] },
+  ];
+  const { forfeits, resumeFrom } = ruleAtOnce([{ kind: "dropped", seat: 1 }, ...ending]);
+  assert.deepEqual([forfeits, resumeFrom], [[], 1]);
+});
+
 test("a seat forfeits if its drop ends the match", () => {
   const [ending, dropped] = [{ kind: "ending" }, (seat: number) => ({ kind: "dropped", seat })];
   assert.deepEqual(forfeitsAtOnce([dropped(1), ending]), [1]);

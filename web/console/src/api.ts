@@ -2,7 +2,7 @@
 
 const KEY_ITEM = "ironfield-key";
 /** The timeout of a request. Without one, a request to a frozen host would never finish. */
-const ANSWER_MS_MAX = 10_000;
+const ANSWER_MS_MAX = { GET: 10_000, POST: 30_000 };
 
 export class ApiError extends Error {
   constructor(
@@ -52,14 +52,14 @@ export async function checkKey(key: string): Promise<void> {
 }
 
 async function request(
-  method: string,
+  method: "GET" | "POST",
   path: string,
   body?: string,
   key = sessionStorage.getItem(KEY_ITEM),
 ): Promise<Response> {
   const headers = { authorization: `Bearer ${key}`, "content-type": "application/json" };
   const timeout = new AbortController();
-  const timer = setTimeout(() => timeout.abort(), ANSWER_MS_MAX);
+  const timer = setTimeout(() => timeout.abort(), ANSWER_MS_MAX[method]);
   const response = await fetch(path, { method, headers, body, signal: timeout.signal })
     .catch(() => Promise.reject(new ApiError(0, "The server does not answer.")))
     .finally(() => clearTimeout(timer));

@@ -1,6 +1,6 @@
 // Describes a turn's events in sentences, for the event log beside a match.
 
-import type { MatchEvent, Turn } from "ironfield";
+import { suspends, type MatchEvent, type Turn } from "ironfield";
 import { count, seatList, sentence } from "./format.js";
 import type { Tone } from "./parts/basics.js";
 
@@ -11,6 +11,8 @@ export interface Line {
 }
 
 export function linesOf(turn: Turn): Line[] {
+  if (suspends(turn))
+    return [{ turn: turn.number, tone: "info", text: sentence("the match was suspended") }];
   return turn.items.flatMap((item) => {
     const described = item.kind === "input" ? null : describe(item);
     return described

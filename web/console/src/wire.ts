@@ -50,6 +50,15 @@ export interface MatchStatus {
   } | null;
   held: boolean;
   cut_off: CutOff | null;
+  suspended: boolean;
+  parent: Relative | null;
+  archived_snapshots: { claim: { turn: number } }[];
+}
+
+/** A match's parent or one of its forks, and how many turns the two share. */
+export interface Relative {
+  id: string;
+  turns: number;
 }
 
 export interface CutOff {

@@ -14,5 +14,5 @@ export type { FormerOccupant, MatchResult, Occupant, Remarks, SeatResult } from 
 export { Runner, type Game } from "./runner.js";
 export { SignalError, type Signal } from "./signals.js";
 export { periodMs, type MatchSpec } from "./spec.js";
-export { formatHash, hasEvent, inputsOf } from "./turn.js";
+export { formatHash, hasEvent, inputsOf, suspends } from "./turn.js";
 export type { Input, MatchEvent, SeatHash, Turn } from "./turn.js";

@@ -31,6 +31,8 @@ export type Notice =
    * Play on, or call `leave` again.
    */
   | { kind: "leave_refused" }
+  /** The backend has suspended the match, and can give out passes for a fork. `ended` follows. */
+  | { kind: "suspended" }
   /** The last turn has been played, or this client has left. */
   | { kind: "ended" }
   /** The client has stopped trying to connect. */

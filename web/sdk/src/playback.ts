@@ -2,7 +2,7 @@
 
 import type { SnapshotClaim } from "./messages.js";
 import type { MatchSpec } from "./spec.js";
-import { hasEvent, type MatchEvent, type SeatHash, type Turn } from "./turn.js";
+import { hasEvent, suspends, type MatchEvent, type SeatHash, type Turn } from "./turn.js";
 import { usefulTurns } from "./uploads.js";
 
 /**
@@ -52,6 +52,7 @@ interface Desync {
 }
 
 export class Playback {
+  isSuspended = false;
   /** Where the game's world comes from. */
   origin: "nowhere" | "seed" | { claim: SnapshotClaim; loaded: boolean } = "nowhere";
   /** The number of the next turn to play. */
@@ -137,6 +138,7 @@ export class Playback {
     for (const item of turn.items) {
       if (item.kind !== "input") this.observe(turn.number, item, seat, worthSaving);
     }
+    this.isSuspended ||= suspends(turn);
     if (turn.number >= this.goal) this.releaseOldDesync();
     return { kind: "play", turn };
   }

@@ -3,7 +3,7 @@
 import { equalBytes, Malformed, type Reader } from "./postcard.js";
 import type { Replay } from "./replay.js";
 import type { Game } from "./runner.js";
-import { hasEvent, isRequestedEnding, type SeatHash, type Turn } from "./turn.js";
+import { hasEvent, isRequestedEnding, suspends, type SeatHash, type Turn } from "./turn.js";
 
 /** An entry's index is its tag in a replay. */
 const AGREEMENTS = ["disagreed", "no_show", "agreed", "unconfirmed"] as const;
@@ -88,7 +88,7 @@ export interface Ruling {
   forfeits: number[];
   /**
    * If the match has no result, the `turns` to resume it from. That is so if it stopped undecided, not
-   * at the backend's request, with two or more seats that do not forfeit. It is no draw, since a loser
+   * by the backend's `end`, with two or more seats that do not forfeit. It is no draw, since a loser
    * can bring that about.
    */
   resumeFrom: number | null;
@@ -203,7 +203,9 @@ export function adjudicate<World>(
   const seats = [...spoke].sort((a, b) => a - b);
   const honest = seats.filter((it) => !lied.has(it));
   const dishonest = seats.filter((it) => lied.has(it));
-  const quit = outcome === null ? quitters(turns, result) : [];
+  // Whoever is away from a suspended match may return to its fork.
+  const isSuspended = turns.some(suspends);
+  const quit = outcome === null && !isSuspended ? quitters(turns, result) : [];
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
     lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
   );
@@ -211,7 +213,8 @@ export function adjudicate<World>(
     (it, seat) => !it.removed && !it.open && !forfeits.includes(seat),
   );
   const isOpen = outcome === null && contenders.length >= 2;
-  const resumeFrom = ending && isOpen && !isRequestedEnding(ending) ? ending.number : null;
+  const resumeFrom =
+    ending && isOpen && (isSuspended || !isRequestedEnding(ending)) ? ending.number : null;
   const formerOccupants = result.seats.flatMap(({ occupants = [] }, seat) =>
     occupants
       .filter(({ exit }) => exit !== null && exit !== "substituted")

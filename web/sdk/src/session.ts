@@ -167,6 +167,7 @@ export class Session {
   conclude(): void {
     if (this.cutOffAt !== null) return this.fail("cut_off", this.cutOffAt);
     this.stop("ended");
+    if (this.stream.playback.isSuspended) this.notify({ kind: "suspended" });
     this.notify({ kind: "ended" });
   }
 

@@ -88,6 +88,12 @@ export function hasEvent(turn: Turn, kind: MatchEvent["kind"]): boolean {
   return turn.items.some((item) => item.kind === kind);
 }
 
+/** Whether `turn` holds the `ending` of a match that was suspended, and is meant to go on as a fork. */
+export function suspends({ items }: Turn): boolean {
+  const ending = items.findIndex((item) => item.kind === "ending");
+  return ending >= 0 && items.slice(ending).some((item) => item.kind === "pause_asked");
+}
+
 /** Returns the start of the hash chain, which turn 0 is chained to. */
 export function genesis(spec: Pick<MatchSpec, "seats" | "seed" | "setup">): bigint {
   const seed = new Writer().hash(spec.seed).finish().reverse();

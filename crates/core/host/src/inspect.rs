@@ -1,6 +1,6 @@
 //! A read-only view of consensus, for tests that check its invariants. The server does not use it.
 //!
-//! A broken invariant of Raft, such as a second vote in one term, becomes a fork only when several
+//! A broken invariant of Raft, such as a second vote in one term, becomes a split only when several
 //! more rare things happen. Checking the invariant itself finds the bug without waiting for those.
 
 pub use crate::cell::ages::{Age, Ages, Past};

@@ -99,6 +99,9 @@ typedef enum IronfieldNoticeKind {
   // The servers may have lost a turn, so the match was cut off, and has no result. `number` turns
   // were kept. `FAILED` follows.
   IRONFIELD_NOTICE_KIND_CUT_OFF,
+  // The backend has suspended the match, and can give out passes for a fork that goes on from here.
+  // `ENDED` follows.
+  IRONFIELD_NOTICE_KIND_SUSPENDED,
 } IronfieldNoticeKind;
 
 // The result of `ironfield_send`. Only `QUEUED` is a success.

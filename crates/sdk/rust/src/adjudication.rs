@@ -27,7 +27,7 @@ pub struct Ruling {
     /// no-show nor a quitter.
     pub forfeits: SeatSet,
     /// If the match has no result, the `turns` to resume it from. That is so if it stopped undecided,
-    /// not at the backend's request, with two or more seats that do not forfeit. It is no draw, since a
+    /// and not by the backend's `end`, with two or more seats that do not forfeit. It is no draw, since a
     /// loser can bring that about.
     pub resume_from: Option<TurnNumber>,
     /// The players whose seat was assigned to another, in the order of seats and then of time.
@@ -99,7 +99,10 @@ pub fn adjudicate<G: Game>(
     let reason = |event| if let Event::Ending { reason } = event { Some(reason) } else { None };
     let ending = replay.turns().find_map(|it| Some((it.number(), it.events().find_map(reason)?)));
     let in_play = decided.clone().filter(|&(turn, _)| ending.is_none_or(|(last, _)| turn <= last));
-    let quitters = if in_play.is_none() { quitters(replay, result) } else { SeatSet::EMPTY };
+    // Whoever is away from a suspended match may return to its fork.
+    let is_suspended = replay.turns().any(|turn| turn.suspends());
+    let quitters =
+        if in_play.is_none() && !is_suspended { quitters(replay, result) } else { SeatSet::EMPTY };
     let (mut absent, mut contenders, mut former_occupants) = (SeatSet::EMPTY, 0, Vec::new());
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {
@@ -131,7 +134,7 @@ pub fn adjudicate<G: Game>(
     let outcome = in_play.map(|(_, outcome)| outcome);
     let resume_from = ending
         .filter(|&(_, reason)| {
-            outcome.is_none() && contenders >= 2 && reason != EndReason::Requested
+            outcome.is_none() && contenders >= 2 && (reason != EndReason::Requested || is_suspended)
         })
         .map(|(last, _)| last);
     Ok(Ruling {

@@ -40,11 +40,18 @@ fn hashes(of_seats: &[u64]) -> Vec<(Seat, StateHash)> {
 
 /// A replay with one event in each turn, whose seats gave these outcomes after five turns.
 fn replay(events: impl IntoIterator<Item = Event>, outcomes: [Option<u8>; 2]) -> Replay {
+    replay_of_turns(events.into_iter().map(|event| vec![event]), outcomes)
+}
+
+fn replay_of_turns(
+    turns: impl IntoIterator<Item = Vec<Event>>,
+    outcomes: [Option<u8>; 2],
+) -> Replay {
     let mut replay = Replay::new(Header::default());
-    for (number, event) in (0..).zip(events) {
+    for (number, events) in (0..).zip(turns) {
         let mut bytes = Vec::new();
         let mut turn = TurnWriter::new(&mut bytes, number);
-        turn.event(event);
+        events.into_iter().for_each(|event| turn.event(event));
         turn.finish(replay.link());
         replay.push(&bytes).unwrap();
     }
@@ -222,4 +229,16 @@ fn each_occupant_of_a_seat_answers_only_for_itself() {
             (vec![expected], last)
         );
     }
+}
+
+#[test]
+fn a_suspended_match_is_resumed_and_who_was_away_has_not_quit() {
+    let turns = [
+        vec![Event::Started { present: SeatSet::all(2) }],
+        vec![Event::Dropped { seat: Seat(1) }],
+        vec![Event::Ending { reason: EndReason::Requested }, Event::SUSPENSION_MARK],
+        vec![Event::Ended { hashes: vec![] }],
+    ];
+    let ruling = rule(&replay_of_turns(turns, [None; 2])).unwrap();
+    assert_eq!((ruling.forfeits, ruling.resume_from), (SeatSet::EMPTY, Some(2)));
 }

@@ -1,4 +1,4 @@
-//! An operator's commands. Neither excuses a fork, so either may be given at any host at any time.
+//! An operator's commands. Neither excuses a split, so either may be given at any host at any time.
 
 use crate::state::{Body, Entry, HOSTS, Id, Incarnation, Role, State, turns};
 use crate::{Rule, Spec, require};

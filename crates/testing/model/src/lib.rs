@@ -1,4 +1,4 @@
-//! A model of what Ironfield adds to Raft, which the Stateright model checker searches for forks.
+//! A model of what Ironfield adds to Raft, which the Stateright model checker searches for splits.
 //!
 //! A [`Scenario`] plays a fixed opening, and then allows a few elections, proposals and faults. The
 //! checker tries every order of those and of the messages between them. Surveys are decided by the
@@ -19,7 +19,7 @@ use scenarios::Scenario;
 use state::{Body, Id, Role, State};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-/// A rule that is meant to keep a group from forking.
+/// A rule that is meant to keep a group from splitting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Rule {
     SurveyAfterAnUnprovenStart,
@@ -152,24 +152,24 @@ pub struct Spec {
 #[derive(Debug, Default)]
 pub struct Outcome {
     pub states: usize,
-    /// The steps from the end of the opening to a fork.
-    pub fork: Option<Vec<Step>>,
+    /// The steps from the end of the opening to a split.
+    pub split: Option<Vec<Step>>,
     /// The same, to a hold or a cut-off that the scenario's faults do not justify.
     pub needless_stop: Option<Vec<Step>>,
     pub commits_after_its_faults: bool,
 }
 
-const NO_FORK: &str = "no fork";
+const NO_SPLIT: &str = "no split";
 const NO_NEEDLESS_STOP: &str = "no needless hold or cut-off";
 const PROGRESS: &str = "an entry is committed after the last fault";
 
 impl Spec {
-    /// Visits every state, unless it finds a fork first.
+    /// Visits every state, unless it finds a split first.
     pub fn search(self, threads: usize) -> Outcome {
-        let expects_a_fork = self.without.is_some();
+        let expects_a_split = self.without.is_some();
         let checker = self.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
-        // Breadth first finds the shortest fork, and depth first needs far less memory.
-        if expects_a_fork { outcome(checker.spawn_bfs()) } else { outcome(checker.spawn_dfs()) }
+        // Breadth first finds the shortest split, and depth first needs far less memory.
+        if expects_a_split { outcome(checker.spawn_bfs()) } else { outcome(checker.spawn_dfs()) }
     }
 
     fn has_committed_after_its_faults(&self, state: &State) -> bool {
@@ -178,7 +178,7 @@ impl Spec {
             && allowances.all(|(it, spent)| spent == it.times || !it.is_of_faults())
     }
 
-    fn has_forked(&self, state: &State) -> bool {
+    fn has_split(&self, state: &State) -> bool {
         self.scenario.returning.is_none() && state.has_two_logs() || self.has_two_histories(state)
     }
 
@@ -225,7 +225,7 @@ fn outcome(checker: impl Checker<Spec>) -> Outcome {
     let checker = checker.join();
     Outcome {
         states: checker.unique_state_count(),
-        fork: checker.discovery(NO_FORK).map(|path| path.into_actions()),
+        split: checker.discovery(NO_SPLIT).map(|path| path.into_actions()),
         needless_stop: checker.discovery(NO_NEEDLESS_STOP).map(|path| path.into_actions()),
         commits_after_its_faults: checker.discovery(PROGRESS).is_some(),
     }
@@ -261,7 +261,7 @@ impl Model for Spec {
 
     fn properties(&self) -> Vec<Property<Spec>> {
         vec![
-            Property::always(NO_FORK, |spec: &Spec, state| !spec.has_forked(state)),
+            Property::always(NO_SPLIT, |spec: &Spec, state| !spec.has_split(state)),
             Property::always(NO_NEEDLESS_STOP, |spec: &Spec, state| {
                 !spec.has_stopped_needlessly(state)
             }),

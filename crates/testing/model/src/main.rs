@@ -1,4 +1,4 @@
-//! Searches the model's scenarios, and exits with a failure if one of them forks or stands still.
+//! Searches the model's scenarios, and exits with a failure if one of them splits or stands still.
 
 use clap::Parser;
 use ironfield_model::{Rule, Spec, scenarios};
@@ -41,12 +41,12 @@ fn main() -> ExitCode {
             Some(walks) => spec.walk(seed..seed + walks),
             None => spec.search(threads),
         };
-        let failure = match (outcome.fork, outcome.needless_stop) {
-            (Some(steps), _) => Some(format!("a fork, after {steps:?}")),
+        let failure = match (outcome.split, outcome.needless_stop) {
+            (Some(steps), _) => Some(format!("a split, after {steps:?}")),
             (_, Some(steps)) => Some(format!("a needless hold or cut-off, after {steps:?}")),
             _ => (!outcome.commits_after_its_faults).then(|| "nothing is committed".into()),
         };
-        let verdict = failure.as_deref().unwrap_or("no fork");
+        let verdict = failure.as_deref().unwrap_or("no split");
         println!("{name}: {} states in {:.1?}: {verdict}", outcome.states, began.elapsed());
         if failure.is_some() {
             code = ExitCode::FAILURE;

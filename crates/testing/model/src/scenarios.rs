@@ -26,7 +26,7 @@ pub struct Scenario {
     /// If this is not set, nobody notes the incarnations that ask and answer. That allows more
     /// behaviours in far fewer states, and is safe enough where no host has two processes.
     pub surveys_fence: bool,
-    /// If the match has seats, those that return while it is held. Then only the match must not fork,
+    /// If the match has seats, those that return while it is held. Then only the match must not split,
     /// and any number of disks may be old.
     pub returning: Option<&'static [u8]>,
     /// If this is not set, a fault waits until the last one is over, and must cause no hold.
@@ -363,7 +363,7 @@ fn of_members_and_disks() -> Vec<Scenario> {
     ]
 }
 
-/// The scenarios that fork under every rule. `docs/guarantees.md` puts each outside the fault model.
+/// The scenarios that split under every rule. `docs/guarantees.md` puts each outside the fault model.
 pub fn limits() -> Vec<Scenario> {
     let old_disks = [swapped(0, Old), swapped(1, Old)];
     let smaller = Scenario::new("backups-of-a-smaller-cell", &[&moved(), &old_disks], &[0, 1, 2]);

@@ -11,7 +11,7 @@ use std::ops::Range;
 const TRIES_PER_WALK: usize = 600;
 
 impl Spec {
-    /// Takes one walk for each seed, until one forks. A state is counted each time it is visited.
+    /// Takes one walk for each seed, until one splits. A state is counted each time it is visited.
     pub fn walk(&self, seeds: Range<u64>) -> Outcome {
         let start = self.init_states().remove(0);
         let mut outcome = Outcome::default();
@@ -39,8 +39,8 @@ impl Spec {
                 path.push(step);
                 outcome.states += 1;
                 outcome.commits_after_its_faults |= self.has_committed_after_its_faults(&state);
-                if self.has_forked(&state) {
-                    return Outcome { fork: Some(path), ..outcome };
+                if self.has_split(&state) {
+                    return Outcome { split: Some(path), ..outcome };
                 }
             }
         }

@@ -1,7 +1,7 @@
 //! Disks that come back old with nothing to show it, and what is promised then.
 //!
 //! The hosts see what they would after a power cut, so their logs may lose entries. The match must
-//! still not fork, unless the backups were noticeable to no player either.
+//! still not split, unless the backups were noticeable to no player either.
 
 use crate::bot::{Behaviour, Bot};
 use crate::disk::{Disk, Files};

@@ -6,7 +6,7 @@ use ironfield_sim::{Scenario, Tally, repeat_command, run};
 const SEEDS: u64 = 120;
 
 #[test]
-fn damage_to_every_disk_is_repaired_or_reported_and_forks_nothing() {
+fn damage_to_every_disk_is_repaired_or_reported_and_splits_nothing() {
     cov_mark::check!(log_assembled_from_pieces);
     cov_mark::check!(log_lost_on_every_disk);
     let mut total = Tally::default();

@@ -134,7 +134,7 @@ fn a_founding_that_a_restart_cut_short_does_not_wait_for_the_dead_host() {
 }
 
 /// The end of P19's experiment. C has been cut off while A and B saved turns. At `at`, A stops, B
-/// suffers `harm`, and C is let back in. If B passes as current, the match forks.
+/// suffers `harm`, and C is let back in. If B passes as current, the match splits.
 fn spring(cell: &mut Scenario, at: u64, harm: Fault) {
     cell.edges = vec![3];
     cell.faults.push(fault(at, Fault::PowerLoss, A, 6000));

@@ -18,6 +18,7 @@ import { Action, Badge, Card, Empty, Facts, Metric, Heading } from "../parts/bas
 import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics.js";
 import { MatchFaults } from "../parts/dev.js";
 import { StartOrPause, Players, Times } from "../parts/officials.js";
+import { Family, ForkMatch, SuspendMatch } from "../parts/saves.js";
 import type { CutOff, Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
 import { isOver } from "../wire.js";
 
@@ -43,7 +44,7 @@ export function MatchPage({ id }: { id: string }) {
   return (
     <>
       <Heading title={title} about={<span class="mono">{id}</span>}>
-        {isOver(room.phase) ? <EndedActions id={id} /> : <LiveActions match={match} />}
+        {isOver(room.phase) ? <EndedActions match={match} /> : <LiveActions match={match} />}
       </Heading>
       <Problem error={error} />
       {match.held && (
@@ -83,6 +84,7 @@ export function MatchPage({ id }: { id: string }) {
         </div>
         <div class="stack">
           <Times match={match} />
+          <Family match={match} />
           <Snapshots match={match} />
           <Settings match={match} />
         </div>
@@ -103,13 +105,14 @@ function CutOffNotice({ cutOff: { turns, reason, ahead, confirming } }: { cutOff
       Cut off after {plural(turns, "turn")}, with no result. {CUT_OFF_REASONS[reason]}
       {ahead.length > 0 && ` Claimed more turns: ${seatList(ahead)}.`}
       {confirming.length > 0 && ` Confirmed the hosts' turns: ${seatList(confirming)}.`} To go on,
-      create a new match from its replay.
+      fork it.
     </div>
   );
 }
 
-function lengthNote({ room }: MatchStatus): string {
+function lengthNote({ room, suspended }: MatchStatus): string {
   if (room.phase === "cut_off") return "cut off";
+  if (suspended) return "suspended";
   if (room.end_reason) return `ended: ${room.end_reason}`;
   return room.paused_by ? `paused by: ${room.paused_by}` : "so far";
 }
@@ -127,6 +130,8 @@ function LiveActions({ match }: { match: MatchStatus }) {
     <>
       <MatchFaults id={match.id} leader={match.leader} />
       <StartOrPause match={match} />
+      <SuspendMatch match={match} />
+      <ForkMatch match={match} />
       <EndMatch match={match} />
       <a class="button primary" href={`#/matches/${match.id}/watch`}>
         Watch live
@@ -135,7 +140,8 @@ function LiveActions({ match }: { match: MatchStatus }) {
   );
 }
 
-function EndedActions({ id }: { id: string }) {
+function EndedActions({ match }: { match: MatchStatus }) {
+  const { id } = match;
   const save = async () => {
     const href = URL.createObjectURL(
       new Blob([await download(`/v1/matches/${id}/replay?version=2`)]),
@@ -145,6 +151,7 @@ function EndedActions({ id }: { id: string }) {
   };
   return (
     <>
+      <ForkMatch match={match} />
       <Action run={save}>Download replay</Action>
       <a class="button primary" href={`#/replays/${id}`}>
         Watch replay
@@ -259,10 +266,12 @@ function camps(hashes: Divergence["hashes"]): [string, number[]][] {
   return [...byHash];
 }
 
-function Snapshots({ match: { room, spec } }: { match: MatchStatus }) {
-  const rows = room.snapshots
+function Snapshots({ match: { room, spec, archived_snapshots } }: { match: MatchStatus }) {
+  const archived = archived_snapshots.map((it) => it.claim.turn);
+  const where = (turn: number) => (archived.includes(turn) ? ", archived" : "");
+  const rows = [...new Set([...room.snapshots, ...archived])]
     .toSorted((a, b) => b - a)
-    .map((turn) => [`Turn ${count(turn)}`, `at ${clock(turn / spec.turn_hz)}`]);
+    .map((turn) => [`Turn ${count(turn)}`, `at ${clock(turn / spec.turn_hz)}${where(turn)}`]);
   return (
     <Card title="Snapshots" note={rows.length > 0 && "vouched for by the players"}>
       {rows.length > 0 ? (

@@ -1,4 +1,4 @@
-//! Disks forget what they had saved. The cell compares every turn with its first copy, so a fork
+//! Disks forget what they had saved. The cell compares every turn with its first copy, so a split
 //! ends any of these stories.
 
 use crate::cell::{Cell, Disk};

@@ -1,7 +1,7 @@
 //! Who belongs to a group, and which process speaks for a host, is recorded. So no old replica, old
 //! directory or second process can pass for the real one.
 //!
-//! The cell compares every turn that reaches its edge with the first copy, so a fork fails the story
+//! The cell compares every turn that reaches its edge with the first copy, so a split fails the story
 //! by itself.
 
 use crate::cell::{Cell, Disk};

@@ -1,5 +1,5 @@
 //! Groups that may have lost a saved turn, and hosts that return after their loss was accepted. The cell
-//! compares every turn and every archived prefix with the first copy, so a fork ends any of these stories.
+//! compares every turn and every archived prefix with the first copy, so a split ends any of these stories.
 
 use crate::cell::{Cell, DISBAND_AFTER_MS, Disk, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};

@@ -35,7 +35,7 @@ fn a_replica_that_is_slow_to_apply_is_not_elected_by_a_replaced_one() {
 
 /// The true leader saves and sends the match's end. Then all four hosts start again.
 #[test]
-fn a_replica_that_is_slow_to_apply_forks_nothing_after_a_power_cut() {
+fn a_replica_that_is_slow_to_apply_splits_nothing_after_a_power_cut() {
     let (mut cell, id, [leader, ..]) = split_beside_a_replica_that_does_not_apply();
     cell.call(leader, Call::End(id)).unwrap();
     cell.run_ms(3000);

@@ -127,7 +127,7 @@ fn a_joiner_asks_at_once_to_be_told_if_its_snapshot_is_withdrawn() {
 }
 
 #[test]
-fn a_fork_is_not_blamed_on_a_snapshot_that_later_turns_have_followed() {
+fn a_split_is_not_blamed_on_a_snapshot_that_later_turns_have_followed() {
     let mut rig = spectator();
     let world = rig.world_after(80);
     serve(&mut rig, 80, world.hash(), &world.encode(), &world.encode());

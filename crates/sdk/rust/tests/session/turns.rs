@@ -25,7 +25,7 @@ fn a_stream_may_be_cut_anywhere() {
 }
 
 #[test]
-fn a_gap_or_a_fork_never_reaches_the_game() {
+fn a_gap_or_a_split_never_reaches_the_game() {
     let mut rig = Rig::playing(3);
     rig.close(&[], &[]);
     rig.close(&[], &[]);
@@ -45,7 +45,7 @@ fn a_gap_or_a_fork_never_reaches_the_game() {
 }
 
 #[test]
-fn a_match_that_has_ended_short_of_the_clients_turn_is_a_fork() {
+fn a_match_that_has_ended_short_of_the_clients_turn_is_a_split() {
     let mut rig = Rig::playing(3);
     rig.bye(0, ironfield_protocol::client::CloseReason::Ended);
     assert_eq!(rig.notices.last(), Some(&Notice::Failed(Failure::BrokenChain { turn: 3 })));

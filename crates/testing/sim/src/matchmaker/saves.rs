@@ -6,7 +6,8 @@ use crate::sim::{Sim, World};
 use ironfield_core_host::{Call, Reply, SaveCall};
 use ironfield_protocol::api::{MatchStatus, Phase};
 use ironfield_protocol::format::{Format, Needs};
-use ironfield_protocol::{MatchId, Time, TurnNumber};
+use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::{MatchId, SeatSet, Time, TurnNumber};
 
 /// How a match gets its fork.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,10 +81,27 @@ impl Sim<'_> {
             let inheritance: Inheritance =
                 oracle.on_fork(room, &status, recorded.len() as TurnNumber, asked_at);
             let forks_at = std::mem::take(&mut parent.forks_at);
+            let vacated = vacated(&recorded);
             let fork = self.go_on_from(room, recorded);
+            self.arrivals.retain(|&(_, room, seat)| {
+                room != fork || seat.is_none_or(|it| !vacated.contains(it))
+            });
             self.world.oracle.inherit(fork, room, &inheritance);
             (self.matchmakers[fork].inheritance, self.matchmakers[fork].forks_at) =
                 (Some(inheritance), forks_at);
         }
     }
+}
+
+/// The seats whose players have left for good by the end of these turns, and so do not come to a fork.
+fn vacated(turns: &[Vec<u8>]) -> SeatSet {
+    let mut seats = SeatSet::EMPTY;
+    for event in turns.iter().flat_map(|it| Turn::parse(it)).flat_map(|it| it.events()) {
+        match event {
+            Event::Left { seat } => seats.insert(seat),
+            Event::Assigned { seat, .. } => seats.remove(seat),
+            _ => {}
+        }
+    }
+    seats
 }

@@ -1,15 +1,15 @@
-//! The small scenarios have no fork, and each safety rule is what keeps one of them from forking.
+//! The small scenarios have no split, and each safety rule is what keeps one of them from splitting.
 
 use clap::ValueEnum;
 use ironfield_model::{Rule, Spec, scenarios};
 
 #[test]
-fn no_small_scenario_forks_and_each_commits_after_its_faults() {
+fn no_small_scenario_splits_and_each_commits_after_its_faults() {
     for scenario in scenarios::small() {
         let name = scenario.name;
         let outcome = Spec { scenario, without: None }.search(1);
         assert!(
-            outcome.fork.is_none()
+            outcome.split.is_none()
                 && outcome.needless_stop.is_none()
                 && outcome.commits_after_its_faults,
             "{name}: {outcome:?}"
@@ -17,7 +17,7 @@ fn no_small_scenario_forks_and_each_commits_after_its_faults() {
     }
 }
 
-/// The small scenario that forks without this rule.
+/// The small scenario that splits without this rule.
 fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
     use Rule::*;
     Some(match rule {
@@ -46,25 +46,25 @@ fn scenario_that_needs(rule: Rule) -> Option<&'static str> {
         SeatNamesItsLink => "backups-within-an-unsaved-turn",
         OnlyASeatAtTheEndConfirms => "backups-and-a-straggler",
         DroppedReplicaLeavesATombstone | TombstoneOutdatesALog => "moved-and-forgotten",
-        // No fork is known without these two. `journal/model-checking.md` says why.
+        // No split is known without these two. `journal/model-checking.md` says why.
         TombstoneSpendsAnInvitation | LeaderForgetsTheAskersProgress => return None,
     })
 }
 
 #[test]
-fn a_fork_is_found_when_any_safety_rule_is_taken_out() {
+fn a_split_is_found_when_any_safety_rule_is_taken_out() {
     for &rule in Rule::value_variants() {
         let Some(name) = scenario_that_needs(rule) else { continue };
         let scenario = scenarios::small().into_iter().find(|it| it.name == name).unwrap();
         let outcome = Spec { scenario, without: Some(rule) }.search(1);
-        assert!(outcome.fork.is_some(), "{name} does not need {rule:?}");
+        assert!(outcome.split.is_some(), "{name} does not need {rule:?}");
     }
 }
 
 #[test]
-fn each_limit_of_the_fault_model_forks() {
+fn each_limit_of_the_fault_model_splits() {
     for scenario in scenarios::limits() {
         let name = scenario.name;
-        assert!(Spec { scenario, without: None }.search(1).fork.is_some(), "{name}");
+        assert!(Spec { scenario, without: None }.search(1).split.is_some(), "{name}");
     }
 }
