@@ -6,7 +6,7 @@ use ironfield_core_edge::{ConnId, Stats};
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::Time;
 use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket, clock};
-use ironfield_transport_udp::{Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig};
+use ironfield_transport_udp::{Batch, Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig};
 use mio::{Interest, Registry, Token};
 use std::io;
 use std::time::Duration;
@@ -15,11 +15,34 @@ use std::time::Duration;
 /// during a flood.
 const BATCHES_PER_SLICE: usize = 64;
 
+/// A load from memory takes about as long as this many packets do to seal.
+const LOOK_AHEAD: usize = 2;
+
+/// Takes clients' bytes straight from their packets.
+pub trait Sink {
+    /// Starts to load what `offer` will need. The client may no longer exist.
+    fn prefetch(&self, owner: ConnId, depth: Depth);
+
+    /// Returns whether it has taken the client's next bytes. If not, they wait to be read, and an event says so.
+    fn offer(&mut self, owner: ConnId, bytes: &[u8]) -> bool;
+}
+
+impl<F: Fn(ConnId)> Sink for F {
+    fn prefetch(&self, owner: ConnId, depth: Depth) {
+        if depth == Depth::Entry {
+            self(owner);
+        }
+    }
+
+    fn offer(&mut self, _: ConnId, _: &[u8]) -> bool {
+        false
+    }
+}
+
 pub struct Datagrams {
     pub server: Server,
     socket: UdpSocket,
-    /// The client that each of the server's handles stands for.
-    owners: Vec<ConnId>,
+    batch: Batch,
     watched: bool,
     /// The time spent receiving packets from anybody but a client, which is no cost of live matches.
     time_on_strangers: Duration,
@@ -41,20 +64,19 @@ pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datag
     let serve = |(socket, shard)| {
         let secrets = config.keys.datagram_secrets();
         let server = Server::new(ServerConfig { secrets, node, shard, shards, connections_max })?;
-        let (owners, time_on_strangers) = Default::default();
-        Ok(Datagrams { server, socket, owners, watched: false, time_on_strangers, published: 0 })
+        let (batch, time_on_strangers) = Default::default();
+        Ok(Datagrams { server, socket, batch, watched: false, time_on_strangers, published: 0 })
     };
     sockets.into_iter().zip(0..).map(serve).collect()
 }
 
 impl Datagrams {
     pub fn adopt(&mut self, handle: Handle, owner: ConnId) {
-        self.owners.resize(self.owners.len().max(handle.0 + 1), owner);
-        self.owners[handle.0] = owner;
+        self.server.set_owner(handle, owner.0 as u32);
     }
 
     pub fn owner(&self, handle: Handle) -> ConnId {
-        self.owners[handle.0]
+        ConnId(self.server.owner(handle) as usize)
     }
 
     /// Adds the socket to the poller or removes it. Only an idle thread needs to be woken by
@@ -89,25 +111,28 @@ impl Datagrams {
     }
 
     /// Passes the waiting packets to the server, and returns whether some may have been left
-    /// unread. `prefetch_owner` is told whose packets are about to be handled.
-    pub fn receive(&mut self, now: Time, prefetch_owner: impl Fn(ConnId)) -> bool {
-        let Datagrams { socket, server, owners, .. } = self;
+    /// unread.
+    pub fn receive(&mut self, now: Time, mut sink: impl Sink) -> bool {
+        let Datagrams { socket, server, .. } = self;
         let (began, before, mut packets) = (clock::now(), server.packets_of_clients(), 0);
         let has_unread = (0..BATCHES_PER_SLICE).all(|_| {
             let mut batch = socket.receive();
             let is_full = batch.len() == UDP_BATCH;
             packets += batch.len() as u32;
             while batch.len() > 0 {
-                prefetch::group(batch.clone().take(prefetch::GROUP), |(_, packet), depth| {
-                    let handle = server.prefetch_for_receiving(packet, depth);
-                    match (handle.and_then(|it| owners.get(it.0)), depth) {
-                        (Some(owner), Depth::Child) => prefetch::value(owner),
-                        (Some(&owner), Depth::Grandchild) => prefetch_owner(owner),
-                        _ => {}
+                let mut handles = [None; prefetch::GROUP];
+                for (handle, (_, packet)) in handles.iter_mut().zip(batch.clone()) {
+                    *handle = server.addressee(packet);
+                }
+                prefetch::group(handles.iter().flatten(), |&handle, depth| {
+                    if depth == Depth::Entry {
+                        server.prefetch_for_receiving(handle);
                     }
+                    sink.prefetch(ConnId(server.owner(handle) as usize), depth);
                 });
                 for (from, packet) in batch.by_ref().take(prefetch::GROUP) {
-                    server.receive(now, from, packet);
+                    let offer = |owner, bytes: &[u8]| sink.offer(ConnId(owner as usize), bytes);
+                    server.receive_and_offer(now, from, packet, offer);
                 }
             }
             is_full
@@ -119,22 +144,59 @@ impl Datagrams {
         has_unread
     }
 
+    /// Writes to each of these connections, and calls `short` with whatever one has no room for. The last packets wait
+    /// for [`send_prompt`](Self::send_prompt).
+    #[allow(dead_code)]
+    pub fn send_each<'a>(
+        &mut self,
+        now: Time,
+        writes: impl Iterator<Item = (Handle, &'a [u8])> + Clone,
+        mut short: impl FnMut(Handle, &'a [u8]),
+    ) {
+        let (mut far, mut near) = (writes.clone(), writes.clone());
+        let mut load = |server: &Server, far_count, near_count| {
+            for (handle, _) in far.by_ref().take(far_count) {
+                server.prefetch_for_sending(handle, Depth::Child);
+            }
+            for (handle, _) in near.by_ref().take(near_count) {
+                server.prefetch_for_sending(handle, Depth::Grandchild);
+            }
+        };
+        load(&self.server, 2 * LOOK_AHEAD, LOOK_AHEAD);
+        for (handle, bytes) in writes {
+            load(&self.server, 1, 1);
+            let taken = self.server.send(now, handle, bytes, &mut self.batch);
+            if taken < bytes.len() {
+                short(handle, &bytes[taken..]);
+            }
+            if self.batch.packets.len() >= UDP_BATCH {
+                self.flush();
+            }
+        }
+    }
+
     /// Sends one packet for each client that has any to be sent.
     pub fn send_prompt(&mut self, now: Time) {
-        note_refused(self.socket.send(|out| self.server.transmit_prompt(now, out)));
+        while self.server.transmit_into(now, false, &mut self.batch) {
+            if self.batch.packets.len() >= UDP_BATCH {
+                self.flush();
+            }
+        }
+        self.flush();
     }
 
     /// Sends one batch of the remaining packets of clients that have more than one.
     pub fn send_bulk(&mut self, now: Time) {
-        let mut batch = 0..UDP_BATCH;
-        note_refused(
-            self.socket.send(|out| batch.next().and_then(|_| self.server.transmit(now, out))),
-        );
+        while self.batch.packets.len() < UDP_BATCH
+            && self.server.transmit_into(now, true, &mut self.batch)
+        {}
+        self.flush();
     }
-}
 
-fn note_refused(packets: usize) {
-    if packets > 0 {
-        metrics::counter!("ironfield_edge_datagrams_unsent_total").increment(packets as u64);
+    fn flush(&mut self) {
+        let refused = self.socket.send(&mut self.batch);
+        if refused > 0 {
+            metrics::counter!("ironfield_edge_datagrams_unsent_total").increment(refused as u64);
+        }
     }
 }

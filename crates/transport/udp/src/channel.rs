@@ -11,6 +11,7 @@ use crate::wire::{
     StreamHeader, URGENT,
 };
 use ironfield_protocol::{Time, frame};
+use std::ops::Range;
 use std::time::Duration;
 
 /// A connection ends when nothing has been received for this long.
@@ -61,6 +62,13 @@ impl Side {
     fn ack_delay(self) -> Duration {
         Duration::from_millis(if self == Side::Client { 1000 } else { 120 })
     }
+}
+
+/// A packet that a channel has decided to send.
+pub(crate) struct Draft {
+    pub form: Form,
+    body: Body,
+    bytes: Range<u64>,
 }
 
 /// One end of the reliable byte stream, below the encryption.
@@ -167,12 +175,13 @@ impl Channel {
         self.receiver.readable()
     }
 
-    /// Discards the first `len` readable bytes.
-    pub fn consume(&mut self, len: usize) {
+    /// Discards the first `len` readable bytes. Returns whether the other end is to be told at once.
+    pub fn consume(&mut self, len: usize) -> bool {
         self.receiver.consume(len);
         if self.receiver.has_new_room() {
             self.ack_at = Time::ZERO;
         }
+        self.ack_at == Time::ZERO
     }
 
     /// The smoothed round-trip time.
@@ -228,13 +237,25 @@ impl Channel {
     /// Handles the body and the data that were in authenticated packet `number`. The caller deals
     /// with challenges and responses, so one that gets here was sent in the wrong direction.
     pub fn receive(&mut self, now: Time, number: u32, body: &Body, data: &[u8]) {
+        self.receive_and_offer(now, number, body, data, |_| false);
+    }
+
+    /// The same. Bytes that are the next to be read are not kept if `offer` takes them.
+    pub(crate) fn receive_and_offer(
+        &mut self,
+        now: Time,
+        number: u32,
+        body: &Body,
+        data: &[u8],
+        offer: impl FnOnce(&[u8]) -> bool,
+    ) {
         if self.closed.is_some() {
             return;
         }
         let is_newest = self.note_arrival(now, number);
         let outcome = match body {
-            Body::Stream(header) => self.on_stream(now, is_newest, header, data),
-            Body::Data { offset } => self.on_data(now, *offset, data),
+            Body::Stream(header) => self.on_stream(now, is_newest, header, data, offer),
+            Body::Data { offset } => self.on_data(now, *offset, data, offer),
             Body::Challenge(_) | Body::Response(_) => Err(Closed::Violation),
         };
         if let Err(why) = outcome {
@@ -248,6 +269,7 @@ impl Channel {
         is_newest: bool,
         header: &StreamHeader,
         data: &[u8],
+        offer: impl FnOnce(&[u8]) -> bool,
     ) -> Result<(), Closed> {
         if is_newest {
             self.path.on_report(header.flags & LOSSY != 0);
@@ -260,19 +282,28 @@ impl Channel {
                 Side::Client => self.set_supply(now, Supply::Spare),
             }
         }
-        self.on_data(now, header.offset, data)?;
+        self.on_data(now, header.offset, data, offer)?;
         if header.flags & URGENT != 0 {
             self.ack_at = Time::ZERO;
         }
         if header.flags & LAST != 0 { Err(Closed::Finished) } else { Ok(()) }
     }
 
-    fn on_data(&mut self, now: Time, offset: u64, data: &[u8]) -> Result<(), Closed> {
+    fn on_data(
+        &mut self,
+        now: Time,
+        offset: u64,
+        data: &[u8],
+        offer: impl FnOnce(&[u8]) -> bool,
+    ) -> Result<(), Closed> {
         let had_gap = self.receiver.has_gap();
-        let kept_max = if self.is_with_a_stranger() { STRANGER_BYTES_MAX } else { usize::MAX };
-        self.receiver.insert(offset, data, kept_max)?;
+        if self.is_with_a_stranger() {
+            self.receiver.insert(offset, data, STRANGER_BYTES_MAX)?;
+        } else if !self.receiver.pass_on(offset, data, offer) {
+            self.receiver.insert(offset, data, usize::MAX)?;
+        }
         if !data.is_empty() {
-            let is_urgent = had_gap || self.receiver.has_gap();
+            let is_urgent = had_gap || self.receiver.has_gap() || self.receiver.has_new_room();
             let due = if is_urgent { Time::ZERO } else { now + self.side.ack_delay() };
             self.ack_at = self.ack_at.min(due);
         }
@@ -304,6 +335,21 @@ impl Channel {
     /// Replaces `plain` with the plaintext of packet `number`, and returns the form of header that
     /// it needs. Returns `None` if there is no reason to send a packet.
     pub fn transmit(&mut self, now: Time, number: u32, plain: &mut Vec<u8>) -> Option<Form> {
+        let draft = self.draft(now, number)?;
+        plain.clear();
+        self.put(&draft, plain);
+        Some(draft.form)
+    }
+
+    /// Returns true if there is surely no packet `number` to send before the deadline, and no need to ask for one.
+    pub(crate) fn comes_to_rest(&mut self, now: Time, number: u32) -> bool {
+        let is_open = self.closed.is_none() && self.linger_until == Time::NEVER;
+        is_open && self.sender.comes_to_rest(number) && now < self.deadline()
+    }
+
+    /// Decides on packet `number`, which must then be sent.
+    #[inline]
+    pub(crate) fn draft(&mut self, now: Time, number: u32) -> Option<Draft> {
         if now >= self.newest.1 + SILENCE_MAX {
             self.fail(Closed::TimedOut);
         }
@@ -316,10 +362,14 @@ impl Channel {
         }
         let (body, form) = self.body(now, number, &plan);
         self.last_sent = now;
-        plain.clear();
-        frame::put_value(plain, &body);
-        self.sender.copy(plan.bytes, plain);
-        Some(form)
+        Some(Draft { form, body, bytes: plan.bytes })
+    }
+
+    /// Appends the plaintext of the last draft to `out`.
+    #[inline]
+    pub(crate) fn put(&self, draft: &Draft, out: &mut Vec<u8>) {
+        frame::put_value(out, &draft.body);
+        self.sender.copy(draft.bytes.clone(), out);
     }
 
     /// Chooses what packet `number` carries. If that is the last packet, the channel closes.

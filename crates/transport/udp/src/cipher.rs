@@ -124,6 +124,17 @@ impl Cipher {
     /// Encrypts `plain` and appends it to `out` as the next packet. Returns false once the key has
     /// reached its limit, and the connection then times out.
     pub fn encrypt(&mut self, direction: Direction, plain: &[u8], out: &mut Vec<u8>) -> bool {
+        self.seal(direction, out, |out| out.extend_from_slice(plain))
+    }
+
+    /// The same, for a plaintext that `put` appends to `out`. It is encrypted in place.
+    #[inline]
+    pub fn seal(
+        &mut self,
+        direction: Direction,
+        out: &mut Vec<u8>,
+        put: impl FnOnce(&mut Vec<u8>),
+    ) -> bool {
         let (number, ciphertext) = (self.next_number(), &[][..]);
         if number > PACKETS_MAX {
             return false;
@@ -138,7 +149,7 @@ impl Cipher {
         };
         header.put(out);
         let start = out.len();
-        out.extend_from_slice(plain);
+        put(out);
         let key = self.sending.expand();
         let tag = key.seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut out[start..]);
         out.extend_from_slice(tag.expect("a packet is short").as_ref());

@@ -17,6 +17,7 @@ const GRANULARITY: Duration = Duration::from_millis(10);
 pub struct RoundTrip {
     pub smoothed: Duration,
     pub least: Duration,
+    pub latest: Duration,
     variation: Duration,
     /// How far the last sample was above the least, until that is taken.
     pub queueing: Option<Duration>,
@@ -24,11 +25,17 @@ pub struct RoundTrip {
 
 impl RoundTrip {
     pub fn new(first: Duration) -> RoundTrip {
-        RoundTrip { smoothed: first, least: first, variation: first / 4, queueing: None }
+        RoundTrip {
+            smoothed: first,
+            least: first,
+            latest: first,
+            variation: first / 4,
+            queueing: None,
+        }
     }
 
     pub fn sample(&mut self, sample: Duration) {
-        self.least = self.least.min(sample);
+        (self.least, self.latest) = (self.least.min(sample), sample);
         self.queueing = Some(sample - self.least);
         self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
         self.smoothed = (self.smoothed * 7 + sample) / 8;

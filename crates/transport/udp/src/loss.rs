@@ -59,7 +59,8 @@ impl LossCounter {
 
     /// Notes a client's header, and takes the queueing that its acknowledgement showed.
     pub fn on_report(&mut self, now: Time, header: &StreamHeader, round_trip: &mut RoundTrip) {
-        let age = round_trip.smoothed + Duration::from_millis(header.ack.delay_ms.into());
+        // The smoothed round trip can be far off for seconds, and would date a packet within an outage.
+        let age = round_trip.latest + Duration::from_millis(header.ack.delay_ms.into());
         let (missed, newest) = (header.flags >> MISSED_SHIFT, header.ack.newest);
         let change = missed.wrapping_sub(self.reported_missed).wrapping_add(REORDERED_MAX);
         self.fresh.outbound = Loss {

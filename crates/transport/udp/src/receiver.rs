@@ -66,6 +66,19 @@ impl Receiver {
         Ok(())
     }
 
+    /// Offers the new part of `data`, if that is the next to be read and nothing is held. Returns whether it was taken.
+    pub fn pass_on(&mut self, offset: u64, data: &[u8], offer: impl FnOnce(&[u8]) -> bool) -> bool {
+        let known = self.through.checked_sub(offset).and_then(|it| usize::try_from(it).ok());
+        let new = known.and_then(|known| data.get(known..)).unwrap_or_default();
+        let is_taken =
+            !new.is_empty() && self.read == self.through && !self.has_gap() && offer(new);
+        if is_taken {
+            self.through += new.len() as u64;
+            self.read = self.through;
+        }
+        is_taken
+    }
+
     /// Starts to load where the next bytes will go.
     pub fn prefetch(&self) {
         ironfield_prefetch::end(&self.bytes);

@@ -255,6 +255,12 @@ impl Sender {
         self.loss_at().min(self.duplicate_at).min(self.probe_at)
     }
 
+    /// Whether all that was written has been sent, so that [`plan`](Self::plan) has nothing to do before the deadline.
+    pub fn comes_to_rest(&mut self, number: u32) -> bool {
+        self.numbered = number - 1;
+        self.lost.is_empty() && self.sent == self.written()
+    }
+
     /// Chooses the bytes for packet `number`, which has `room` bytes for data. Returns `None` if
     /// there is no reason to send any.
     ///

@@ -37,6 +37,7 @@ fn serve(transport: &impl Transport, mut socket: UdpSocket, clients: usize) {
     let (mut server, mut connections, mut inputs) = (transport.server(), 0, Vec::new());
     let (start, mut cpu_before) = (clock::now(), None);
     let (mut turns, mut sent, mut received) = (0u32, 0, 0);
+    let mut outgoing = ironfield_transport_udp::Batch::default();
     for tick in 0.. {
         let now = clock::now();
         if now >= start + JOINING + SETTLING + MEASURED {
@@ -60,7 +61,11 @@ fn serve(transport: &impl Transport, mut socket: UdpSocket, clients: usize) {
         for connection in (tick % TICKS_PER_TURN..connections).step_by(TICKS_PER_TURN) {
             turns += u32::from(server.write(connection, &[0; TURN_LEN]) == TURN_LEN);
         }
-        socket.send(|out| server.transmit(now, out).inspect(|_| sent += 1).map(Into::into));
+        while let Some(to) = server.transmit(now, &mut outgoing.bytes) {
+            outgoing.end_packet(to.into(), true);
+            sent += 1;
+        }
+        socket.send(&mut outgoing);
         let next_tick = start + PERIOD / TICKS_PER_TURN as u32 * (tick as u32 + 1);
         std::thread::sleep(clock::until(next_tick));
     }

@@ -17,10 +17,23 @@ const REPLIES_MAX: usize = 4096;
 impl Server {
     /// Handles one datagram. Anything that is not a valid packet is ignored.
     pub fn receive(&mut self, now: Time, from: impl Into<Ends>, datagram: &[u8]) {
-        let from = from.into();
+        self.receive_and_offer(now, from.into(), datagram, |_, _| false);
+    }
+
+    /// Like [`receive`](Self::receive). If the packet has the next bytes to be read from a connection, it calls `offer` with
+    /// the [`owner`](Self::owner) and those. If that returns true they count as consumed, and cause no event.
+    pub fn receive_and_offer(
+        &mut self,
+        now: Time,
+        from: Ends,
+        datagram: &[u8],
+        offer: impl FnOnce(u32, &[u8]) -> bool,
+    ) {
         match Packet::parse(datagram) {
             Some(Packet::Up { id, number, ciphertext }) => {
-                self.on_encrypted(now, from, id, number, ciphertext)
+                if let Some((slot, len)) = self.open(now, from, id, number, ciphertext) {
+                    self.deliver(now, from, slot, number, len, offer);
+                }
             }
             Some(Packet::Init { hint, cookie, request }) if self.hints.contains(&hint) => {
                 let has_cookie = cookie != [0; 16];
@@ -44,36 +57,28 @@ impl Server {
         }
     }
 
-    fn on_encrypted(
+    /// Decrypts a packet into `self.plaintext`, and returns its connection's slot and its length there.
+    fn open(
         &mut self,
         now: Time,
         from: Ends,
         id: ConnectionId,
         number: u32,
         ciphertext: &[u8],
-    ) {
-        let (slot, len) = if let Some(&slot) = self.slots.get(&id) {
+    ) -> Option<(usize, usize)> {
+        if let Some(&slot) = self.slots.get(&id) {
             let cipher = &mut self.connections[slot].cipher;
-            let Some(plain) = cipher.decrypt(number, ciphertext, &mut self.plaintext) else {
-                return;
-            };
-            (slot, plain.len())
+            Some((slot, cipher.decrypt(number, ciphertext, &mut self.plaintext)?.len()))
         } else if let Some(pending) = self.half_open.get_mut(id) {
-            let Some(plain) = pending.cipher.decrypt(number, ciphertext, &mut self.plaintext)
-            else {
-                return;
-            };
-            let len = plain.len();
-            let Some(slot) = self.admit(now, id) else { return };
-            (slot, len)
+            let len = pending.cipher.decrypt(number, ciphertext, &mut self.plaintext)?.len();
+            Some((self.admit(now, id)?, len))
         } else {
             // A connection of another shard may well be alive, so it must not be reset.
             if id[0] == self.config.shard || id[0] >= self.config.shards {
                 self.callers.note(now, from, Wanted::UnknownConnection(id));
             }
-            return;
-        };
-        self.deliver(now, from, slot, number, len);
+            None
+        }
     }
 
     /// Opens a connection whose client has used its keys. That proves that the client received the
@@ -91,6 +96,7 @@ impl Server {
             cipher: pending.cipher,
             channel: Channel::new(now, Side::Server, now - pending.made),
             witnesses: Witnesses::default(),
+            owner: 0,
             announced: false,
             in_events: false,
             in_senders: false,
@@ -103,8 +109,18 @@ impl Server {
 
     /// Acts on an authenticated packet, whose plaintext is the first `len` bytes of
     /// `self.plaintext`.
-    fn deliver(&mut self, now: Time, from: Ends, slot: usize, number: u32, len: usize) {
+    fn deliver(
+        &mut self,
+        now: Time,
+        from: Ends,
+        slot: usize,
+        number: u32,
+        len: usize,
+        offer: impl FnOnce(u32, &[u8]) -> bool,
+    ) {
         let connection = &mut self.connections[slot];
+        let (owner, has_owner) = (connection.owner, connection.announced && !connection.released);
+        let offer = |bytes: &[u8]| has_owner && offer(owner, bytes);
         let Connection { id, ends, moves, channel, cipher, witnesses, .. } = connection;
         let unread = channel.readable().len();
         match Body::parse(&self.plaintext[..len]) {
@@ -115,7 +131,7 @@ impl Server {
                     (*ends, *moves) = (from, *moves + 1);
                 }
             }
-            Some((body, data)) => channel.receive(now, number, &body, data),
+            Some((body, data)) => channel.receive_and_offer(now, number, &body, data, offer),
             None => channel.fail(Closed::Violation),
         }
         if let Some(losses) = channel.take_losses() {
@@ -133,9 +149,16 @@ impl Server {
             }
         }
         let more = channel.readable().len() > unread || channel.closed().is_some();
+        channel.set_supply(now, self.pacer.supply());
+        let is_at_rest = channel.comes_to_rest(now, cipher.next_number());
+        if is_at_rest {
+            self.alarms.set(slot, channel.deadline());
+        }
         if more || !connection.announced || connection.wants_room && connection.channel.room() > 0 {
             self.notify(slot);
         }
-        self.queue_to_send(slot);
+        if !is_at_rest {
+            self.queue_to_send(slot);
+        }
     }
 }

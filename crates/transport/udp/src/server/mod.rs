@@ -1,12 +1,14 @@
 //! The server's end of every connection on one socket.
 
 mod alarms;
+mod batch;
 mod half_open;
 mod incoming;
 mod outages;
 mod pacer;
 mod prefetch;
 mod shared_loss;
+mod table;
 mod tokens;
 mod unauthenticated;
 
@@ -19,13 +21,14 @@ use half_open::HalfOpenConnections;
 use ironfield_protocol::Time;
 use pacer::{Pacer, Witnesses};
 use rustc_hash::FxHashMap;
-use slab::Slab;
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
+use table::Table;
 use tokens::Tokens;
 use unauthenticated::Unauthenticated;
 
+pub use batch::{Batch, Outgoing};
 pub use pacer::Pacing;
 pub use unauthenticated::Caller;
 
@@ -33,6 +36,9 @@ pub use unauthenticated::Caller;
 /// It then costs as much as a client that is sent every turn. Its client hears nothing while it
 /// waits, and would soon dial again, which would keep a full server full.
 const BULK_WAIT_MAX: Duration = Duration::from_millis(100);
+
+/// A write of up to this many packets leaves whole. That covers a turn of a large match.
+const BURST_MAX: usize = 4;
 
 /// Under a limit the queue of senders may never empty, so a waiting reply goes after this many of
 /// their packets. A flood of handshakes can then take only a small share of the limit.
@@ -96,6 +102,7 @@ struct Connection {
     cipher: Cipher,
     channel: Channel,
     witnesses: Witnesses,
+    owner: u32,
     /// Whether [`Event::Opened`] has been reported.
     announced: bool,
     in_events: bool,
@@ -121,7 +128,7 @@ pub struct Server {
     tokens: Tokens,
     callers: Unauthenticated,
     half_open: HalfOpenConnections,
-    connections: Slab<Connection>,
+    connections: Table,
     /// The slot of each connection. The server draws the ids at random, so a fast hash is safe.
     slots: FxHashMap<ConnectionId, usize>,
     events: VecDeque<usize>,
@@ -135,7 +142,6 @@ pub struct Server {
     packets_of_clients: u64,
     pacer: Pacer,
     plaintext: Box<Scratch>,
-    plain: Vec<u8>,
 }
 
 impl Server {
@@ -148,7 +154,7 @@ impl Server {
             config,
             callers: Unauthenticated::default(),
             half_open: HalfOpenConnections::default(),
-            connections: Slab::new(),
+            connections: Table::default(),
             slots: FxHashMap::default(),
             events: VecDeque::new(),
             senders: VecDeque::new(),
@@ -159,7 +165,6 @@ impl Server {
             packets_of_clients: 0,
             pacer: Pacer::default(),
             plaintext: Box::new([0; PACKET_MAX]),
-            plain: Vec::new(),
         })
     }
 
@@ -226,21 +231,58 @@ impl Server {
 
     /// Discards the first `len` readable bytes of a connection.
     pub fn consume(&mut self, handle: Handle, len: usize) {
-        self.connections[handle.0].channel.consume(len);
-        self.queue_to_send(handle.0);
+        if self.connections[handle.0].channel.consume(len) {
+            self.queue_to_send(handle.0);
+        }
     }
 
     /// Queues as much of `bytes` as there is room for, and returns how much that was. If it was not
     /// all, [`Event::Ready`] follows when there is room.
     pub fn write(&mut self, handle: Handle, bytes: &[u8]) -> usize {
+        self.queue_to_send(handle.0);
+        self.take(handle, bytes)
+    }
+
+    /// Like [`write`](Self::write), but adds the packets to `batch` at once, unless the connection has to wait for its
+    /// turn to send.
+    pub fn send(&mut self, now: Time, handle: Handle, bytes: &[u8], batch: &mut Batch) -> usize {
+        if self.connections[handle.0].in_senders || self.pacer.pacing().limit.is_some() {
+            return self.write(handle, bytes);
+        }
+        let taken = self.take(handle, bytes);
+        let mut left = if taken <= BURST_MAX * PACKET_MAX { BURST_MAX } else { 1 };
+        while let Some(to) = self.seal_next(now, handle.0, &mut batch.bytes) {
+            batch.end_packet(to, true);
+            left -= 1;
+            if !self.connections[handle.0].channel.has_more() {
+                break;
+            } else if left == 0 {
+                self.queue_as_bulk(now, handle.0);
+                return taken;
+            }
+        }
+        self.go_idle(handle.0);
+        taken
+    }
+
+    fn take(&mut self, handle: Handle, bytes: &[u8]) -> usize {
         let connection = &mut self.connections[handle.0];
         let taken = connection.channel.write(bytes);
         connection.wants_room |= taken < bytes.len();
         if taken > 0 {
             self.pacer.note_write();
         }
-        self.queue_to_send(handle.0);
         taken
+    }
+
+    /// Keeps the application's own number for a connection.
+    pub fn set_owner(&mut self, handle: Handle, owner: u32) {
+        self.connections[handle.0].owner = owner;
+    }
+
+    /// What [`set_owner`](Self::set_owner) was given, or 0.
+    pub fn owner(&self, handle: Handle) -> u32 {
+        self.connections[handle.0].owner
     }
 
     /// Why a connection is over, or `None` while it is open.
@@ -332,6 +374,16 @@ impl Server {
         Some(to)
     }
 
+    /// Adds the next packet of [`transmit_prompt`](Self::transmit_prompt) to `batch`, or that of [`transmit`](Self::transmit)
+    /// if it `may_be_bulk`. Returns whether there was one.
+    pub fn transmit_into(&mut self, now: Time, may_be_bulk: bool, batch: &mut Batch) -> bool {
+        let transmit = if may_be_bulk { Server::transmit } else { Server::transmit_prompt };
+        let Some(to) = transmit(self, now, &mut batch.bytes) else { return false };
+        let is_reply = self.packets_since_reply == 0;
+        batch.end_packet(to, !is_reply);
+        true
+    }
+
     /// Whether some connection has packets left that [`transmit_prompt`](Self::transmit_prompt)
     /// held back, and the limit allows one.
     pub fn has_bulk(&self) -> bool {
@@ -339,22 +391,32 @@ impl Server {
     }
 
     fn transmit_for(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<Ends> {
-        let Connection { channel, cipher, ends, .. } = &mut self.connections[slot];
-        channel.set_supply(now, self.pacer.supply());
-        let sent = channel
-            .transmit(now, cipher.next_number(), &mut self.plain)
-            .is_some_and(|form| cipher.encrypt(Direction::Down(form), &self.plain, out));
-        let to = sent.then_some(*ends);
-        if sent {
-            self.packets_since_reply = self.packets_since_reply.saturating_add(1);
-            self.pacer.note_sent();
-        }
-        if sent && channel.has_more() {
-            self.bulk.push_back(Bulk { slot, prompt_at: now + BULK_WAIT_MAX });
+        let to = self.seal_next(now, slot, out);
+        if to.is_some() && self.connections[slot].channel.has_more() {
+            self.queue_as_bulk(now, slot);
         } else {
             self.go_idle(slot);
         }
         to
+    }
+
+    /// Builds and seals the connection's next packet at the end of `out`, if it has one.
+    #[inline]
+    fn seal_next(&mut self, now: Time, slot: usize, out: &mut Vec<u8>) -> Option<Ends> {
+        let Connection { channel, cipher, ends, .. } = &mut self.connections[slot];
+        channel.set_supply(now, self.pacer.supply());
+        let draft = channel.draft(now, cipher.next_number())?;
+        if !cipher.seal(Direction::Down(draft.form), out, |out| channel.put(&draft, out)) {
+            return None;
+        }
+        self.packets_since_reply = self.packets_since_reply.saturating_add(1);
+        self.pacer.note_sent();
+        Some(*ends)
+    }
+
+    fn queue_as_bulk(&mut self, now: Time, slot: usize) {
+        self.connections[slot].in_senders = true;
+        self.bulk.push_back(Bulk { slot, prompt_at: now + BULK_WAIT_MAX });
     }
 
     /// Sets the alarm of a connection that has nothing more to send for now, or finishes it if it

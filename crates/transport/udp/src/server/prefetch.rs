@@ -5,25 +5,26 @@ use crate::wire::Packet;
 use ironfield_prefetch::{self as prefetch, Depth};
 
 impl Server {
-    /// Starts to load what [`receive`](Self::receive) will need for `datagram`, and returns the
-    /// connection that the datagram claims to be for.
-    pub fn prefetch_for_receiving(&self, datagram: &[u8], depth: Depth) -> Option<Handle> {
+    /// The connection that `datagram` claims to be for. It starts to load that.
+    pub fn addressee(&self, datagram: &[u8]) -> Option<Handle> {
         let Packet::Up { id, .. } = Packet::parse(datagram)? else { return None };
         let slot = *self.slots.get(&id)?;
-        match depth {
-            Depth::Entry => {}
-            Depth::Child => prefetch::value(&self.connections[slot]),
-            Depth::Grandchild => self.connections[slot].channel.prefetch_for_receiving(),
-        }
+        prefetch::value(self.connections.place(slot));
         Some(Handle(slot))
+    }
+
+    /// Starts to load the rest of what [`receive`](Self::receive) will need for an [`addressee`](Self::addressee).
+    pub fn prefetch_for_receiving(&self, handle: Handle) {
+        self.connections[handle.0].channel.prefetch_for_receiving();
     }
 
     /// Starts to load what a [`write`](Self::write) will need. The depth counts from the owner's
     /// entry that holds `handle`.
+    #[inline]
     pub fn prefetch_for_sending(&self, handle: Handle, depth: Depth) {
         match depth {
             Depth::Entry => {}
-            Depth::Child => prefetch::value(&self.connections[handle.0]),
+            Depth::Child => prefetch::value(self.connections.place(handle.0)),
             Depth::Grandchild => self.connections[handle.0].channel.prefetch_for_sending(),
         }
     }

@@ -1,0 +1,51 @@
+//! A server's connections, by slot. Unlike a `Slab`, it gives an entry's address without reading the entry,
+//! which is what a prefetch needs.
+
+use super::Connection;
+use std::ops::{Index, IndexMut};
+
+#[derive(Default)]
+pub(super) struct Table {
+    slots: Vec<Option<Connection>>,
+    vacant: Vec<usize>,
+}
+
+impl Table {
+    pub fn len(&self) -> usize {
+        self.slots.len() - self.vacant.len()
+    }
+
+    pub fn place(&self, slot: usize) -> &Option<Connection> {
+        &self.slots[slot]
+    }
+
+    pub fn get_mut(&mut self, slot: usize) -> Option<&mut Connection> {
+        self.slots[slot].as_mut()
+    }
+
+    pub fn insert(&mut self, connection: Connection) -> usize {
+        let slot = self.vacant.pop().unwrap_or(self.slots.len());
+        self.slots.resize_with(self.slots.len().max(slot + 1), || None);
+        self.slots[slot] = Some(connection);
+        slot
+    }
+
+    pub fn remove(&mut self, slot: usize) -> Connection {
+        self.vacant.push(slot);
+        self.slots[slot].take().expect("the slot is in use")
+    }
+}
+
+impl Index<usize> for Table {
+    type Output = Connection;
+
+    fn index(&self, slot: usize) -> &Connection {
+        self.slots[slot].as_ref().expect("the slot is in use")
+    }
+}
+
+impl IndexMut<usize> for Table {
+    fn index_mut(&mut self, slot: usize) -> &mut Connection {
+        self.get_mut(slot).expect("the slot is in use")
+    }
+}
