@@ -264,7 +264,9 @@ impl Clients {
         let Some(slot @ Slot::Open(client)) = self.slots.get(task.conn().0) else { return };
         match (&client.stream.transport, &self.scratch.udp, task, depth) {
             (.., Depth::Entry) => prefetch::value(slot),
-            (Transport::Stream(stream), .., Depth::Child) => stream.prefetch(),
+            (Transport::Stream(stream), ..) => {
+                stream.prefetch(depth, matches!(task, Upcoming::Write(_)))
+            }
             (&Transport::Datagram(handle), Some(udp), Upcoming::Write(_), _) => {
                 udp.server.prefetch_for_sending(handle, depth);
             }

@@ -6,6 +6,7 @@
 use crate::keys::NodeCertificate;
 use crate::wire_bytes::TcpCounter;
 use crate::{Faults, Traffic};
+use ironfield_prefetch::Depth;
 use ironfield_transport_tls::Tls;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -114,9 +115,9 @@ impl Stream {
         socket.writable |= event.is_writable() || socket.ending;
     }
 
-    /// Starts to load the TLS session, ahead of a read or a write.
-    pub fn prefetch(&self) {
-        self.tls.as_deref().into_iter().for_each(ironfield_prefetch::value);
+    /// Starts to load the TLS session, ahead of a write or a read. The stream itself is the entry.
+    pub fn prefetch(&self, depth: Depth, is_write: bool) {
+        self.tls.iter().for_each(|tls| tls.prefetch(depth, is_write));
     }
 
     pub(crate) fn peer_certificate(&self) -> Option<NodeCertificate> {

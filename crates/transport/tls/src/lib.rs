@@ -1,45 +1,64 @@
 //! TLS on a non-blocking socket, for the servers and the Rust SDK alike.
 //!
-//! This is a thin layer over rustls's ordinary interface. The caller keeps the socket and lends it
-//! to each call, so that it can count or withhold the raw bytes.
+//! rustls makes the handshake. Under TLS 1.3, `records` then takes over its keys, because a turn costs
+//! far less there (`journal/tls-records.md`). The caller keeps the socket and lends it to each call, so
+//! that it can count or withhold the raw bytes.
 
 #![forbid(unsafe_code)]
 #![deny(missing_docs)]
 
+mod keys;
 pub mod pem_file;
 mod provider;
+mod records;
+mod session;
 pub mod trust;
 
 pub use provider::PROVIDER;
 
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+use ironfield_prefetch::Depth;
+use records::Records;
+use rustls::pki_types::CertificateDer;
+use rustls::{ClientConfig, ServerConfig};
+use session::Session;
 use std::io::{self, ErrorKind, Read, Write};
 use std::sync::Arc;
 
 /// One end of a TLS connection. After any error but `WouldBlock`, it is of no more use.
+// The layout puts the state's tag in the cache line of `is_answered`, for `prefetch`.
+#[repr(C, align(64))]
 pub struct Tls {
-    connection: Connection,
     is_answered: bool,
+    state: State,
+}
+
+#[repr(u8)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost each turn a cache miss")]
+enum State {
+    Session(Box<Session>),
+    Records(Records),
+    /// rustls would not give up its keys.
+    Failed,
 }
 
 impl Tls {
     /// Starts a connection to a server whose certificate must name `host`.
     pub fn client(config: Arc<ClientConfig>, host: &str) -> io::Result<Tls> {
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        let client = ClientConnection::new(config, name).map_err(io::Error::other)?;
-        Ok(Tls { connection: client.into(), is_answered: false })
+        Session::client(&config, host).map(Tls::new)
     }
 
     /// Starts the server's end of a connection that has just been accepted.
     pub fn server(config: Arc<ServerConfig>) -> io::Result<Tls> {
-        let server = ServerConnection::new(config).map_err(io::Error::other)?;
-        Ok(Tls { connection: server.into(), is_answered: false })
+        Session::server(&config).map(Tls::new)
+    }
+
+    fn new(session: Session) -> Tls {
+        Tls { is_answered: false, state: State::Session(Box::new(session)) }
     }
 
     /// Whether the handshake has yet to finish.
     pub fn is_handshaking(&self) -> bool {
-        self.connection.is_handshaking()
+        matches!(&self.state, State::Session(session) if session.connection.is_handshaking())
     }
 
     /// Whether the other end has sent anything at all.
@@ -49,17 +68,38 @@ impl Tls {
 
     /// The chain that the other end showed in the handshake.
     pub fn peer_certificates(&self) -> Option<&[CertificateDer<'static>]> {
-        self.connection.peer_certificates()
+        match &self.state {
+            State::Session(session) => session.connection.peer_certificates(),
+            State::Records(records) => records.agreed().peer_certificates.as_deref(),
+            State::Failed => None,
+        }
     }
 
     /// A secret that only the two ends of this session have (RFC 5705), once the handshake is over.
     pub fn export_secret(&self, label: &[u8]) -> Option<[u8; 32]> {
-        self.connection.export_keying_material([0; 32], label, None).ok()
+        match &self.state {
+            State::Session(it) => it.connection.export_keying_material([0; 32], label, None).ok(),
+            State::Records(records) => records.agreed().exporter.export(label),
+            State::Failed => None,
+        }
     }
 
     /// Whether records are waiting for room in the socket.
     pub fn has_unsent(&self) -> bool {
-        self.connection.wants_write()
+        match &self.state {
+            State::Session(session) => session.connection.wants_write(),
+            State::Records(records) => records.has_unsent(),
+            State::Failed => false,
+        }
+    }
+
+    /// Starts to load what a write or a read will use. The depth counts from a pointer to this.
+    pub fn prefetch(&self, depth: Depth, is_write: bool) {
+        match (depth, &self.state) {
+            (Depth::Child, _) => ironfield_prefetch::value(&self.is_answered),
+            (Depth::Grandchild, State::Records(records)) => records.prefetch(is_write),
+            _ => {}
+        }
     }
 
     /// Reads plain bytes like `Read::read`, and moves the handshake along on the way. Call it until
@@ -69,10 +109,14 @@ impl Tls {
     /// own lengths and so cannot be cut short unnoticed.
     pub fn read(&mut self, socket: &mut (impl Read + Write), into: &mut [u8]) -> io::Result<usize> {
         loop {
-            match self.connection.reader().read(into) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(0),
-                outcome => return outcome,
+            match &mut self.state {
+                State::Records(records) => return records.read(socket, into),
+                State::Session(session) => {
+                    if let Some(len) = session.take_plain(into) {
+                        return Ok(len);
+                    }
+                }
+                State::Failed => return Err(ErrorKind::BrokenPipe.into()),
             }
             if self.receive(socket)? == 0 {
                 return Ok(0);
@@ -93,47 +137,41 @@ impl Tls {
     /// Takes as much of `bytes` as there is room for, which may be none. If any are left, or if it
     /// [`has_unsent`](Self::has_unsent) records, call it again when the socket has room.
     pub fn send(&mut self, socket: &mut impl Write, bytes: &[u8]) -> io::Result<usize> {
-        self.transmit(socket)?;
-        let mut taken = 0;
-        while taken < bytes.len() && (self.is_handshaking() || !self.has_unsent()) {
-            match self.connection.writer().write(&bytes[taken..])? {
-                0 => break,
-                len => taken += len,
-            }
-            self.transmit(socket)?;
+        match &mut self.state {
+            State::Session(session) => session.send(socket, bytes),
+            State::Records(records) => records.send(socket, bytes),
+            State::Failed => Err(ErrorKind::BrokenPipe.into()),
         }
-        Ok(taken)
     }
 
     /// Tells the other end that nothing more will come, if the socket has room for that.
-    pub fn close(mut self, socket: &mut impl Write) {
-        self.connection.send_close_notify();
-        self.transmit(socket).ok();
+    pub fn close(self, socket: &mut impl Write) {
+        match self.state {
+            State::Session(session) => session.close(socket),
+            State::Records(records) => records.close(socket),
+            State::Failed => {}
+        }
     }
 
-    /// Reads the socket once and answers what came. Returns the number of raw bytes read.
+    /// Reads the socket once for rustls, and takes over from it when that can be done. Returns the
+    /// number of raw bytes read.
+    #[cold]
     fn receive(&mut self, socket: &mut (impl Read + Write)) -> io::Result<usize> {
+        let State::Session(session) = &mut self.state else { return Ok(0) };
         // A socket that cannot be written to may still hold the last turns, so errors in writing
         // are left for `send` to report.
-        self.transmit(socket).ok();
-        let len = self.connection.read_tls(socket)?;
+        session.transmit(socket).ok();
+        let mut raw = [0; 4096];
+        let len = socket.read(&mut raw)?;
         self.is_answered |= len > 0;
-        let outcome = self.connection.process_new_packets();
+        let outcome = session.receive(&raw[..len]);
         // After an error this sends the alert that tells the other end why.
-        self.transmit(socket).ok();
-        outcome.map(|_| len).map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
-    }
-
-    /// Writes as many of the waiting records as the socket takes.
-    fn transmit(&mut self, socket: &mut impl Write) -> io::Result<()> {
-        while self.connection.wants_write() {
-            match self.connection.write_tls(socket) {
-                Ok(0) => break,
-                Ok(_) => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
-            }
+        session.transmit(socket).ok();
+        if let Some(rest) = outcome?
+            && let State::Session(session) = std::mem::replace(&mut self.state, State::Failed)
+        {
+            self.state = State::Records(session.hand_over(rest)?);
         }
-        Ok(())
+        Ok(len)
     }
 }

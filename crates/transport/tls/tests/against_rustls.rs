@@ -3,6 +3,7 @@
 
 use fastrand::Rng;
 use ironfield_transport_tls::{PROVIDER, Tls};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore};
@@ -63,13 +64,17 @@ impl Pair {
         let key = PrivateKeyDer::try_from(made.signing_key.serialize_der()).unwrap();
         let mut roots = RootCertStore::empty();
         roots.add(made.cert.der().clone()).unwrap();
-        let server = ServerConfig::builder_with_provider(PROVIDER.clone());
+        let mut provider = CryptoProvider::clone(&PROVIDER);
+        provider.cipher_suites[..3].rotate_left(seed as usize % 3);
+        let provider = Arc::new(provider);
+        let server = ServerConfig::builder_with_provider(provider.clone());
         let server = server.with_protocol_versions(&[version]).unwrap().with_no_client_auth();
         let mut server = server.with_single_cert(vec![made.cert.der().clone()], key).unwrap();
-        let client = ClientConfig::builder_with_provider(PROVIDER.clone());
+        let client = ClientConfig::builder_with_provider(provider);
         let client = client.with_protocol_versions(&[version]).unwrap();
         let mut client = client.with_root_certificates(roots).with_no_client_auth();
 
+        (server.enable_secret_extraction, client.enable_secret_extraction) = (true, true);
         let mut rng = Rng::with_seed(seed);
         // Short records split a handshake's messages, whose pieces rustls then keeps in our buffer.
         let record_max = rng.bool().then_some(64);
@@ -89,10 +94,29 @@ impl Pair {
         Pair { ours: ours.unwrap(), theirs, socket, we_heard, they_heard, has_ended: false }
     }
 
+    /// With half of the seeds, our end has also taken over from rustls.
     fn open(we_serve: bool, seed: u64) -> Pair {
         let mut pair = Pair::new(&TLS13, we_serve, seed);
         pair.run_until(|pair| !pair.ours.is_handshaking() && !pair.theirs.is_handshaking());
+        if seed % 4 >= 2 {
+            pair.they_say(b"hello");
+        }
         pair
+    }
+
+    fn they_say(&mut self, bytes: &[u8]) {
+        self.theirs.writer().write_all(bytes).unwrap();
+        self.run_until(|pair| pair.we_heard.len() >= bytes.len());
+        assert_eq!(std::mem::take(&mut self.we_heard), bytes);
+    }
+
+    fn we_say(&mut self, bytes: &[u8]) {
+        let mut sent = 0;
+        self.run_until(|pair| {
+            sent += pair.ours.send(&mut pair.socket, &bytes[sent..]).unwrap();
+            pair.they_heard.len() >= bytes.len()
+        });
+        assert_eq!(std::mem::take(&mut self.they_heard), bytes);
     }
 
     fn they_speak(&mut self) {
@@ -253,4 +277,91 @@ fn a_damaged_handshake_is_refused_and_whatever_is_called_after_that_is_harmless(
         pair.ours.close(&mut pair.socket);
     }
     assert!(refusals > 1000, "{refusals}");
+}
+
+#[test]
+fn keys_that_changed_before_the_first_bytes_are_followed_and_the_handshake_is_remembered() {
+    for seed in (0..24).filter(|seed| seed % 4 < 2) {
+        let mut pair = Pair::open(seed % 2 == 0, seed);
+        let exported = pair.theirs.export_keying_material([0; 32], b"a label", None).ok();
+        let certificates = pair.ours.peer_certificates().map(<[_]>::to_vec);
+        assert_eq!(certificates.is_none(), seed % 2 == 0);
+        for _ in 0..3 {
+            assert!(exported.is_some() && pair.ours.export_secret(b"a label") == exported);
+            assert_eq!(pair.ours.peer_certificates(), certificates.as_deref());
+            (0..seed).for_each(|_| pair.theirs.refresh_traffic_keys().unwrap());
+            pair.they_say(b"an input");
+            pair.we_say(b"a turn");
+        }
+    }
+}
+
+#[test]
+fn a_key_is_changed_before_it_has_sealed_too_many_records() {
+    let mut pair = Pair::open(true, 6);
+    pair.we_say(b"a turn");
+    let mut records = Vec::new();
+    let comes_with_an_update = |_: &u32| {
+        records.clear();
+        assert_eq!(pair.ours.send(&mut records, &[7]).unwrap(), 1);
+        records.len() == (22 + 5) + (22 + 1)
+    };
+    assert!((0..1 << 24).find(comes_with_an_update) > Some(1 << 20));
+}
+
+/// What our end makes of records with these contents, each of which ends with its type and any padding.
+fn hear(we_serve: bool, records: &[&[u8]]) -> Result<Vec<u8>, ErrorKind> {
+    use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+    let Pair { mut ours, theirs, mut socket, .. } = Pair::open(we_serve, 6);
+    let (first, rustls::ConnectionTrafficSecrets::Aes128Gcm { key, iv }) =
+        theirs.dangerous_extract_secrets().unwrap().tx
+    else {
+        panic!("that seed chooses AES-128");
+    };
+    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key.as_ref()).unwrap());
+    for (contents, sequence) in records.iter().chain([&&[1, 0, 21][..]]).zip(first..) {
+        let [high, low] = (contents.len() as u16 + 16).to_be_bytes();
+        let (header, mut body) = ([23, 3, 3, high, low], contents.to_vec());
+        let nonce =
+            Nonce::assume_unique_for_key(rustls::crypto::cipher::Nonce::new(&iv, sequence).0);
+        key.seal_in_place_append_tag(nonce, Aad::from(header), &mut body).unwrap();
+        socket.incoming.extend(header.into_iter().chain(body));
+    }
+    let (mut heard, mut buffer) = (Vec::new(), [0; 500]);
+    loop {
+        match ours.read(&mut socket, &mut buffer).map_err(|error| error.kind()) {
+            Ok(0) => return Ok(heard),
+            Ok(len) => heard.extend_from_slice(&buffer[..len]),
+            Err(ErrorKind::WouldBlock) => {}
+            Err(kind) => return Err(kind),
+        }
+    }
+}
+
+#[test]
+fn padding_empty_records_and_late_tickets_are_passed_over() {
+    let ticket: [&[u8]; 2] = [&[4, 0, 0, 22], &[3, 1, 2, 3, 4, 0, 0, 1, 9, 22]];
+    let records = [b"a\0\x17\0\0", &[23][..], ticket[0], ticket[1], &[1, 90, 21], b"b\x17"];
+    assert_eq!(hear(false, &records).unwrap(), b"a\0b");
+    assert_eq!(hear(true, &[&[23; (1 << 14) + 1]]).unwrap().len(), 1 << 14);
+    assert_eq!(hear(true, &ticket), Err(ErrorKind::InvalidData));
+}
+
+#[test]
+fn records_that_break_the_rules_are_refused_though_their_tags_are_right() {
+    let wrong: [&[&[u8]]; 10] = [
+        &[&[0, 0]],
+        &[&[1, 20]],
+        &[&[22]],
+        &[&[1, 21]],
+        &[&[2, 40, 21]],
+        &[&[24, 0, 0, 1, 2, 22]],
+        &[&[24, 0, 0, 1, 0, 24, 22]],
+        &[&[24, 0, 22], b"a\x17"],
+        &[&[23; (1 << 14) + 2]],
+        &[&[23u8] as &[u8]; 100],
+    ];
+    for (records, we_serve) in wrong.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        assert_eq!(hear(we_serve, records), Err(ErrorKind::InvalidData), "{:?}", records[0]);
+    }
 }
