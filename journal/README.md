@@ -76,6 +76,7 @@ before the first release.
 | [udp-by-default](udp-by-default.md) | Three holes in the UDP transport are closed, and TLS is tried only when no edge is heard. |
 | [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |
 | [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
+| [tls-records](tls-records.md) | Why TLS records and WebSocket frames are handled without their libraries' buffers. |
 | [prefetching](prefetching.md) | A server loads the memory of sixteen connections at once, since it mostly waits for memory. |
 | [cold-clients](cold-clients.md) | A client leaves idle sockets alone, and bots are loaded into the cache in groups. |
 | [certificates](certificates.md) | A client says which authority it trusts, so a public certificate locks nobody out. |

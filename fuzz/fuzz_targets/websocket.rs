@@ -14,14 +14,14 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Edit>, Vec<Vec<u8>>)| {
     let (edits, reads) = input;
     let mut request = REQUEST.as_bytes().to_vec();
     edits.iter().for_each(|edit| edit.apply(&mut request));
-    let (mut socket, mut carried, mut answers) =
-        (websocket::WebSocket::new(), Vec::new(), Vec::new());
-    let mut received = 0;
-    for bytes in [&request].into_iter().chain(&reads) {
+    let (mut socket, mut answers, mut received) = (websocket::WebSocket::new(), Vec::new(), 0);
+    for mut bytes in [request].into_iter().chain(reads).filter(|bytes| !bytes.is_empty()) {
         received += bytes.len();
-        if socket.unwrap(bytes, &mut carried, &mut answers).is_err() {
+        let (carried, outcome) = socket.unwrap(&mut bytes, &mut answers);
+        assert!(carried <= bytes.len());
+        if outcome.is_err() {
             break;
         }
     }
-    assert!(carried.len() <= received && answers.len() <= received + 256);
+    assert!(answers.len() <= received + 256);
 });

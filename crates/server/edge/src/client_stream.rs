@@ -39,7 +39,7 @@ impl Scratch {
 
 pub struct ClientStream {
     pub transport: Transport,
-    websocket: Option<Box<WebSocket>>,
+    websocket: Option<WebSocket>,
     unsent: Vec<u8>,
     /// An error for the next read to return. It is held back so that the bytes before it are
     /// delivered first.
@@ -50,7 +50,7 @@ pub struct ClientStream {
 
 impl ClientStream {
     pub fn new(transport: Transport, is_websocket: bool) -> ClientStream {
-        let websocket = is_websocket.then(|| Box::new(WebSocket::new()));
+        let websocket = is_websocket.then(WebSocket::new);
         ClientStream { transport, websocket, unsent: Vec::new(), failure: None, is_broken: false }
     }
 
@@ -66,17 +66,18 @@ impl ClientStream {
         let bytes = match or_wait(read)? {
             None if raw_len == 0 && self.is_broken => return Err(ErrorKind::BrokenPipe.into()),
             None if raw_len == 0 => return Ok(None),
-            Some(len) if !discards => &scratch.raw[..len],
-            _ => &[],
+            Some(len) if !discards => &mut scratch.raw[..len],
+            _ => &mut [],
         };
         let Some(websocket) = self.websocket.as_mut().filter(|_| !bytes.is_empty()) else {
             return Ok(Some(Received { raw_len, bytes }));
         };
-        scratch.filtered.clear();
-        let unwrapped = websocket.unwrap(bytes, &mut scratch.filtered, &mut self.unsent);
-        self.flush(&mut scratch.udp)?;
-        self.failure = unwrapped.err();
-        Ok(Some(Received { raw_len, bytes: &scratch.filtered }))
+        let (len, outcome) = websocket.unwrap(bytes, &mut self.unsent);
+        if !self.unsent.is_empty() {
+            self.flush(&mut scratch.udp)?;
+        }
+        self.failure = outcome.err();
+        Ok(Some(Received { raw_len, bytes: &bytes[..len] }))
     }
 
     pub fn write(&mut self, bytes: &[u8], last: bool, scratch: &mut Scratch) {

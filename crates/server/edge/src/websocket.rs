@@ -2,11 +2,9 @@
 //! would, cut anywhere, so nothing above or below this module knows of it.
 
 use ironfield_protocol::limits::PIECE_BYTES_MAX;
+use ironfield_transport_websocket::Framer;
 use std::io::{self, ErrorKind, Read, Write};
-use tungstenite::protocol::frame::FrameHeader;
-use tungstenite::protocol::frame::coding::{Data, OpCode};
-use tungstenite::protocol::{Role, WebSocketConfig, WebSocketContext};
-use tungstenite::{Error, Message};
+use tungstenite::protocol::WebSocketConfig;
 
 /// The longest upgrade request that is accepted. It leaves space for a browser's cookies.
 const REQUEST_BYTES_MAX: usize = 16 * 1024;
@@ -19,16 +17,9 @@ const REFUSED_BYTES_MAX: usize = 2 * REQUEST_BYTES_MAX;
 const HANDSHAKE_HEADERS: [&str; 5] =
     ["host:", "connection:", "upgrade:", "sec-websocket-version:", "sec-websocket-key:"];
 
-/// The longest message that is accepted. It holds a few chunks of a snapshot, or a full window of
-/// inputs.
-const MESSAGE_BYTES_MAX: usize = 128 * 1024;
-
-/// A frame that closes the connection with code 1000, "normal".
-const CLOSE: [u8; 4] = [0x88, 2, 0x03, 0xe8];
-
 pub enum WebSocket {
     Upgrading { request: Vec<u8> },
-    Open(Box<WebSocketContext>),
+    Open(Framer),
 }
 
 impl WebSocket {
@@ -36,24 +27,11 @@ impl WebSocket {
         WebSocket::Upgrading { request: Vec::new() }
     }
 
-    /// Takes bytes from the socket. What they carry is appended to `carried`, and anything that
-    /// must be answered at this level to `answers`.
-    pub fn unwrap(
-        &mut self,
-        bytes: &[u8],
-        carried: &mut Vec<u8>,
-        answers: &mut Vec<u8>,
-    ) -> io::Result<()> {
-        let WebSocket::Open(context) = self else { return self.upgrade(bytes, answers) };
-        let mut pipe = Pipe { input: bytes, output: answers };
-        loop {
-            match context.read(&mut pipe) {
-                Ok(Message::Binary(bytes)) => carried.extend_from_slice(&bytes),
-                Ok(Message::Text(_)) => return Err(io::Error::other("messages must be binary")),
-                Ok(_) => {}
-                Err(Error::Io(error)) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(io::Error::other(error)),
-            }
+    /// Like [`Framer::unwrap`], but it first takes the upgrade request.
+    pub fn unwrap(&mut self, bytes: &mut [u8], answers: &mut Vec<u8>) -> (usize, io::Result<()>) {
+        match self {
+            WebSocket::Open(framer) => framer.unwrap(bytes, answers),
+            WebSocket::Upgrading { .. } => (0, self.upgrade(bytes, answers)),
         }
     }
 
@@ -71,10 +49,7 @@ impl WebSocket {
             return refuse("431 Request Header Fields Too Large", &why, answers);
         }
         let request = &without_other_headers(request);
-        let config = WebSocketConfig::default()
-            .read_buffer_size(1024)
-            .max_frame_size(Some(MESSAGE_BYTES_MAX))
-            .max_message_size(Some(MESSAGE_BYTES_MAX));
+        let config = WebSocketConfig::default().read_buffer_size(0);
         let pipe = Pipe { input: request, output: answers };
         if let Some(why) =
             tungstenite::accept_with_config(pipe, Some(config)).err().map(|it| it.to_string())
@@ -86,23 +61,17 @@ impl WebSocket {
                 answers,
             );
         }
-        let context = Box::new(WebSocketContext::new(Role::Server, Some(config)));
-        *self = WebSocket::Open(context);
+        *self = WebSocket::Open(Framer::server());
         Ok(())
     }
 
     /// Appends `bytes` to `out` as messages, followed by a close frame if it is the `last`.
     /// Before the upgrade nothing can be sent, so the bytes are dropped.
-    pub fn wrap(&mut self, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
-        if let WebSocket::Open(_) = self {
-            let header = FrameHeader { opcode: OpCode::Data(Data::Binary), ..Default::default() };
-            for piece in bytes.chunks(PIECE_BYTES_MAX) {
-                header.format(piece.len() as u64, out).expect("a Vec takes any write");
-                out.extend_from_slice(piece);
-            }
-            if last {
-                out.extend_from_slice(&CLOSE);
-            }
+    pub fn wrap(&self, bytes: &[u8], last: bool, out: &mut Vec<u8>) {
+        if let WebSocket::Open(framer) = self {
+            let pieces = bytes.chunks(PIECE_BYTES_MAX).try_for_each(|it| framer.wrap(it, out));
+            let end = if last { framer.close(out) } else { Ok(()) };
+            pieces.and(end).expect("a server needs no mask");
         }
     }
 }

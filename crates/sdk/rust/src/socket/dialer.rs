@@ -150,14 +150,12 @@ impl Dialer {
         let mut socket = connecting.inspect_err(|_| self.unanswered(target))?;
         self.registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         let tcp = Tcp::new(socket);
-        let stream: Box<dyn Stream> = if target.tls {
-            Box::new(Tls::new(tcp, &target.host, context.trust(&self.trust))?)
-        } else {
-            Box::new(tcp)
-        };
-        Ok(Some(match &target.websocket {
-            Some(url) => Box::new(WebSocket::new(stream, url)?),
-            None => stream,
+        let mut tls = |tcp| Tls::new(tcp, &target.host, context.trust(&self.trust));
+        Ok(Some(match (&target.websocket, target.tls) {
+            (Some(url), true) => Box::new(WebSocket::new(tls(tcp)?, url)?),
+            (Some(url), false) => Box::new(WebSocket::new(tcp, url)?),
+            (None, true) => Box::new(tls(tcp)?),
+            (None, false) => Box::new(tcp),
         }))
     }
 

@@ -1,35 +1,34 @@
 //! A WebSocket as a byte stream. The stream is the concatenation of its binary messages.
-//!
-//! Only the parsers come from `tungstenite`. Its own socket draws masks from a generator in
-//! thread-local storage, which is gone by the time that an `atexit` handler runs.
 
 use super::stream::Stream;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use ironfield_protocol::limits::CLIENT_FRAME_MAX;
-use std::io::{self, Cursor, ErrorKind, Read, Write};
+use ironfield_transport_websocket::Framer;
+use std::io::{self, ErrorKind, Read, Write};
 use tungstenite::handshake::client::Response;
 use tungstenite::handshake::derive_accept_key;
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::http::{StatusCode, Uri};
-use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
-use tungstenite::protocol::frame::{Frame, FrameHeader};
 
 const RESPONSE_BYTES_MAX: usize = 64 << 10;
-const CONTROL_BYTES_MAX: u64 = 125;
 
-pub(super) struct WebSocket {
-    inner: Box<dyn Stream>,
+pub(super) struct WebSocket<S> {
+    inner: S,
     /// The key that the server's answer must have, until that has come.
     awaited_key: Option<String>,
-    /// What has been read and not yet handed on, and how much of the present message's frame is left.
-    unread: Vec<u8>,
-    frame_left: u64,
+    /// The beginning of that answer.
+    response: Vec<u8>,
+    framer: Framer,
+    /// An error for the next read, once the bytes before it have been handed on.
+    failure: Option<io::Error>,
     unsent: Vec<u8>,
 }
 
-impl WebSocket {
-    pub fn new(inner: Box<dyn Stream>, url: &Uri) -> io::Result<WebSocket> {
-        let key = BASE64_STANDARD.encode(random::<16>()?);
+impl<S> WebSocket<S> {
+    pub fn new(inner: S, url: &Uri) -> io::Result<Self> {
+        let mut key = [0; 16];
+        getrandom::fill(&mut key).map_err(|error| io::Error::other(error.to_string()))?;
+        let key = BASE64_STANDARD.encode(key);
         let query = url.query().map(|query| format!("?{query}")).unwrap_or_default();
         let authority = url.authority().map_or("", |authority| authority.as_str());
         let (path, host) = (url.path(), authority.rsplit('@').next().unwrap_or(authority));
@@ -41,18 +40,22 @@ impl WebSocket {
         Ok(WebSocket {
             inner,
             awaited_key,
-            unread: Vec::new(),
-            frame_left: 0,
+            response: Vec::new(),
+            framer: Framer::client(),
+            failure: None,
             unsent: request.into(),
         })
     }
 
-    /// Takes the server's answer to the upgrade, and returns whether it had all come.
-    fn take_response(&mut self) -> io::Result<bool> {
-        let Some((len, response)) = Response::try_parse(&self.unread).map_err(io::Error::other)?
+    /// Takes part of the server's answer to the upgrade, and returns how many of `bytes` that was.
+    fn take_response(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let earlier = self.response.len();
+        self.response.extend_from_slice(bytes);
+        let Some((len, response)) =
+            Response::try_parse(&self.response).map_err(io::Error::other)?
         else {
-            let is_too_long = self.unread.len() > RESPONSE_BYTES_MAX;
-            return if is_too_long { Err(violation("an endless answer")) } else { Ok(false) };
+            let is_too_long = self.response.len() > RESPONSE_BYTES_MAX;
+            return if is_too_long { Err(violation("an endless answer")) } else { Ok(bytes.len()) };
         };
         let key = response.headers().get("Sec-WebSocket-Accept").and_then(|it| it.to_str().ok());
         match response.status() {
@@ -60,40 +63,8 @@ impl WebSocket {
             StatusCode::SWITCHING_PROTOCOLS => return Err(violation("a wrong key")),
             status => return Err(io::Error::other(format!("the upgrade was answered {status}"))),
         }
-        self.unread.drain(..len);
-        self.awaited_key = None;
-        Ok(true)
-    }
-
-    /// Takes the header of a message's frame, or a whole control frame. Returns whether it had all come.
-    fn take_header(&mut self) -> io::Result<bool> {
-        let mut cursor = Cursor::new(&self.unread);
-        let Some((header, len)) = FrameHeader::parse(&mut cursor).map_err(io::Error::other)? else {
-            return Ok(false);
-        };
-        let mut end = cursor.position() as usize;
-        match header.opcode {
-            _ if header.mask.is_some() || header.rsv1 || header.rsv2 || header.rsv3 => {
-                return Err(violation("a frame with a mask or an extension"));
-            }
-            OpCode::Data(Data::Binary | Data::Continue) => self.frame_left = len,
-            OpCode::Control(Control::Close) => {
-                return Err(io::Error::new(ErrorKind::UnexpectedEof, "the edge hung up"));
-            }
-            OpCode::Control(kind @ (Control::Ping | Control::Pong)) if len <= CONTROL_BYTES_MAX => {
-                let Some(payload) = self.unread[end..].get(..len as usize) else {
-                    return Ok(false);
-                };
-                // A proxy that pings and does not read is not answered without end.
-                if kind == Control::Ping && self.unsent.len() <= 2 * CLIENT_FRAME_MAX {
-                    put_frame(OpCode::Control(Control::Pong), payload, &mut self.unsent)?;
-                }
-                end += payload.len();
-            }
-            _ => return Err(violation("a frame that is not binary")),
-        }
-        self.unread.drain(..end);
-        Ok(true)
+        (self.awaited_key, self.response) = (None, Vec::new());
+        Ok(len - earlier)
     }
 }
 
@@ -101,18 +72,7 @@ fn violation(what: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, format!("the WebSocket server sent {what}"))
 }
 
-fn random<const LEN: usize>() -> io::Result<[u8; LEN]> {
-    let mut bytes = [0; LEN];
-    getrandom::fill(&mut bytes).map_err(|error| io::Error::other(error.to_string()))?;
-    Ok(bytes)
-}
-
-fn put_frame(opcode: OpCode, payload: &[u8], out: &mut Vec<u8>) -> io::Result<()> {
-    let header = FrameHeader { opcode, mask: Some(random()?), ..FrameHeader::default() };
-    Frame::from_payload(header, payload.to_vec().into()).format(out).map_err(io::Error::other)
-}
-
-impl Stream for WebSocket {
+impl<S: Stream> Stream for WebSocket<S> {
     fn wake(&mut self, ending: bool) {
         self.inner.wake(ending);
     }
@@ -126,32 +86,32 @@ impl Stream for WebSocket {
     }
 }
 
-impl Read for WebSocket {
+impl<S: Stream> Read for WebSocket<S> {
     /// A message's bytes are handed on as they come, so a long one on a slow link is no silence.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         loop {
-            let len = self.frame_left.min(self.unread.len().min(buffer.len()) as u64) as usize;
-            if len > 0 {
-                buffer[..len].copy_from_slice(self.unread.drain(..len).as_slice());
-                self.frame_left -= len as u64;
-                return Ok(len);
+            self.failure.take().map_or(Ok(()), Err)?;
+            let mut len = self.inner.read(buffer)?;
+            if len == 0 {
+                return Ok(0);
+            } else if self.awaited_key.is_some() {
+                let taken = self.take_response(&buffer[..len])?;
+                buffer.copy_within(taken..len, 0);
+                len -= taken;
             }
-            let has_taken = match self.awaited_key {
-                Some(_) => self.take_response()?,
-                None => self.frame_left == 0 && self.take_header()?,
-            };
-            if !has_taken {
-                self.unread.shrink_to(CLIENT_FRAME_MAX);
-                match self.inner.read(buffer)? {
-                    0 => return Ok(0),
-                    len => self.unread.extend_from_slice(&buffer[..len]),
-                }
+            // A proxy that pings and does not read is not answered without end.
+            let is_read = self.unsent.len() <= 2 * CLIENT_FRAME_MAX;
+            let answers = if is_read { &mut self.unsent } else { &mut Vec::new() };
+            let (carried, outcome) = self.framer.unwrap(&mut buffer[..len], answers);
+            self.failure = outcome.err();
+            if carried > 0 {
+                return Ok(carried);
             }
         }
     }
 }
 
-impl Write for WebSocket {
+impl<S: Stream> Write for WebSocket<S> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         // Whatever is accepted is queued, so accept nothing until the last message has left.
         self.flush()?;
@@ -159,7 +119,7 @@ impl Write for WebSocket {
             return Err(ErrorKind::WouldBlock.into());
         }
         let bytes = &bytes[..bytes.len().min(CLIENT_FRAME_MAX)];
-        put_frame(OpCode::Data(Data::Binary), bytes, &mut self.unsent)?;
+        self.framer.wrap(bytes, &mut self.unsent)?;
         Ok(bytes.len())
     }
 
