@@ -124,6 +124,26 @@ test("an official pauses a match, reissues a seat and removes another, and sees 
   if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
 });
 
+test("an official starts a match now and fills its open seat twice, and sees both occupants", async (t) => {
+  const { api } = (await startHosts(t))[0]!;
+  const body = { spec: { start_timeout_s: 600 }, players: ["ann", null] };
+  const { passes } = await api.json<{ passes: Pass[] }>("/v1/matches", body);
+  const page = await openPage(t, `${api.url}/#key=${api.key}`);
+  await page.goto(`${api.url}/#/matches/${passes[0]!.match_id}`);
+  await page.evaluate(`window.prompt = () => "<b>bob</b>"`);
+  await press(page, "Start now");
+  await page.getByText("Pause match").waitFor();
+  await press(page, "Assign");
+  const bob = join(t, api, JSON.parse(await page.getByLabel("Give this pass").inputValue()));
+  await until("the newcomer plays", () => bob.first === 0);
+  await page.getByRole("row", { name: "bob" }).getByRole("button", { name: "Remove" }).click();
+  await page.getByText("Removed", { exact: true }).waitFor();
+  await press(page, "Assign");
+  await page.getByText(/<b>bob<\/b> from turn \d+ \(removed\)/).waitFor();
+  assert.equal(await page.getByText("<b>bob</b> from turn").count(), 2);
+  if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
+});
+
 test("the page of a match that was cut off says why, and offers its replay but no order", async (t) => {
   const { api } = (await startHosts(t))[0]!;
   const body = { spec: { seats: 2 }, players: ["ann", "bob"] };

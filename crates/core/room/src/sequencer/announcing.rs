@@ -76,6 +76,7 @@ impl Sequencer {
         self.record.note(Note::Announced { needs, key, announcement: noted, grace });
         if let Some(seat) = announcement.seat() {
             self.unseat(now, seat);
+            self.uploads.forgive(seat);
             self.lifecycle.expect_newcomer(now, seat);
         }
     }

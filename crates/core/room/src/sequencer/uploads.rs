@@ -126,6 +126,12 @@ impl Uploads {
         self.failed.values_mut().for_each(|seats| seats.remove(seat));
     }
 
+    /// Clears the record of a seat that has a new occupant.
+    pub fn forgive(&mut self, seat: Seat) {
+        self.liars.remove(seat);
+        self.stallers.remove(seat);
+    }
+
     pub fn detach(&mut self, seat: Seat) {
         self.attached.remove(seat);
         if self.take(|upload| upload.seat == seat && upload.is_receiving()).is_some() {

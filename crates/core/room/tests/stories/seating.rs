@@ -375,3 +375,20 @@ fn a_recorded_assignment_lets_its_seat_play_on() {
     table.run(1);
     assert_eq!(table.events(), [(102, Event::Started { present: seats(&[0, 1]) })]);
 }
+
+#[test]
+fn a_newcomer_is_asked_to_upload_though_its_forerunner_sent_wrong_bytes() {
+    let mut table = playing(&["ann", "bob"]);
+    for turn in [600, 1200] {
+        table.run_through(turn);
+        [0, 1].into_iter().for_each(|it| table.act(it, Action::Vouch(claim(turn, TRUE, b"state"))));
+        table.run(1);
+        table.find_snapshot(TurnNumber::MAX);
+        table.act(0, Action::CannotUpload { turn });
+        assert!(table.asked.contains(&(1, turn)), "{:?}", table.asked);
+        table.act(1, Action::Upload { turn, packed_len: 6, offset: 0, bytes: b"\x50wrong" });
+        leave(&mut table, 1);
+        assign(&mut table, 1, "cat").unwrap();
+        come(&mut table, 1);
+    }
+}

@@ -34,7 +34,7 @@ fn json_is_taken_in_any_spelling_and_a_refusal_names_its_field() {
         ("/v1/matches", r#"{"spec": {"seed": 1e999}}"#, "`spec.seed`"),
         ("/v1/matches", r#"{"spec": {"seats": "2"}}"#, "`spec.seats`"),
         ("/v1/matches", r#"{"spec": {"seats": 2, "seats": 3}}"#, "`seats`"),
-        ("/v1/matches", r#"{"players": ["ann", null]}"#, "`players[1]`"),
+        ("/v1/matches", r#"{"players": ["ann", 7]}"#, "`players[1]`"),
         ("/v1/matches", r#"{"players": ["ann", ""]}"#, "`players`"),
         ("/v1/matches", r#"{"policy": {"end_on_no_show": 1}}"#, "`policy.end_on_no_show`"),
         ("/v1/matches", "{} {}", "trailing"),

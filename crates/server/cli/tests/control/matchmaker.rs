@@ -45,7 +45,9 @@ fn every_operation_works_over_tls_as_it_is_described() {
 
     let running_id = api.create_running("officiated");
     api.status_once(running_id, |status| status.room.phase == Phase::Playing);
-    for order in ["pause", "resume", "seats/0/reissue", "seats/1/remove"] {
+    api.post(&format!("/v1/matches/{running_id}/inputs"), json!({ "payload": "00" })).bytes();
+    for order in ["pause", "resume", "seats/0/reissue", "seats/1/remove", "seats/1/assign", "start"]
+    {
         api.call(&format!("POST /v1/matches/{running_id}/{order}")).bytes();
     }
 
