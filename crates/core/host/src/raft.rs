@@ -7,4 +7,5 @@ pub mod election;
 pub mod lineage;
 pub mod log;
 pub mod members;
+pub mod own_sync;
 pub mod position;
