@@ -31,7 +31,18 @@ pub fn group<T>(items: impl Iterator<Item = T> + Clone, mut request: impl FnMut(
     }
 }
 
+/// For a loop that is about to work on `items[at]`: calls `request` for one later item at each depth, the
+/// furthest at the shallowest. Each item is thus loaded while those before it are worked on.
+#[inline(always)]
+pub fn ahead<T>(items: &[T], at: usize, mut request: impl FnMut(&T, Depth)) {
+    for (distance, depth) in [(6, Depth::Entry), (3, Depth::Child), (1, Depth::Grandchild)] {
+        let first = if at == 0 { 0 } else { at + distance };
+        items.iter().take(at + distance + 1).skip(first).for_each(|item| request(item, depth));
+    }
+}
+
 /// Starts to load all of `value`.
+#[inline]
 pub fn value<T: ?Sized>(value: &T) {
     let start = core::ptr::from_ref(value).cast::<u8>();
     let before = start.addr() % LINE_BYTES;
@@ -66,6 +77,13 @@ pub use value as large_value;
 /// Starts to load the memory just after `items`, where the next one will be appended.
 pub fn end<T>(items: &[T]) {
     line(items.as_ptr_range().end.cast());
+}
+
+/// Like [`end`], for appending up to a line of bytes.
+#[inline]
+pub fn room_after(bytes: &[u8]) {
+    end(bytes);
+    line(bytes.as_ptr_range().end.wrapping_add(LINE_BYTES));
 }
 
 /// Like [`end`], for the two halves that `VecDeque::as_slices` returns.

@@ -141,6 +141,9 @@ struct DivergenceInTurn {
     hashes: Vec<(Seat, StateHash)>,
 }
 
+/// The first byte of an [`Item::Input`].
+const INPUT: u8 = 0;
+
 /// The kind of item that follows [`Item`]'s own: an event whose set has a seat above 7. It holds the
 /// set's bytes after the first, and then the event with that first byte. So a turn is read without
 /// knowing how many seats its match has.
@@ -166,7 +169,26 @@ impl Event {
 }
 
 /// Takes one item off the front of a turn's items.
+#[inline]
 pub fn take_item<'a>(items: &mut &'a [u8]) -> Result<Item<'a>, Malformed> {
+    let Some(mut rest) = items.strip_prefix(&[INPUT]) else { return take_event(items) };
+    let input = frame::take_value(&mut rest)?;
+    *items = rest;
+    Ok(Item::Input(input))
+}
+
+/// The events before a turn's first input. A sequencer writes none after it.
+pub fn leading_events(turn: &[u8]) -> impl Iterator<Item = Event> {
+    let mut items = &turn[..turn.len().saturating_sub(size_of::<Link>())];
+    frame::take_value::<TurnNumber>(&mut items).ok();
+    std::iter::from_fn(move || {
+        items.first().filter(|&&kind| kind != INPUT)?;
+        if let Ok(Item::Event(event)) = take_event(&mut items) { Some(event) } else { None }
+    })
+}
+
+#[cold]
+fn take_event<'a>(items: &mut &'a [u8]) -> Result<Item<'a>, Malformed> {
     let [kind @ WIDE_EVENT..=BACKEND_INPUT, rest @ ..] = *items else {
         return frame::take_value(items);
     };
@@ -241,7 +263,7 @@ impl<'a> TurnWriter<'a> {
 
     /// Adds an input.
     pub fn input(&mut self, input: Input) {
-        frame::put_value(self.out, &Item::Input(input));
+        frame::put_value(self.out, &(INPUT, input));
     }
 
     /// Adds an event.

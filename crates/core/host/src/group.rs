@@ -109,10 +109,12 @@ impl Group {
         self.consensus.committed() == Position::FOUNDING.index
     }
 
-    /// Gives access to the leader's operations, if this replica leads.
+    /// Gives access to the leader's operations, if this replica leads. They come after the actions in its inbox.
     pub fn leading<'a>(&'a mut self, cx: &'a mut Context) -> Option<Leading<'a>> {
         let Group { leader, consensus, state, .. } = self;
-        Some(Leading { leader: leader.as_mut()?, consensus, state, cx })
+        let leader = leader.as_mut()?;
+        leader.empty_inbox(cx.now);
+        Some(Leading { leader, consensus, state, cx })
     }
 
     /// Takes a Raft message from another replica.

@@ -17,7 +17,6 @@ mod orders;
 mod overview;
 mod peers;
 mod periodic;
-mod prefetch;
 mod register;
 mod replicas;
 mod sealing;

@@ -6,6 +6,7 @@ mod feeds;
 mod handover;
 mod hearing;
 mod hold;
+mod inbox;
 mod maintenance;
 mod officials;
 pub mod pages;
@@ -21,6 +22,7 @@ use crate::context::Context;
 use crate::group::command::{self, Command, Slot};
 use crate::group::state::{Hosted, Outcome, SavedTurn, State};
 use crate::leader::hearing::Hearing;
+use crate::leader::inbox::Inbox;
 use crate::leader::state::{Leader, Leading, Led, Maintenance, Retirement};
 use crate::leader::subscribers::Subscribers;
 use crate::leader::waiters::Waiters;
@@ -29,10 +31,9 @@ use crate::schedule::cohorts::Load;
 use crate::schedule::pace::{Closings, Pace};
 use crate::wire::PeerMessage;
 use ironfield_core_room::{Sequencer, UploadPolicy};
-use ironfield_prefetch::{self as prefetch, Depth};
-use ironfield_protocol::Seat;
+use ironfield_prefetch::{self as prefetch};
 use ironfield_protocol::api::Phase;
-use ironfield_protocol::turn::{Event, Turn};
+use ironfield_protocol::turn::{self, Event};
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{MatchSpec, NodeId, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -55,6 +56,7 @@ impl Leader {
         let (group, term) = (consensus.group, consensus.term());
         let mut leader = Leader {
             term,
+            inbox: Inbox::default(),
             rooms: Vec::new(),
             hearings: BTreeMap::new(),
             links_due: BTreeMap::new(),
@@ -109,7 +111,7 @@ impl Leader {
         } else if led.sequencer.is_none() {
             let periodic = cx.config.periodic_uploads;
             let policy = if periodic { UploadPolicy::Periodic } else { UploadPolicy::OnDemand };
-            led.sequencer = Some(Sequencer::new(&hosted.room, cx.now, policy));
+            led.sequencer = Some(Box::new(Sequencer::new(&hosted.room, cx.now, policy)));
             led.retirement = Retirement::Live;
             let spec = hosted.room.spec();
             self.paces.entry(spec.turn_hz).or_insert(Pace::after(
@@ -133,14 +135,26 @@ impl Leader {
         }
     }
 
-    /// Starts to load what an action of this seat will touch.
-    pub fn prefetch_seat(&self, slot: Slot, seat: Seat, depth: Depth) {
-        let Some(entry) = self.rooms.get(slot.0 as usize) else { return };
-        match (depth, entry) {
-            (Depth::Entry, _) => prefetch::value(entry),
-            (_, Some(Led { sequencer: Some(sequencer), .. })) => sequencer.prefetch(seat, depth),
-            _ => {}
+    /// Hands the actions in the inbox to their rooms.
+    pub fn empty_inbox(&mut self, now: Time) {
+        let Leader { inbox, rooms, .. } = self;
+        for (at, waiting) in inbox.actions.iter().enumerate() {
+            prefetch::ahead(&inbox.actions, at, |later, depth| {
+                if let Some(Some(Led { sequencer: Some(sequencer), subscribers, .. })) =
+                    rooms.get(later.slot.0 as usize)
+                {
+                    subscribers.prefetch_holder(later.seat, depth);
+                    sequencer.prefetch_act(later.seat, &inbox.action(later), depth);
+                }
+            });
+            if let Some(Some(led)) = rooms.get_mut(waiting.slot.0 as usize)
+                && let Some(sequencer) = &mut led.sequencer
+                && led.subscribers.holder(waiting.seat) == Some(waiting.feed)
+            {
+                sequencer.act(now, waiting.seat, inbox.action(waiting));
+            }
         }
+        inbox.clear();
     }
 
     fn led(&mut self, slot: Slot) -> Option<&mut Led> {
@@ -155,7 +169,8 @@ impl Leader {
 
     /// The sequencers of the rooms that hold some of a snapshot's upload.
     pub fn uploading_rooms(&mut self) -> impl Iterator<Item = &mut Sequencer> {
-        let sequencers = self.rooms.iter_mut().flatten().filter_map(|led| led.sequencer.as_mut());
+        let sequencers =
+            self.rooms.iter_mut().flatten().filter_map(|led| led.sequencer.as_deref_mut());
         sequencers.filter(|sequencer| sequencer.upload_len() > 0)
     }
 
@@ -169,7 +184,7 @@ impl Leader {
             led.subscribers.send(turn, cx);
         }
         cx.stats.turns_saved += 1;
-        let events = Turn::parse(turn.bytes()).into_iter().flat_map(|turn| turn.events());
+        let events = turn::leading_events(turn.bytes());
         cx.stats.divergences += events.filter(|e| matches!(e, Event::Diverged(_))).count() as u64;
     }
 
@@ -228,6 +243,13 @@ impl Leading<'_> {
         let mut receipts = Vec::new();
         let mut load_by_rate = [Load::default(); u64::BITS as usize];
         for (slot, hosted) in self.state.rooms() {
+            self.state.prefetch_after(slot);
+            prefetch::ahead(&self.leader.rooms, slot.0 as usize, |led, depth| {
+                if let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = led {
+                    subscribers.prefetch_feeds(depth);
+                    sequencer.prefetch_close(depth);
+                }
+            });
             let turn_hz = hosted.room.spec().turn_hz;
             if due_rates & 1 << turn_hz != 0
                 && hosted.may_go_on()
@@ -248,6 +270,7 @@ impl Leading<'_> {
             // dropped.
             let index = self.consensus.propose(&Command::Records(&records), self.cx);
             let index = index.expect("a leader that may propose");
+            self.consensus.own_sync.turns_index = index;
             self.leader.unsaved.push_back((index, now));
             self.leader.receipts.extend(receipts.into_iter().map(|receipt| (index, receipt)));
         }

@@ -5,6 +5,7 @@
 //! reading the disk.
 
 use crate::record::{self, ReportEntry};
+use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::{MatchSpec, TurnNumber};
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,13 @@ struct Batch {
 }
 
 impl ReportLog {
+    #[inline]
+    pub fn prefetch(&self, depth: Depth) {
+        if depth == Depth::Entry {
+            prefetch::value(self);
+        }
+    }
+
     /// Adds an entry to a match that now has `turns` turns.
     pub fn append(&mut self, entry: ReportEntry, turns: TurnNumber, spec: &MatchSpec) {
         if turns - self.newer.begun >= window_turns(spec)

@@ -5,6 +5,7 @@ use crate::officials::{ImposedPause, Order, OrderError};
 use crate::record::Note;
 use crate::report_log::ReportLog;
 use crate::state::MatchState;
+use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::{PauseCause, Phase, RoomStatus, SeatStatus};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::frame::Malformed;
@@ -192,6 +193,16 @@ impl Room {
                 officials.revoke_passes_below(seat, PassGeneration(first.0 + revoked));
             }
         }
+    }
+
+    /// Starts to load what an ordinary record changes.
+    #[inline]
+    pub fn prefetch(&self, depth: Depth) {
+        if depth == Depth::Entry {
+            prefetch::value(&self.spec.turn_hz);
+            self.state.prefetch();
+        }
+        self.report_log.prefetch(depth);
     }
 
     /// Applies a saved record that [`Sequencer::close`](crate::Sequencer::close) wrote, and returns

@@ -29,7 +29,7 @@ use crate::record::{LeagueNote, Note};
 use crate::{Room, snapshot_vote};
 use divergence::DivergenceDetector;
 use inputs::Inputs;
-use ironfield_prefetch::Depth;
+use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
 use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
@@ -224,10 +224,32 @@ impl Sequencer {
         }
     }
 
-    /// Starts to load what the sequencer keeps for `seat` outside itself.
-    pub fn prefetch(&self, seat: Seat, depth: Depth) {
-        self.inputs.prefetch(seat, depth);
-        self.detector.prefetch(seat, depth);
+    /// Starts to load what [`Sequencer::act`] touches for an input or a report.
+    #[inline]
+    pub fn prefetch_act(&self, seat: Seat, action: &Action, depth: Depth) {
+        if depth == Depth::Entry {
+            let state = &self.record.state;
+            prefetch::value(&state.phase);
+            prefetch::value(&state.playing);
+            prefetch::value(&state.left);
+            prefetch::value(&state.ending);
+            self.lifecycle.prefetch_act();
+        }
+        if let Action::Input { .. } = action {
+            self.inputs.prefetch(seat, depth);
+        } else {
+            self.detector.prefetch(seat, depth);
+        }
+    }
+
+    /// Starts to load what [`Sequencer::close`] touches.
+    #[inline]
+    pub fn prefetch_close(&self, depth: Depth) {
+        if depth == Depth::Entry {
+            prefetch::value(self);
+        } else if depth == Depth::Child && self.detector.prefetch_recording() {
+            self.record.prefetch_notes();
+        }
     }
 
     /// Takes a player's action. An action that the seat has no right to is ignored: the edge has

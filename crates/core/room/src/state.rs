@@ -10,6 +10,7 @@ use crate::saves::Saves;
 use crate::seating::Seating;
 use crate::size;
 use crate::snapshot_vote::SnapshotVotes;
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::api::{Phase, Presence};
 use ironfield_protocol::format::Since;
 use ironfield_protocol::registration::Policy;
@@ -143,6 +144,14 @@ impl MatchState {
             seating: Seating::default(),
             announcements: Announcements::default(),
         }
+    }
+
+    /// Starts to load the fields that every turn changes.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch::value(&self.turns);
+        prefetch::value(&self.last_seq);
+        prefetch::value(&self.input_bytes);
     }
 
     /// Applies a note of the record that is being added.

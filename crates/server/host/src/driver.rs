@@ -256,9 +256,6 @@ impl Driver {
         let Driver { core, peer_connections, heard_on, membership, .. } = self;
         peer_connections.poll(now, |event| {
             let input = match event {
-                PeerEvent::Upcoming { connection, bodies, .. } => {
-                    return core.prefetch_for_frames(EdgeId(connection.0), bodies);
-                }
                 PeerEvent::Frame { connection, purpose: Purpose::Edge, body, .. } => {
                     Input::Edge { from: EdgeId(connection.0), frame: body }
                 }
@@ -286,7 +283,9 @@ impl Driver {
                     heard_on.remove(&node);
                     Input::PeerClosed(node)
                 }
-                PeerEvent::Up { .. } | PeerEvent::Down { .. } => return,
+                PeerEvent::Up { .. } | PeerEvent::Down { .. } | PeerEvent::Upcoming { .. } => {
+                    return;
+                }
             };
             core.handle(now, input);
         });

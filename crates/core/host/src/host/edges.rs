@@ -137,6 +137,12 @@ impl Host {
     /// and the edge has been told or soon will be, so its messages are ignored.
     fn on_feed(&mut self, edge: EdgeId, feed: FeedId, message: ToHost) {
         let Some((group, slot)) = self.cx.feeds.find(edge, feed) else { return };
+        if let ToHost::Act { seat, action, .. } = &message
+            && let Some(leader) = self.replicas.leader(group)
+            && leader.inbox.keep(Feed { edge, id: feed }, slot, *seat, action)
+        {
+            return;
+        }
         if matches!(message, ToHost::Attach { .. } | ToHost::Confirm { .. }) {
             // The answer waits for an entry to commit. Waking the group proposes one now,
             // instead of with the next turn.

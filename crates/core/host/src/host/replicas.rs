@@ -168,6 +168,14 @@ impl Replicas {
         }
     }
 
+    /// The same, with its inbox left as it is.
+    pub fn leader(&mut self, id: GroupId) -> Option<&mut Leader> {
+        match &mut self.all.get_mut(&id)?.replica {
+            Replica::Active(group) => group.leader_mut(),
+            _ => None,
+        }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (GroupId, &Replica)> {
         self.all.iter().map(|(&id, scheduled)| (id, &scheduled.replica))
     }

@@ -5,7 +5,6 @@ use crate::group::command::{Command, Slot};
 use crate::ids::EdgeId;
 use crate::leader::state::{Leading, Led};
 use crate::leader::subscribers::Holder;
-use ironfield_core_room::Sequencer;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, FeedId, ToEdge, ToHost, Urgency};
@@ -52,7 +51,7 @@ impl Leading<'_> {
         led.subscribers.feeds.push((feed, name));
         self.cx.feeds.rooms.insert(feed, (self.consensus.group, slot));
 
-        let withdrawals = led.sequencer.iter().flat_map(Sequencer::withdrawn_snapshots);
+        let withdrawals = led.sequencer.iter().flat_map(|it| it.withdrawn_snapshots());
         feed.tell_of_match(self.state, hosted, from, due_in, withdrawals, self.cx);
     }
 

@@ -7,7 +7,6 @@ use crate::group::state::Hosted;
 use crate::interface::InArchive;
 use crate::leader::hearing::{Hearing, Verdict};
 use crate::leader::state::{Leader, Leading, Led};
-use ironfield_core_room::Sequencer;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::{Link, MatchId, PassGeneration, Seat, Time, TurnNumber};
 use std::time::Duration;
@@ -107,7 +106,7 @@ impl Leading<'_> {
         self.cx.stats.matches_cut_off += u64::from(hosted.cut_off.is_some());
         let Some(Led { sequencer, subscribers, .. }) = self.leader.led(slot) else { return };
         for feed in subscribers.feeds() {
-            let withdrawals = sequencer.iter().flat_map(Sequencer::withdrawn_snapshots);
+            let withdrawals = sequencer.iter().flat_map(|it| it.withdrawn_snapshots());
             feed.tell_of_match(self.state, hosted, Some(served), None, withdrawals, self.cx);
         }
     }

@@ -135,7 +135,7 @@ impl Leading<'_> {
         let leader = &mut *self.leader;
         (leader.live_rooms, leader.turns_per_s, leader.maintenance.unarchived) =
             (live, turns_per_s, unarchived);
-        let sequencers = leader.rooms.iter().flatten().filter_map(|led| led.sequencer.as_ref());
+        let sequencers = leader.rooms.iter().flatten().filter_map(|led| led.sequencer.as_deref());
         leader.uploading = sequencers.map(Sequencer::upload_len).fold(0, u32::saturating_add);
         leader.paces.retain(|hz, _| rates & 1 << hz != 0);
         leader.reserved.retain(|_, until| now < *until);

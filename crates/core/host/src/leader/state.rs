@@ -5,6 +5,7 @@ use crate::context::Context;
 use crate::group::command::Slot;
 use crate::group::state::State;
 use crate::leader::hearing::Hearing;
+use crate::leader::inbox::Inbox;
 use crate::leader::subscribers::{Receipt, Subscribers};
 use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
@@ -23,6 +24,7 @@ const TIMEOUT_MIN: Duration = Duration::from_millis(150);
 /// The state that a replica has only while it leads.
 pub struct Leader {
     pub term: u64,
+    pub inbox: Inbox,
     /// The group's rooms, indexed by slot.
     pub(super) rooms: Vec<Option<Led>>,
     /// The rooms that are held.
@@ -51,10 +53,11 @@ pub struct Leader {
     pub uploading: u32,
 }
 
-/// One room, as its leader sees it.
+/// One room, as its leader sees it. The large parts are boxed, so that they can be prefetched by way of a
+/// small table.
 pub(super) struct Led {
     /// The room's sequencer, or `None` while its recorded log is loading.
-    pub(super) sequencer: Option<Sequencer>,
+    pub(super) sequencer: Option<Box<Sequencer>>,
     pub(super) subscribers: Subscribers,
     pub(super) retirement: Retirement,
     /// When an edge last asked for a page of its old turns.

@@ -4,6 +4,7 @@ use crate::context::Context;
 use crate::feeds::Feed;
 use crate::group::state::SavedTurn;
 use ironfield_core_room::Room;
+use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::signal::SignalRate;
 use ironfield_protocol::upstream::{Epoch, FeedCloseReason, ToEdge};
@@ -15,11 +16,23 @@ use std::collections::BTreeMap;
 pub struct Subscribers {
     /// Each feed, with a number by which the sequencer can refer to it.
     pub(super) feeds: Vec<(Feed, u64)>,
-    pub(super) places: PerSeat<Place>,
+    pub(super) places: Box<PerSeat<Place>>,
     pub(super) signal_rates: BTreeMap<Seat, SignalRate>,
 }
 
 impl Subscribers {
+    pub fn prefetch_feeds(&self, depth: Depth) {
+        if depth == Depth::Entry {
+            prefetch::value(&self.feeds[..]);
+        }
+    }
+
+    pub fn prefetch_holder(&self, seat: Seat, depth: Depth) {
+        if depth == Depth::Entry {
+            prefetch::value(&self.places[seat].holder);
+        }
+    }
+
     pub fn send(&self, turn: &SavedTurn, cx: &mut Context) {
         for (feed, _) in &self.feeds {
             cx.out.edge(feed.edge, &ToEdge::Turn { feed: feed.id, bytes: turn.bytes() });

@@ -88,7 +88,7 @@ pub struct Consensus {
     next_behind: Time,
     /// When it may next send an extra heartbeat, for a follower whose replication is stuck.
     next_probe: Time,
-    own_sync: OwnSync,
+    pub own_sync: OwnSync,
 }
 
 impl Consensus {
@@ -602,9 +602,9 @@ impl Consensus {
         if ready.must_sync() {
             let due = cx.wal.flush_due();
             self.newest_batch = cx.wal.append(self.group, self.log(), hard_state, &entries);
-            if let Some(last) = entries.last()
+            if let [only] = &entries[..]
                 && self.can_followers_commit_alone(cx)
-                && self.own_sync.try_to_put_off(last.at.index, cx.now)
+                && self.own_sync.try_to_put_off(only.at.index, cx.now)
             {
                 cx.wal.put_off(due.min(cx.now + RIDE_AWAITED_FOR));
             }

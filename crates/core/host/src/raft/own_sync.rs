@@ -1,4 +1,4 @@
-//! When a leader syncs its own copy of new entries.
+//! When a leader syncs its own copy of new turns.
 //!
 //! Its followers are a majority without it, and a sync costs as much as a hundred rooms' turns. So while
 //! they all keep up, the leader's copy rides on the next sync that its host makes for another leader. If
@@ -21,12 +21,14 @@ pub struct OwnSync {
     /// The last entry that is left to the followers, and when the first of those should be committed.
     awaited: Option<(u64, Time)>,
     prompt_until: Time,
+    /// The latest entry of turns. No other kind is common enough to be worth putting off.
+    pub turns_index: u64,
 }
 
 impl OwnSync {
-    /// Leaves the entries up to `index` to the followers, unless they have lately been late.
+    /// Leaves this entry to the followers, if it holds turns and they have not lately been late.
     pub fn try_to_put_off(&mut self, index: u64, now: Time) -> bool {
-        let may = now >= self.prompt_until;
+        let may = std::mem::take(&mut self.turns_index) == index && now >= self.prompt_until;
         if may {
             self.awaited = Some((index, self.deadline().min(now + FOLLOWERS_AWAITED_FOR)));
         }

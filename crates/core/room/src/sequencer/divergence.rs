@@ -169,7 +169,23 @@ impl DivergenceDetector {
         self.reporters[seat.index()].early.clear();
     }
 
+    /// Starts to load what recording the waiting reports appends to, and returns whether there are any.
+    #[inline]
+    pub fn prefetch_recording(&self) -> bool {
+        let has_reports = !self.reporting.is_empty();
+        if has_reports {
+            prefetch::end(&self.unsaved);
+            prefetch::end(&self.fresh);
+        }
+        has_reports
+    }
+
+    #[inline]
     pub fn prefetch(&self, seat: Seat, depth: Depth) {
+        if depth == Depth::Entry {
+            prefetch::value(&self.reporters);
+            return prefetch::value(&self.reporting);
+        }
         match (self.reporters.get(seat.index()), depth) {
             (Some(reporter), Depth::Child) => prefetch::value(reporter),
             (Some(it), Depth::Grandchild) => prefetch::end_of_ring(it.queued.as_slices()),

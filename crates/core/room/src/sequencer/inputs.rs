@@ -120,7 +120,11 @@ impl Inputs {
             && queue.payloads.len() + payload.len() <= WINDOW_BYTES
     }
 
+    #[inline]
     pub fn prefetch(&self, seat: Seat, depth: Depth) {
+        if depth == Depth::Entry {
+            return prefetch::value(self);
+        }
         match (self.queues.get(seat.index()), depth) {
             (Some(queue), Depth::Child) => prefetch::value(queue),
             (Some(queue), Depth::Grandchild) => {

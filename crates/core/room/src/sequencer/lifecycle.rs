@@ -116,6 +116,15 @@ impl Lifecycle {
         }
     }
 
+    /// Starts to load what [`Lifecycle::admits_input`] reads.
+    #[inline]
+    pub fn prefetch_act(&self) {
+        let Attendance { ready, leaving, .. } = &self.attendance;
+        [&self.attached, ready, leaving, &self.goodbyes.leaving]
+            .into_iter()
+            .for_each(ironfield_prefetch::value);
+    }
+
     pub fn attached(&self) -> SeatSet {
         self.attached
     }

@@ -28,6 +28,10 @@ impl RecordBuilder {
         RecordBuilder { state, notes: Vec::new(), events: Vec::new(), announced_bytes: 0 }
     }
 
+    pub fn prefetch_notes(&self) {
+        ironfield_prefetch::end(&self.notes);
+    }
+
     pub fn note(&mut self, note: Note) {
         self.notes.push(note.clone());
         self.state.note(note);

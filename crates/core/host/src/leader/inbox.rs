@@ -1,0 +1,65 @@
+//! The inputs and hash reports that have come for a group's rooms, end to end in one buffer.
+//!
+//! They do nothing until a turn closes. Handing each to its room on arrival would load that room from
+//! memory for every one, and again for the close. So they wait here until the leader next does anything
+//! else, which is nearly always that close.
+
+use crate::feeds::Feed;
+use crate::group::command::Slot;
+use ironfield_protocol::client::Action;
+use ironfield_protocol::{InputSeq, Seat, StateHash, TurnNumber};
+use std::ops::Range;
+
+/// An inbox of this size is emptied at once.
+const BYTES_MAX: usize = 128 << 10;
+
+#[derive(Default)]
+pub struct Inbox {
+    pub(super) actions: Vec<Waiting>,
+    payloads: Vec<u8>,
+}
+
+/// One action, and where it came from.
+pub(super) struct Waiting {
+    pub feed: Feed,
+    pub slot: Slot,
+    pub seat: Seat,
+    kind: Kind,
+}
+
+enum Kind {
+    Input(InputSeq, Range<u32>),
+    Report(TurnNumber, StateHash),
+}
+
+impl Inbox {
+    /// Keeps the action, unless it is of another kind or there is no room. Returns whether it did.
+    pub fn keep(&mut self, feed: Feed, slot: Slot, seat: Seat, action: &Action) -> bool {
+        let start = self.payloads.len() as u32;
+        let kind = match *action {
+            _ if self.payloads.len() + size_of_val(&self.actions[..]) >= BYTES_MAX => return false,
+            Action::Input { seq, payload } => {
+                self.payloads.extend_from_slice(payload);
+                Kind::Input(seq, start..self.payloads.len() as u32)
+            }
+            Action::Report { turn, hash } => Kind::Report(turn, hash),
+            _ => return false,
+        };
+        self.actions.push(Waiting { feed, slot, seat, kind });
+        true
+    }
+
+    pub(super) fn action(&self, waiting: &Waiting) -> Action<'_> {
+        match waiting.kind {
+            Kind::Input(seq, Range { start, end }) => {
+                Action::Input { seq, payload: &self.payloads[start as usize..end as usize] }
+            }
+            Kind::Report(turn, hash) => Action::Report { turn, hash },
+        }
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.actions.clear();
+        self.payloads.clear();
+    }
+}
