@@ -606,7 +606,7 @@ impl Consensus {
                 && self.can_followers_commit_alone(cx)
                 && self.own_sync.try_to_put_off(only.at.index, cx.now)
             {
-                cx.wal.put_off(due.min(cx.now + RIDE_AWAITED_FOR));
+                cx.wal.flush_by(due.min(cx.now + RIDE_AWAITED_FOR));
             }
         }
         assert!(self.log_mut().append(hard_state, entries), "Raft's entries follow its own log");

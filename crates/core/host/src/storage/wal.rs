@@ -134,7 +134,7 @@ impl Wal {
     }
 
     /// Lets the open batch wait until that time, or until another record is added to it.
-    pub fn put_off(&mut self, until: Time) {
+    pub fn flush_by(&mut self, until: Time) {
         self.open_due = until;
     }
 
