@@ -51,6 +51,11 @@ pub fn with_failure_domains(mut keepers: Vec<Keeper>) -> Vec<Keeper> {
     keepers
 }
 
+/// Whether these hosts are in so many zones that two are left while one is down.
+pub(crate) fn has_spare_zone(keepers: &[Keeper]) -> bool {
+    Spread::over(keepers.iter().filter(|keeper| !keeper.is_leaving)).zones() > COPIES_NEEDED
+}
+
 /// What to do next for one object.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step {
@@ -73,7 +78,6 @@ pub struct Copies {
     holders: Vec<Keeper>,
     /// Whether the write to this host has been put off until another has the object.
     is_own_put_off: bool,
-    /// Whether the cell has so many zones that two are left while one is down.
     has_spare_zone: bool,
 }
 
@@ -85,7 +89,6 @@ impl Copies {
         let elsewhere = keepers.iter().filter(|keeper| keeper.machine != me.machine);
         let mut untried: Vec<Keeper> = elsewhere.cloned().collect();
         untried.sort_by_key(|keeper| !preferred.contains(&keeper.id));
-        let zones = Spread::over(keepers.iter().filter(|keeper| !keeper.is_leaving)).zones();
         Copies {
             pending: vec![me.clone()],
             me,
@@ -93,7 +96,7 @@ impl Copies {
             untried,
             holders: Vec::new(),
             is_own_put_off: false,
-            has_spare_zone: zones > COPIES_NEEDED,
+            has_spare_zone: has_spare_zone(keepers),
         }
     }
 

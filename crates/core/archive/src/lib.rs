@@ -15,6 +15,7 @@
 
 mod archiver;
 mod copies;
+mod covers;
 mod feed;
 mod name;
 mod quorum;
@@ -22,6 +23,7 @@ mod spread;
 
 pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId};
 pub use copies::{COPIES_NEEDED, COPIES_WANTED, Keeper, Storage, with_failure_domains};
+pub use covers::Covers;
 pub use feed::Batch;
 pub use name::Name;
 pub use quorum::is_majority;

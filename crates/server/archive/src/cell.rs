@@ -5,6 +5,7 @@ use crate::{
     Whereabouts,
 };
 use ironfield_core_archive::Keeper;
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, MatchId, NodeId};
 
 /// Each call runs the method that its comment names on `host`, which may be this host.
@@ -22,6 +23,11 @@ pub trait Cell: Sync {
     /// Tells the cell that its archive is older than this founding, so that it denies no earlier match.
     fn note_refounding(&self, _founding: u64) -> impl Future<Output = Result<()>> + Send {
         std::future::ready(Ok(()))
+    }
+
+    /// The format that the cell uses.
+    fn format(&self) -> Format {
+        Format::NEWEST
     }
 
     /// Every host of the cell, this one included, whether or not it is up.

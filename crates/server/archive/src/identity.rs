@@ -18,6 +18,7 @@ mod news;
 mod restores;
 mod roster;
 mod verdict;
+mod zones;
 
 pub use acceptance::OldDisk;
 pub use backups::Comparers;
@@ -173,6 +174,7 @@ impl Identity {
                 .filter(|_| store.is_folder()),
             awaits_order: false,
             roster: roster.clone(),
+            is_covered: false,
         };
         let problem = Some(IS_CHECKING.into());
         // Without a record, nothing shows that the folder is not an earlier copy. So it counts as old, unless it proves new here.
@@ -460,6 +462,7 @@ impl Archive {
             state.own.is_beside_old_disk =
                 hosts.values().any(|it| it.comparers.is_old() && !it.comparers.include(cell.me()));
             state.own.checkers = state.checkers();
+            self.review_covers(&mut state, &members, &hosts);
             hosts.insert(cell.me(), state.own.clone());
             state.retentions.extend(hosts.iter().map(|(&host, it)| (host, it.retention)));
             let all: Vec<_> = hosts.values().collect();

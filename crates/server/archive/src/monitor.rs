@@ -317,7 +317,7 @@ impl Archive {
             let owing = owing.map(|it| {
                 format!("waits for host {} to send the archive copies that it lacks", it.id)
             });
-            return problem.or(owing).or_else(|| {
+            let problem = problem.or(owing).or_else(|| {
                 let Keeper { id, is_leaving, .. } =
                     hosts.iter().find(|it| self.may_have_last_copies(it.id))?;
                 let way_out = format!(". Start it, or run `ironfield admin accept-loss {id}`");
@@ -326,6 +326,7 @@ impl Archive {
                     "waits for host {id} to check its copies after a loss or a move{way_out}"
                 ))
             });
+            return problem.or_else(|| self.cover_problem(cell));
         };
         let (count, path) = (damaged.len(), crate::layout::path(self.store.cell, first));
         Some(format!("has damaged files in its archive, not yet replaced: {count}, such as {path}"))
@@ -388,7 +389,8 @@ impl Archive {
         let mut gap = ROUND_GAP_MIN;
         loop {
             let stage = self.identity.stage(cell.me());
-            self.probe_all(cell, &with_failure_domains(cell.keepers())).await;
+            let keepers = with_failure_domains(cell.keepers());
+            self.probe_all(cell, &keepers).await;
             let comparers = self.monitor.state().comparers();
             self.note_comparers(cell, comparers);
             let (began, told) = (Instant::now(), self.monitor.state().reliance());
@@ -413,6 +415,12 @@ impl Archive {
                 && self.store.is_in_place().await.unwrap_or(false)
             {
                 self.identity.note_copied(cell.me(), stage);
+            }
+            let checked = Some(self.monitor.state())
+                .filter(|it| it.is_copied(stage))
+                .map(|it| keepers_in(&it.checked));
+            if let Some(checked) = checked.filter(|_| self.keeps_covers(cell)) {
+                self.note_checked(stage, &checked, &keepers);
             }
             gap = if self.problem_with_copies(cell).is_some() {
                 ROUND_GAP.min(gap * 5 / 4)

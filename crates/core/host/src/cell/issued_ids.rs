@@ -26,9 +26,23 @@ impl Cell {
             && !untraced.given_up.contains(&group)
     }
 
+    fn has_check(&self, group: GroupId) -> bool {
+        self.issuer.series_of(group).is_some()
+    }
+
+    /// Whether each group of rooms that has been heard of has a check in its id, or has been given up.
+    pub fn knows_only_checked_ids(&self) -> bool {
+        self.leaders.keys().all(|&group| {
+            self.has_check(group)
+                || self.register.key_group_id() == Some(group)
+                || self.register.untraced.given_up.contains(&group)
+                || self.is_sealed(group)
+        })
+    }
+
     /// Whether a group that no host knows may have existed, so that its matches must not be denied.
     pub fn may_have_lost(&self, group: GroupId) -> bool {
-        (self.stands_by(group) || self.register.untraced.may_include(group))
+        (self.stands_by(group) || self.register.untraced.may_include(group, self.has_check(group)))
             && !self.tombstones.contains(group)
             && !self.is_sealed(group)
     }

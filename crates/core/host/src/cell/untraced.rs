@@ -2,9 +2,11 @@
 //!
 //! A group may be on two disks only. If both forget it, nothing is left to stand still and ask for an
 //! order. So from then on the cell cannot say of any group that it never existed, until an operator has
-//! accepted that. Ids that [show who issued them](super::issuer) need no such record.
+//! accepted that. Ids that [show who issued them](super::issuer) need no such record. And once all of a cell's
+//! groups have such ids, a later loss casts no doubt on any other id.
 
-use ironfield_protocol::GroupId;
+use ironfield_protocol::format::Since;
+use ironfield_protocol::{GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -20,11 +22,27 @@ pub struct Untraced {
     accepted: BTreeSet<u64>,
     /// The unknown groups whose loss an operator has accepted.
     pub given_up: BTreeSet<GroupId>,
+    /// The hosts that have known every group, while their disks were in no doubt, and found a check in each id.
+    #[serde(default, with = "Since::<2>")]
+    pub hosts_of_checked_ids: BTreeSet<NodeId>,
+    /// The losses that such hosts had afterwards.
+    #[serde(default, with = "Since::<2>")]
+    losses_of_checked_ids: BTreeSet<u64>,
 }
 
 impl Untraced {
-    pub fn may_include(&self, group: GroupId) -> bool {
-        !self.losses.is_subset(&self.accepted) && !self.given_up.contains(&group)
+    /// Records that the disk of `host` has forgotten together with another.
+    pub fn note_loss(&mut self, host: NodeId, loss: u64) {
+        self.losses.insert(loss);
+        if self.hosts_of_checked_ids.contains(&host) {
+            self.losses_of_checked_ids.insert(loss);
+        }
+    }
+
+    pub fn may_include(&self, group: GroupId, has_check: bool) -> bool {
+        let mut open = self.losses.difference(&self.accepted);
+        open.any(|loss| has_check || !self.losses_of_checked_ids.contains(loss))
+            && !self.given_up.contains(&group)
     }
 
     /// The series in which group ids are issued.
@@ -51,5 +69,7 @@ impl Untraced {
         self.losses.extend(other.losses);
         self.accepted.extend(other.accepted);
         self.given_up.extend(other.given_up);
+        self.hosts_of_checked_ids.extend(other.hosts_of_checked_ids);
+        self.losses_of_checked_ids.extend(other.losses_of_checked_ids);
     }
 }

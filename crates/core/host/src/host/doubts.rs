@@ -4,6 +4,7 @@ use crate::host::state::Host;
 use crate::storage::doubt::Loss;
 use crate::wire::PeerMessage;
 use ironfield_protocol::NodeId;
+use ironfield_protocol::format::Format;
 use std::time::Duration;
 
 /// A replica whose only peer has forgotten it is without a leader within this time.
@@ -35,7 +36,7 @@ impl Host {
     /// Ends the doubt once this host cannot lack a group without knowing.
     pub(super) fn review_doubt(&mut self) {
         let (cell, now) = (&self.cx.cell, self.cx.now);
-        let Some(doubt) = self.cx.wal.doubt() else { return };
+        let Some(doubt) = self.cx.wal.doubt() else { return self.note_if_all_ids_are_checked() };
         // No group is older than its cell.
         let first = cell.register.key_group.as_ref().filter(|it| it.generation == 1);
         let is_founder =
@@ -50,10 +51,24 @@ impl Host {
                 tracing::warn!(
                     "two disks have forgotten together, so a group may be gone without a trace"
                 );
-                self.cx.cell.register.untraced.losses.insert(self.cx.rng.u64(1..));
+                self.cx.cell.register.untraced.note_loss(self.cx.config.id, self.cx.rng.u64(1..));
                 self.save_register();
             }
             self.cx.wal.end_doubt();
+        }
+    }
+
+    /// Only a host of format 1 founds a group whose id has no check. So once none is left, none ever will be.
+    fn note_if_all_ids_are_checked(&mut self) {
+        let cell = &mut self.cx.cell;
+        if !cell.register.untraced.hosts_of_checked_ids.contains(&cell.me)
+            && self.cx.formats.in_use > Format::FIRST
+            && cell.has_seen_its_key_group_led()
+            && cell.has_led_replicas_everywhere(self.cx.now)
+            && cell.knows_only_checked_ids()
+        {
+            cell.register.untraced.hosts_of_checked_ids.insert(cell.me);
+            self.save_register();
         }
     }
 

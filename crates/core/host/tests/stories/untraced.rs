@@ -245,3 +245,25 @@ fn a_group_whose_id_has_no_check_keeps_its_matches_and_takes_no_more() {
     let Ok(Reply::Id(new)) = cell.call(hosts[0], Call::Allocate) else { panic!() };
     assert_ne!(new.group(), old.group());
 }
+
+#[test]
+fn a_zone_that_returns_blank_casts_doubt_on_made_up_ids_only_if_some_group_had_such_an_id() {
+    for has_old_group in [false, true] {
+        let mut cell = Cell::new(6);
+        let hosts = [1, 2, 3, 4, 5, 6].map(NodeId);
+        cell.zones = hosts.map(|host| (host, (host.0 % 3).to_string())).into();
+        hosts.into_iter().for_each(|host| cell.restart(host));
+        cell.run_ms(1500);
+        let (id, _) = cell.play();
+        if has_old_group {
+            cell.configure = Some(|config| config.cluster = ClusterId([1; _]));
+            hosts.into_iter().for_each(|host| cell.restart(host));
+        }
+        cell.run_ms(8000);
+        [1, 4].into_iter().for_each(|host| wipe(&mut cell, NodeId(host)));
+        cell.run_ms(10_000);
+        let made_up = MatchId::new(id.cell(), GroupId([1; _]), 1);
+        let doubt = has_old_group.then_some(Refusal::NoTrace(made_up.group()));
+        assert_all_say(&mut cell, made_up, doubt.unwrap_or(Refusal::NoSuchMatch));
+    }
+}

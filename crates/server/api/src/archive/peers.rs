@@ -35,6 +35,10 @@ impl Cell for Node {
         Ok(())
     }
 
+    fn format(&self) -> Format {
+        self.membership.versions().in_use()
+    }
+
     fn keepers(&self) -> Vec<Keeper> {
         let given_up = self.host.as_ref().map(|host| host.core.given_up()).unwrap_or_default();
         let keeper = |host: NodeInfo| Keeper {

@@ -218,7 +218,7 @@ async fn ensure_others_are_current(
 async fn ensure_nothing_is_hidden(node: &Node, silent: &[NodeId]) -> Result<()> {
     let archive = &node.host()?.archive;
     let holders = Vec::from_iter(silent.iter().filter(|&&it| archive.may_have_last_copies(it)));
-    if silent.len() < COPIES_NEEDED && holders.is_empty() {
+    if (silent.len() < COPIES_NEEDED || archive.are_covered(silent)) && holders.is_empty() {
         return Ok(());
     }
     let (lost, mut keepers) = (node.lost_hosts().await?, with_failure_domains(node.keepers()));

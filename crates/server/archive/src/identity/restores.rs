@@ -55,9 +55,11 @@ impl State {
         let mut awaited = members.iter().filter(|it| it.id != me && !lost.contains(&it.id));
         if let Some(restore) = self.own.restore.filter(|it| !self.roster.is_excused(me, it.number))
         {
-            // Two hosts on one machine never have the only copies.
+            // Two hosts on one machine never have the only copies, nor do two of a zone that is covered.
             let machine = members.iter().find(|it| it.id == me).map(|it| &it.machine);
-            let mut elsewhere = members.iter().filter(|it| Some(&it.machine) != machine);
+            let mut elsewhere = members.iter().filter(|it| {
+                Some(&it.machine) != machine && !self.roster.are_covered(&[me, it.id])
+            });
             // Two restores do not overlap if one host had filled the other before its own.
             let overlaps = |host, other: &Whereabouts| {
                 let has_filled_it = other.comparers.include(me);

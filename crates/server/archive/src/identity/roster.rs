@@ -10,7 +10,8 @@
 //! a host with no last copy, even if it returns with its folder: the other copies are still where they were,
 //! unless another host may be on a backup. The loss then counts as that one's too.
 
-use ironfield_core_archive::{Keeper, with_failure_domains};
+use ironfield_core_archive::{Covers, Keeper, with_failure_domains};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{MatchId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::btree_map::Entry;
@@ -34,6 +35,8 @@ pub struct Roster {
     excused: BTreeSet<u64>,
     /// Whether some host has read the whole archive since the move, and found no damage.
     is_read_back: bool,
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub covers: Covers,
 }
 
 /// How many moves there have been, and how many losses of other hosts' folders since the last. Either may leave
@@ -155,6 +158,27 @@ impl Roster {
         is_news
     }
 
+    /// Notes that `host` had enough copies of all its objects among the `checked` hosts, at that stage. Returns
+    /// whether that gave it a new cover.
+    pub fn note_checked(
+        &mut self,
+        host: NodeId,
+        stage: Stage,
+        checked: &[Keeper],
+        keepers: &[Keeper],
+    ) -> bool {
+        stage == self.stage(host) && self.covers.note_checked(host, stage.losses, checked, keepers)
+    }
+
+    pub fn is_cover_owed(&self, host: NodeId, keepers: &[Keeper]) -> bool {
+        self.covers.is_owed(host, self.stage(host).losses, keepers)
+    }
+
+    /// Whether these hosts are of one zone, and other zones have all that they had.
+    pub fn are_covered(&self, hosts: &[NodeId]) -> bool {
+        hosts.iter().all(|&host| self.covers.outlasts(host, self.stage(host).losses, hosts))
+    }
+
     pub fn may_have_last_copies(&self, host: NodeId) -> bool {
         self.of(host).1 != Folders::None && !self.is_copied(host)
     }
@@ -196,6 +220,7 @@ impl Roster {
         if other.moves == self.moves {
             self.excused.extend(&other.excused);
             self.is_read_back |= other.is_read_back;
+            self.covers.merge(&other.covers);
             for (&loss, hosts) in &other.losses {
                 self.losses.entry(loss).or_default().extend(hosts);
             }

@@ -53,9 +53,17 @@ pub struct Whereabouts {
     pub(super) awaits_order: bool,
     /// The roster that it has on its disk.
     pub(super) roster: Roster,
+    /// Whether every folder that is empty or old is in its zone, and other zones have all that those had.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub(super) is_covered: bool,
 }
 
 impl Whereabouts {
+    /// Whether its folder is empty, and it may have had another.
+    pub(super) fn may_have_lost_folder(&self) -> bool {
+        self.mark == Lookup::Absent && !matches!(self.history, History::New(_))
+    }
+
     /// Whether it finds the right mark, and has yet to show that this is not in a copy of the bucket.
     pub(super) fn needs_proof(&self, cluster: &str) -> bool {
         let Lookup::Found(mark) = &self.mark else { return false };
@@ -159,11 +167,8 @@ pub fn judge(
 
 /// Two folders that are empty may only be unmounted, and may have every copy of an object.
 fn judge_empty(own: &Whereabouts, all: &[&Whereabouts], record: &Record) -> Verdict {
-    let may_have_lost = |host: &&&Whereabouts| {
-        host.mark == Lookup::Absent && !matches!(host.history, History::New(_))
-    };
-    let is_alone =
-        all.iter().filter(may_have_lost).count() < COPIES_NEEDED && !own.is_beside_old_disk;
+    let emptied = all.iter().filter(|host| host.may_have_lost_folder()).count();
+    let is_alone = own.is_covered || emptied < COPIES_NEEDED && !own.is_beside_old_disk;
     let was_right = own.right_at == Some(record.moves);
     match own.history {
         History::Unwitnessed => Verdict::Unwitnessed,
@@ -240,6 +245,7 @@ mod tests {
             restore: None,
             awaits_order: false,
             roster,
+            is_covered: false,
         }
     }
 

@@ -1,0 +1,131 @@
+//! Which hosts can lose their folders together without losing an object.
+//!
+//! Two empty folders may have had the only copies of an object. In a cell of three zones, that is not so if they
+//! share a zone. But the names of zones do not prove it: a host may come back in another, and an object may be older
+//! than the zones. So a host records a *cover* once it has found each of its objects outside its zone too. New
+//! objects keep it true for as long as [their writes](crate::copies) need two zones, and any host that sees
+//! otherwise withdraws it.
+
+use crate::Keeper;
+use crate::copies::has_spare_zone;
+use ironfield_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each host's latest cover. Copies merge in any order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Covers(BTreeMap<NodeId, Cover>);
+
+/// The greater of two prevails.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Cover {
+    serial: u64,
+    is_withdrawn: bool,
+    /// The hosts of its zone. Each of its objects has a copy on some other.
+    zone: BTreeSet<NodeId>,
+    /// How many losses of other folders had been accepted. One more may have taken those copies.
+    losses: u64,
+}
+
+impl Covers {
+    /// Whether the cell's zones allow `host` a cover that it has yet to record.
+    pub fn is_owed(&self, host: NodeId, losses: u64, keepers: &[Keeper]) -> bool {
+        has_spare_zone(keepers) && self.zone(host, losses) != Some(&zone_of(host, keepers))
+    }
+
+    /// Notes that `host` has found enough copies of all its objects among the `checked` hosts. Returns whether
+    /// that gave it a new cover.
+    pub fn note_checked(
+        &mut self,
+        host: NodeId,
+        losses: u64,
+        checked: &[Keeper],
+        keepers: &[Keeper],
+    ) -> bool {
+        let is_new = has_spare_zone(checked) && self.is_owed(host, losses, keepers);
+        if is_new {
+            let (cover, zone) = (self.0.entry(host).or_default(), zone_of(host, keepers));
+            *cover = Cover { serial: cover.serial + 1, is_withdrawn: false, zone, losses };
+        }
+        is_new
+    }
+
+    /// Withdraws each cover that a write among these hosts could make untrue.
+    pub fn review(&mut self, keepers: &[Keeper]) {
+        for cover in self.0.values_mut() {
+            let inside = keepers.iter().filter(|it| cover.zone.contains(&it.id));
+            let is_split = BTreeSet::from_iter(inside.map(|it| &it.zone)).len() > 1;
+            cover.is_withdrawn |= is_split || !has_spare_zone(keepers);
+        }
+    }
+
+    /// Whether each object of `host` has a copy on a host that is not among those `gone`.
+    pub fn outlasts(&self, host: NodeId, losses: u64, gone: &[NodeId]) -> bool {
+        self.zone(host, losses).is_some_and(|zone| gone.iter().all(|it| zone.contains(it)))
+    }
+
+    pub fn merge(&mut self, other: &Covers) {
+        for (&host, theirs) in &other.0 {
+            let ours = self.0.entry(host).or_default();
+            *ours = theirs.max(ours).clone();
+        }
+    }
+
+    fn zone(&self, host: NodeId, losses: u64) -> Option<&BTreeSet<NodeId>> {
+        let cover = self.0.get(&host).filter(|it| !it.is_withdrawn && it.losses == losses);
+        cover.map(|cover| &cover.zone)
+    }
+}
+
+fn zone_of(host: NodeId, keepers: &[Keeper]) -> BTreeSet<NodeId> {
+    let zone = keepers.iter().find(|it| it.id == host).map(|it| &it.zone);
+    keepers.iter().filter(|it| Some(&it.zone) == zone).map(|it| it.id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOST: NodeId = NodeId(1);
+
+    /// Hosts 1, 2 and so on, each in the zone that its letter names.
+    fn keepers(zones: &str) -> Vec<Keeper> {
+        let keeper =
+            |(id, zone): (u32, char)| Keeper { zone: zone.into(), ..Keeper::alone(NodeId(id)) };
+        (1..).zip(zones.chars()).map(keeper).collect()
+    }
+
+    fn covers(checked: &str, cell: &str) -> Covers {
+        let mut covers = Covers::default();
+        covers.note_checked(HOST, 0, &keepers(checked), &keepers(cell));
+        covers
+    }
+
+    fn outlasts_two(covers: &Covers) -> bool {
+        covers.outlasts(HOST, 0, &[HOST, NodeId(2)])
+    }
+
+    #[test]
+    fn a_cover_is_for_the_hosts_that_shared_a_zone_when_three_were_checked() {
+        assert!(!outlasts_two(&covers("aab", "aabc")) && !outlasts_two(&covers("aab", "aab")));
+        let (covers, mut moved) = (covers("aabc", "aabc"), covers("abbc", "abbc"));
+        assert!(outlasts_two(&covers) && !covers.outlasts(HOST, 0, &[1, 2, 3].map(NodeId)));
+        assert!(!covers.outlasts(HOST, 1, &[HOST]), "another folder has been lost since");
+        moved.review(&keepers("aabc"));
+        assert!(!outlasts_two(&moved));
+    }
+
+    #[test]
+    fn a_cover_that_any_host_has_withdrawn_needs_a_new_check() {
+        for changed in ["aabb", "adbc"] {
+            let (mut own, mut other) = (covers("aabc", "aabc"), covers("aabc", "aabc"));
+            other.review(&keepers(changed));
+            other.merge(&own);
+            own.merge(&other);
+            assert!(!outlasts_two(&own));
+            assert!(own.note_checked(HOST, 0, &keepers("aabc"), &keepers("aabc")));
+            other.merge(&own);
+            assert!(outlasts_two(&other));
+        }
+    }
+}
