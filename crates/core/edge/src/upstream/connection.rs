@@ -173,6 +173,15 @@ impl Upstream {
         self.cut_off_since.or(silent.then_some(self.pinged_at))
     }
 
+    /// Whether the host is failing, or has fallen quiet. Its players reach other edges before it counts as
+    /// failing there and, if the hosts are far apart, before it has a successor.
+    pub fn may_have_failed(&self, now: Time) -> bool {
+        let is_quiet = self.awaits_pong
+            && now - self.pinged_at >= PING_EVERY
+            && now - self.heard_at >= SLOW_ROUND_TRIP;
+        is_quiet || self.failing_since(now).is_some()
+    }
+
     /// Since when no ping has been answered promptly, if the last was not.
     pub fn slow_since(&self, now: Time) -> Option<Time> {
         self.slow_since.or(self.is_pong_late(now).then_some(self.pinged_at))

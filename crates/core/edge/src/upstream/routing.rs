@@ -186,12 +186,12 @@ impl Edge {
     ///
     /// A request without an epoch displaces whoever has the seat, so each `Hello` makes only one. Its
     /// client may have given it up unnoticed, and allows for being displaced by it only once.
-    /// So that one is not spent on a failing connection. The sweep tries again.
+    /// So that one is not spent on a host that may have failed. The sweep tries again.
     pub(crate) fn attach(&mut self, now: Time, conn: ConnId) {
         let Some(client) = self.conns.client(conn) else { return };
         let feed = &self.feeds[client.feed];
         let (Some(player), Some(route)) = (client.role.player(), feed.route()) else { return };
-        if !player.has_claimed_seat && self.upstreams[&route.host].failing_since(now).is_some() {
+        if !player.has_claimed_seat && self.upstreams[&route.host].may_have_failed(now) {
             return;
         }
         if std::mem::replace(&mut player.has_claimed_seat, true) && player.epoch.is_none() {

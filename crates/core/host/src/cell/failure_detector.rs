@@ -79,10 +79,11 @@ impl FailureDetector {
         let longest = FAILURE_TIMEOUT_MAX.max(self.timeout);
         for host in cell.others() {
             // Hosts may be configured differently, as they are while the setting is being changed.
-            // A slow link also spaces messages unevenly, so its round trip is added.
+            // A slow link is given the time to resend a heartbeat once the next shows that it was lost.
             let theirs = cell.get(host).and_then(|peer| peer.status.failure_timeout);
+            let theirs = theirs.map(|it| it.clamp(self.timeout, longest));
             let timeout =
-                theirs.map(|theirs| theirs.clamp(self.timeout, longest) + cell.round_trip(host));
+                theirs.map(|it| it.max(2 * it / HEARTBEATS_PER_TIMEOUT + cell.round_trip(host)));
             self.peers.entry(host).or_insert(Watched::new(now)).timeout = timeout;
         }
     }
