@@ -28,24 +28,35 @@ impl EdgeOrder {
     }
 }
 
-/// Moves `rest` to the end of `list`, so that as few neighbours as possible share a machine. The
-/// first edge counts as following the last, and otherwise the order of `rest` is kept.
+/// Moves `rest` to the end of `list`, so that as few neighbours as possible share a zone, and then a machine.
+/// `place` gives an edge's zone and machine. The first edge counts as following the last. The others of its zone
+/// come late, and otherwise the order of `rest` is kept.
 ///
 /// A client keeps its standby connection at the edge after its own, so the two must not fail
 /// together.
-pub fn alternate_machines<T, M: Ord + Copy>(
+pub fn keep_neighbours_apart<T, M: Ord + Copy>(
     list: &mut Vec<T>,
     mut rest: Vec<T>,
-    machine: impl Fn(&T) -> M,
+    place: impl Fn(&T) -> [M; 2],
 ) {
+    const ZONE: usize = 0;
+    const MACHINE: usize = 1;
     while !rest.is_empty() {
         let best = list.first().zip(list.last()).and_then(|(first, last)| {
-            let mut unplaced = BTreeMap::<M, usize>::new();
-            rest.iter().for_each(|edge| *unplaced.entry(machine(edge)).or_default() += 1);
+            let (first, last) = (place(first), place(last));
+            let unplaced = [ZONE, MACHINE].map(|level| {
+                let mut counts = BTreeMap::<M, usize>::new();
+                rest.iter().for_each(|edge| *counts.entry(place(edge)[level]).or_default() += 1);
+                counts
+            });
             (0..rest.len()).min_by_key(|&at| {
-                let next = machine(&rest[at]);
-                let repeats = unavoidable_repeats(next, &unplaced, machine(first));
-                usize::from(next == machine(last)) + repeats
+                let next = place(&rest[at]);
+                let repeats = |level: usize| {
+                    let later = unavoidable_repeats(next[level], &unplaced[level], first[level]);
+                    usize::from(next[level] == last[level]) + later
+                };
+                let is_in_zone_of = |other: [M; 2]| next[ZONE] == other[ZONE];
+                (is_in_zone_of(last), repeats(ZONE), repeats(MACHINE), is_in_zone_of(first))
             })
         });
         list.push(rest.remove(best.unwrap_or(0)));
@@ -53,7 +64,7 @@ pub fn alternate_machines<T, M: Ord + Copy>(
 }
 
 /// The fewest neighbours that must share a machine in the rest of a list, which begins on machine
-/// `next` and is followed by machine `first`. `unplaced` counts its edges on each machine.
+/// `next` and is followed by machine `first`. `unplaced` counts its edges on each machine. It is the same for zones.
 fn unavoidable_repeats<M: Ord + Copy>(next: M, unplaced: &BTreeMap<M, usize>, first: M) -> usize {
     let total: usize = unplaced.values().sum();
     let repeats = unplaced.iter().map(|(&machine, &count)| {

@@ -47,7 +47,7 @@ pub mod upstream;
 
 pub use cut_off::{CutOff, CutOffReason};
 #[cfg(feature = "internal")]
-pub use edge_order::{EdgeOrder, alternate_machines};
+pub use edge_order::{EdgeOrder, keep_neighbours_apart};
 #[cfg(feature = "internal")]
 pub use identity::{Identity, Mismatch};
 #[cfg(feature = "internal")]

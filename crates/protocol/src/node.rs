@@ -23,6 +23,14 @@ pub struct NodeInfo {
     pub edge: EdgeAddress,
 }
 
+#[cfg(feature = "internal")]
+impl NodeInfo {
+    /// The node's zone and its machine.
+    pub fn place(&self) -> [&str; 2] {
+        [&self.zone, &self.machine]
+    }
+}
+
 /// Where clients reach one edge. An address is `None` if the edge does not offer that transport.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EdgeAddress {

@@ -1,13 +1,13 @@
 //! Decides which edges a pass lists, and in what order.
 //!
 //! A client connects to the first edge of its list that works, and keeps its standby connection at
-//! the edge after that one. So the list is in order of preference, except that neighbours are on
-//! different machines wherever that is possible. The first edge counts as following the last.
+//! the edge after that one. So the list is in order of preference, except that neighbours are in different
+//! zones, and on different machines, wherever that is possible. The first edge counts as following the last.
 
 #[cfg(test)]
 mod tests;
 
-use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, alternate_machines};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, keep_neighbours_apart};
 use ironfield_server_membership::Member;
 
 /// A client gives up long before it has tried this many.
@@ -34,8 +34,8 @@ pub fn edges(members: &[Member], leader: Option<NodeId>, order: EdgeOrder) -> Ve
     // The serving edges alternate by themselves, since a client will skip the others.
     let not_serving = preferred.split_off(preferred.partition_point(|it| it.status.serving));
     let mut list = Vec::new();
-    alternate_machines(&mut list, preferred, |member| &member.info.machine);
-    alternate_machines(&mut list, not_serving, |member| &member.info.machine);
+    keep_neighbours_apart(&mut list, preferred, |member| member.info.place());
+    keep_neighbours_apart(&mut list, not_serving, |member| member.info.place());
     list.iter().map(|member| member.info.edge.clone()).collect()
 }
 

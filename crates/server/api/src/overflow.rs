@@ -10,7 +10,7 @@ use crate::Result;
 use crate::edge_list::edges;
 use crate::rpc::rendezvous;
 use futures_util::future::join_all;
-use ironfield_protocol::{CellId, EdgeAddress, EdgeOrder, MatchId, alternate_machines};
+use ironfield_protocol::{CellId, EdgeAddress, EdgeOrder, MatchId, keep_neighbours_apart};
 use ironfield_server_membership::Member;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -151,8 +151,9 @@ impl<'a> Sharing<'a> {
             let mut apart = self.foreign.clone();
             apart.retain(|edge| edge.info.machine != first.info.machine);
             fastrand::shuffle(&mut apart);
+            apart.sort_by_key(|edge| edge.info.zone == first.info.zone);
             apart.truncate(FALLBACKS);
-            alternate_machines(&mut abroad, apart, |edge| &edge.info.machine);
+            keep_neighbours_apart(&mut abroad, apart, |edge| edge.info.place());
         }
         // Many spectators on the leader's machine would slow the match, so it is not preferred.
         let home = edges(self.home, None, EdgeOrder::drawn(fastrand::u128(..)));

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use ironfield_protocol::api::{AddNode, Cluster};
 use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_api::Client;
-use ironfield_server_membership::machines;
+use ironfield_server_membership::{machines, zones};
 use reqwest::{Method, RequestBuilder};
 use std::process::ExitCode;
 
@@ -198,7 +198,14 @@ fn print(cluster: &Cluster) {
             "\nThis cell is only a trial: all of its hosts are on one machine, and would be lost with it."
         );
     }
+    let has_zones = !zones::survivable(nodes.iter().map(|node| &node.info)).is_empty();
     match problems.is_empty() {
+        true if has_zones => {
+            println!("\nAll is well. It is safe to take one host away, or one whole zone.")
+        }
+        true if nodes.iter().any(|node| !node.info.zone.is_empty()) => println!(
+            "\nAll is well. It is safe to take one host away, but not a zone: that needs hosts in three."
+        ),
         true => println!("\nAll is well. It is safe to take one host away."),
         false => println!("\n{}\nDo not take another host away yet.", problems.join("\n")),
     }

@@ -2,6 +2,7 @@
 
 use crate::Addresses;
 use ironfield_core_edge::{OtherEdge, Settings};
+use ironfield_protocol::keep_neighbours_apart;
 use ironfield_server_membership::{Membership, Status};
 use ironfield_server_net::{Descriptors, Faults, Keys, LocalHost};
 use std::time::Duration;
@@ -67,16 +68,19 @@ impl Config {
         (in_all * self.threads, with_sockets * self.threads)
     }
 
-    /// The cell's other nodes that take clients.
+    /// The cell's other nodes that take clients, in an order that suits a client's list.
     pub(crate) fn other_edges(&self) -> Vec<OtherEdge> {
         let members = self.membership.members(Status::default()).into_iter();
         let others = members.filter(|it| it.info.id != self.membership.me().id);
-        let edges = others.map(|it| OtherEdge {
+        let others = Vec::from_iter(others.filter(|it| it.info.edge.takes_clients()));
+        let mut ordered = Vec::new();
+        keep_neighbours_apart(&mut ordered, others.iter().collect(), |it| it.info.place());
+        let edges = ordered.into_iter().map(|it| OtherEdge {
             is_serving: it.status.serving,
             is_gateway: it.info.peer_address.is_none(),
-            address: it.info.edge,
+            address: it.info.edge.clone(),
         });
-        edges.filter(|edge| edge.address.takes_clients()).collect()
+        edges.collect()
     }
 
     pub(crate) fn share(&self) -> Share {

@@ -65,9 +65,9 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     }
     let share = config.share();
     let listeners = listeners::bind(&mut config.listen, config.threads)?;
-    // The surplus is for connections that have yet to show a ticket, or are closing.
+    // The surplus is for standbys, and for connections that have yet to show a ticket, or are closing.
     let connections_max =
-        share.edge.clients_max + share.edge.unauthenticated_max + share.edge.lingering_max;
+        2 * share.edge.clients_max + share.edge.unauthenticated_max + share.edge.lingering_max;
     let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
     let mut handle = Handle {
         addresses: config.listen,

@@ -36,6 +36,7 @@ mod signed;
 mod tenure;
 mod versions;
 mod view;
+pub mod zones;
 
 pub use admission::Rejection;
 pub use cells::{Bequest, CellRecord, Stage};

@@ -112,6 +112,7 @@ impl Scenario {
         let mut scenario = Scenario {
             fault_mode: FaultMode::OneAtATime,
             hosts,
+            zones: 1,
             last_host_at: Duration::ZERO,
             edges: edges.into(),
             config: Config::new(NodeId(1), CellId(0), 0),

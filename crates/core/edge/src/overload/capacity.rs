@@ -2,7 +2,8 @@
 //!
 //! A player gets in ahead of a spectator, a spectator ahead of a player's standby, and that ahead
 //! of a spectator's standby. There are two limits: one on all clients, and a lower one on those that use a socket of their own, since a process has
-//! only so many descriptors. UDP clients share one socket, and count only against the first.
+//! only so many descriptors. UDP clients share one socket, and count only against the first. Their players' standbys
+//! have as many places again, so that a full cell fails over as quickly as any.
 
 use crate::{ConnId, Settings};
 use std::collections::BTreeMap;
@@ -26,6 +27,12 @@ pub struct Claim {
     pub has_socket: bool,
     /// A number that orders clients by arrival, and is never used twice.
     pub serial: u64,
+}
+
+impl Claim {
+    fn is_udp_standby(self) -> bool {
+        self.kind == Kind::Standby && !self.has_socket
+    }
 }
 
 pub enum Verdict {
@@ -70,18 +77,23 @@ impl Pool {
 pub struct Capacity {
     pub all: Pool,
     with_sockets: Pool,
+    udp_standbys: Pool,
 }
 
 impl Capacity {
     pub fn new(settings: &Settings) -> Capacity {
         Capacity {
             all: Pool { max: settings.clients_max, ..Pool::default() },
+            udp_standbys: Pool { max: settings.clients_max, ..Pool::default() },
             with_sockets: Pool { max: settings.socket_clients_max, ..Pool::default() },
         }
     }
 
     /// Decides whether a new client fits under both limits, and who must be evicted if it does not.
-    pub fn decide(&self, Claim { kind, has_socket, .. }: Claim) -> Verdict {
+    pub fn decide(&self, claim @ Claim { kind, has_socket, .. }: Claim) -> Verdict {
+        if claim.is_udp_standby() {
+            return self.udp_standbys.decide(kind);
+        }
         let by_sockets = if has_socket { self.with_sockets.decide(kind) } else { Verdict::Admit };
         match (by_sockets, self.all.decide(kind)) {
             (Verdict::Admit, verdict) | (_, verdict @ Verdict::Refuse) => verdict,
@@ -118,6 +130,28 @@ impl Capacity {
     }
 
     fn pools_of(&mut self, claim: Claim) -> impl Iterator<Item = &mut Pool> {
-        std::iter::once(&mut self.all).chain(claim.has_socket.then_some(&mut self.with_sockets))
+        let first = if claim.is_udp_standby() { &mut self.udp_standbys } else { &mut self.all };
+        std::iter::once(first).chain(claim.has_socket.then_some(&mut self.with_sockets))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_edge_that_is_full_of_players_still_takes_their_standbys_over_udp_but_not_without_end() {
+        let mut capacity = Capacity::new(&Settings { clients_max: 20, ..Settings::default() });
+        let mut admitted = |kind, has_socket| {
+            let claims = (0..100).map(|serial| Claim { kind, has_socket, serial });
+            let admit = |claim| {
+                let fits = matches!(capacity.decide(claim), Verdict::Admit);
+                fits.then(|| capacity.insert(claim, ConnId(0)))
+            };
+            claims.filter_map(admit).count()
+        };
+        assert_eq!(admitted(Kind::Player, false), 20);
+        assert_eq!(admitted(Kind::Standby, true) + admitted(Kind::SpectatorStandby, false), 0);
+        assert_eq!(admitted(Kind::Standby, false), 17);
     }
 }

@@ -3,7 +3,7 @@
 use super::Demand;
 use super::headroom::{Headroom, seat_turns_max};
 use ironfield_server_edge::NON_PLAYERS_STOP_AT_PERCENT;
-use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad};
+use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad, zones};
 use std::collections::BTreeMap;
 
 /// Each room has this many replicas, on as many machines.
@@ -32,7 +32,7 @@ impl Amount {
     }
 }
 
-/// What a cell carries, and what it could carry with one machine gone.
+/// What a cell carries, and what it could carry with one machine or zone gone.
 #[derive(Debug)]
 pub struct Capacity {
     pub used: Amount,
@@ -40,6 +40,8 @@ pub struct Capacity {
     pub clients_max: Option<u64>,
     /// This is `None` if no host has reported its limit.
     pub rooms_max: Option<u64>,
+    /// What the cell keeps room to lose.
+    failure_domain: &'static str,
     pub headroom: Headroom,
     seat_turns_max: Option<(u64, &'static str)>,
 }
@@ -79,14 +81,12 @@ impl Capacity {
         let by_number = Supply::of(nodes, |limits| limits.clients).usable();
         let clients_max = by_number.into_iter().chain(by_sockets).min();
 
-        // When one of three machines is gone, its replicas cannot be made again on the other two.
-        let replicas = Supply::of(nodes, |limits| limits.rooms);
-        let copies = REPLICAS.min(replicas.machines.saturating_sub(1)).max(1);
-        let rooms_max = replicas.usable().map(|max| max / copies);
+        let has_zones = !zones::survivable(nodes.iter().map(|node| &node.info)).is_empty();
         Some(Capacity {
             used,
             clients_max,
-            rooms_max,
+            rooms_max: Supply::of(nodes, |limits| limits.rooms).rooms(),
+            failure_domain: if has_zones { "zone" } else { "machine" },
             headroom: Headroom::of(nodes, used.seats),
             seat_turns_max: seat_turns_max(nodes, measured),
         })
@@ -110,7 +110,8 @@ impl Capacity {
         let fits = |promised: u64, more: u64, max: Option<u64>, unit: &str| match max {
             Some(max) if more > 0 && promised + more > max => Err(format!(
                 "{what}: it has promised {promised} {unit}, and stops at {max} so that it can lose \
-                 a machine"
+                 a {}",
+                self.failure_domain
             )),
             _ => Ok(()),
         };
@@ -132,9 +133,13 @@ pub struct Supply {
     serving: u64,
     /// On all members, if they were all serving.
     total: u64,
-    on_largest_machine: u64,
-    /// How many machines provide any.
-    machines: u64,
+    /// The most that one machine or zone would take with it. One that provides everything is left out, since
+    /// no room can be kept for its loss.
+    kept_back: u64,
+    /// How many machines would still provide any.
+    machines_left: u64,
+    /// In all but the two largest zones, if there are more. Every room needs a replica there.
+    beyond_two_zones: Option<u64>,
 }
 
 impl Supply {
@@ -168,31 +173,45 @@ impl Supply {
                 *so_far = combine(*so_far, amount);
             }
         }
+        machines.retain(|_, &mut amount| amount > 0);
+        let total = machines.values().sum();
+        let in_zone = |zone| {
+            let inside = || nodes.iter().filter(|it| zones::of(&it.info) == Some(zone));
+            let own = machines.iter().filter(|it| inside().any(|node| node.info.machine == **it.0));
+            own.fold((0, 0), |(sum, count), (_, amount)| (sum + amount, count + 1))
+        };
+        let zones = zones::survivable(nodes.iter().map(|node| &node.info));
+        let mut zones: Vec<(u64, usize)> = zones.into_iter().map(in_zone).collect();
+        zones.sort_unstable();
+        let losses = machines.values().map(|&amount| (amount, 1)).chain(zones.iter().copied());
+        let (kept_back, machines_lost) = losses.filter(|it| it.0 < total).max().unwrap_or_default();
         Supply {
             serving: serving.values().sum(),
-            total: machines.values().sum(),
-            on_largest_machine: machines.values().copied().max().unwrap_or(0),
-            machines: machines.values().filter(|&&amount| amount > 0).count() as u64,
+            total,
+            kept_back,
+            machines_left: (machines.len() - machines_lost) as u64,
+            beyond_two_zones: zones.iter().rev().skip(2).map(|it| it.0).reduce(u64::saturating_add),
         }
     }
 
-    /// What is left without the largest machine, or what is serving now if that is less. A machine
-    /// that is down still counts in the total, so the room that was kept for it is then used. If
-    /// one machine provides everything, no room can be kept.
+    /// What is left without the largest machine or zone, or what is serving now if that is less. A machine
+    /// that is down still counts in the total, so the room that was kept for it is then used.
     pub fn usable(&self) -> Option<u64> {
-        let kept_back = if self.machines > 1 { self.on_largest_machine } else { 0 };
         // If no node seems to serve, it is this host that is starting or has been cut off.
         let serving = if self.serving > 0 { self.serving } else { self.total };
-        (self.total > 0).then(|| serving.min(self.total - kept_back))
+        (self.total > 0).then(|| serving.min(self.total - self.kept_back))
     }
 
-    /// The part of `amount` that steady work may take, if the largest machine's share of that work must
-    /// fit a second time.
+    /// How many rooms fit, if this is the supply of places for their replicas.
+    fn rooms(&self) -> Option<u64> {
+        // When two machines are left, the lost replicas cannot be made again.
+        let copies = self.machines_left.clamp(1, REPLICAS);
+        Some((self.usable()? / copies).min(self.beyond_two_zones.unwrap_or(u64::MAX)))
+    }
+
+    /// The part of `amount` that steady work may take, if the largest machine's or zone's share of that
+    /// work must fit a second time.
     pub fn less_reconnects(&self, amount: u64) -> u64 {
-        if self.machines > 1 {
-            amount * self.total / (self.total + self.on_largest_machine)
-        } else {
-            amount
-        }
+        (amount * self.total).checked_div(self.total + self.kept_back).unwrap_or(amount)
     }
 }

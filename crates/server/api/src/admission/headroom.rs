@@ -4,7 +4,7 @@ use super::capacity::Supply;
 use ironfield_server_membership::{Load, NodeLoad};
 use std::time::{Duration, Instant};
 
-/// Matches stop when this share of a resource would be in use with one machine gone.
+/// Matches stop when this share of a resource would be in use with one machine or zone gone.
 const STOP_AT_PERCENT: u64 = 80;
 
 /// Below this share, fixed costs hide what one more seat would cost, so no limit is drawn from them.
@@ -22,7 +22,7 @@ const SETTLES_WITHIN: Duration = Duration::from_secs(30);
 struct Resource {
     name: &'static str,
     used: u64,
-    /// How much there is with one machine gone, besides what that machine's clients need to reconnect.
+    /// How much there is with one machine or zone gone, besides what that machine's clients need to reconnect.
     usable: Option<u64>,
     /// The seats that account for `used`.
     seats: u64,
@@ -33,7 +33,7 @@ struct Resource {
 /// How near a cell is to the first resource that it would run short of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Headroom {
-    /// The share of that resource which would be in use with one machine gone.
+    /// The share of that resource which would be in use with one machine or zone gone.
     pub used_percent: u64,
     /// The seats at which matches stop, and what stops them.
     pub seats_max: Option<(u64, &'static str)>,

@@ -1,5 +1,5 @@
 //! Admission control: a cell takes only as many matches and spectators as it could carry with one
-//! machine gone.
+//! machine gone, or with one zone gone if its hosts are in three or more.
 //!
 //! Every host knows the load of every node from gossip. From that follow the limits on connections and
 //! rooms (see `capacity`), and the limit that processor time sets (see `headroom`). A load is up to two

@@ -51,6 +51,39 @@ fn the_largest_machine_is_kept_in_reserve() {
     assert_eq!(limits(&uneven).0, 2 * SOCKETS);
 }
 
+/// A host for each letter, which names its zone.
+fn zoned(zones: &str) -> Vec<NodeLoad> {
+    let mut nodes = cell(zones.len(), 0);
+    nodes.iter_mut().zip(zones.chars()).for_each(|(node, zone)| node.info.zone = zone.into());
+    nodes
+}
+
+#[test]
+fn the_largest_of_three_zones_or_more_is_kept_in_reserve() {
+    assert_eq!(limits(&zoned("aabbcc")), (4 * SOCKETS, 4 * ROOMS / 3));
+    assert_eq!(limits(&zoned("aaabbccd")), (5 * SOCKETS, 5 * ROOMS / 3));
+    assert_eq!(limits(&zoned("aabc")), (2 * SOCKETS, ROOMS));
+    assert_eq!(limits(&zoned("aaabbbc")), (4 * SOCKETS, ROOMS), "c has a replica of each room");
+    assert_eq!(limits(&zoned("aaabbb")), limits(&cell(6, 0)));
+    let seat_turns = |nodes: &[NodeLoad]| headroom::seat_turns_max(nodes, 0).unwrap().0;
+    assert_eq!(seat_turns(&zoned("aabbcc")) / 2, seat_turns(&cell(3, 0)));
+
+    let mut nodes = zoned("aabbcc");
+    nodes[..2].iter_mut().for_each(|node| node.serving = false);
+    assert_eq!(limits(&nodes), limits(&zoned("aabbcc")), "the reserve is there to be used");
+}
+
+#[test]
+fn a_gateway_is_lost_with_a_zone_only_if_it_names_it() {
+    let with_gateways = |zone: &str| {
+        let mut nodes = zoned("abc");
+        nodes.extend((3..6).map(|machine| node(machine, SOCKETS, 0)));
+        nodes[3..].iter_mut().for_each(|gateway| gateway.info.zone = zone.into());
+        limits(&nodes)
+    };
+    assert_eq!(["", "a", "d"].map(with_gateways), [5, 2, 3].map(|left| (left * SOCKETS, ROOMS)));
+}
+
 #[test]
 fn the_reserve_is_used_while_one_machine_is_down_and_a_second_lowers_the_limit() {
     let mut nodes = cell(5, 0);

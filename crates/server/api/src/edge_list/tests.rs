@@ -69,3 +69,21 @@ fn neighbours_share_a_machine_only_where_no_order_could_avoid_it() {
         assert_eq!(repeats, (2 * most.unwrap()).saturating_sub(list.len()), "{list:?}");
     }
 }
+
+#[test]
+fn a_standby_is_in_another_zone_and_the_rest_of_the_first_zone_comes_late() {
+    for zones in ["aabbcc", "aabbc", "aaaab", "aaabbbccc", "abbbc"] {
+        let mut members = Vec::new();
+        for (id, zone) in (1..).zip(zones.chars()) {
+            members.push(member(id, &id.to_string()));
+            members.last_mut().unwrap().info.zone = zone.into();
+        }
+        let most = zones.chars().map(|zone| zones.matches(zone).count()).max().unwrap();
+        for list in lists(&members) {
+            let list = Vec::from_iter(list.iter().map(|&id| zones.as_bytes()[id as usize - 1]));
+            let repeats = (0..list.len()).filter(|&at| list[at] == list[(at + 1) % list.len()]);
+            assert_eq!(repeats.count(), (2 * most).saturating_sub(list.len()), "{zones}");
+            assert!(list[1] != list[0] && (list[2] != list[0] || !zones.contains('c')), "{zones}");
+        }
+    }
+}

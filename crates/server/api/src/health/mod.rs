@@ -1,4 +1,5 @@
-//! Whether it is safe to take one more host away from a cell, and if not, why not.
+//! Whether it is safe to take one more host away from a cell, or a whole zone if it has three or more, and if
+//! not, why not.
 //!
 //! The verdict fails closed. Each request asks every member for a new [`GetReport`], and each check
 //! looks in those reports for evidence that its part is sound. Evidence that is missing is a
@@ -14,6 +15,7 @@ mod report;
 mod storage;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 pub use report::{GetReport, NodeReport};
 
@@ -52,6 +54,7 @@ const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
     places::cell_has_a_third_machine,
     places::seats_fit_without_any_host,
     places::rooms_fit_without_any_host,
+    zones::any_zone_can_go,
     storage::segments_are_sound,
     storage::archive_has_its_copies,
 ];

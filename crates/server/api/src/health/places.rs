@@ -42,7 +42,10 @@ pub fn lacking_without(evidence: &Evidence, gone: impl Fn(&NodeInfo) -> bool) ->
 
 /// How many replicas of rooms could not be made again without the nodes that are `gone`. It is `None`
 /// if all could, or if too few machines are left for any to be.
-fn replicas_lacking_without(evidence: &Evidence, gone: impl Fn(&NodeInfo) -> bool) -> Option<u64> {
+pub fn replicas_lacking_without(
+    evidence: &Evidence,
+    gone: impl Fn(&NodeInfo) -> bool,
+) -> Option<u64> {
     let stays = |it: &&NodeReport| {
         it.status.info.peer_address.is_some() && is_serving(it) && !gone(&it.status.info)
     };

@@ -202,6 +202,23 @@ fn cell_with_places_for_rooms(places: &[u64]) -> Evidence {
 }
 
 #[test]
+fn a_cell_in_three_zones_must_be_able_to_lose_any_one() {
+    let problems = |zones: &str, seats, rooms| {
+        let mut cell = cell_with_places_for_rooms(&[75; 6]);
+        for (report, zone) in cell.reports.iter_mut().zip(zones.chars()) {
+            (report.status.info.zone, report.load.limits.clients) = (zone.into(), 25);
+            report.load.groups.values_mut().for_each(|it| (it.seats, it.rooms) = (seats, rooms));
+        }
+        cell.problems().into_iter().filter(|it| it.contains("zone")).collect::<String>()
+    };
+    assert_eq!(problems("abcabc", 100, 100), "");
+    assert_eq!(problems("ababab", 125, 125), "");
+    assert!(problems("abcabc", 110, 100).contains("no place without zone \"c\": 10."));
+    assert!(problems("abcabc", 100, 110).contains("no place without zone \"c\": 30."));
+    assert!(problems("abbacc", 100, 100).contains("two replicas in zone \"b\": 1."));
+}
+
+#[test]
 fn the_replicas_must_fit_without_any_one_host_if_three_would_be_left() {
     let problems = |places| places::rooms_fit_without_any_host(&cell_with_places_for_rooms(places));
     assert_eq!([problems(&[100; 4]), problems(&[75; 5]), problems(&[99; 3])].concat(), [""; 0]);

@@ -165,14 +165,14 @@ const GAUGES: &[Description] = &[
     ),
     (
         "ironfield_cell_clients_max",
-        "Clients that the cell could carry without one machine; matches stop at 95%, spectators at 85%",
+        "Clients that the cell could carry without one machine or zone; matches stop at 95%, spectators at 85%",
     ),
     ("ironfield_cell_rooms", "Rooms in the cell"),
     (
         "ironfield_cell_busy_ratio",
-        "The share of its scarcest resource that the cell would use with one machine gone. New matches stop at 0.8",
+        "The share of its scarcest resource that the cell would use with one machine or zone gone. New matches stop at 0.8",
     ),
-    ("ironfield_cell_rooms_max", "Rooms that the cell could hold with one machine gone"),
+    ("ironfield_cell_rooms_max", "Rooms that the cell could hold with one machine or zone gone"),
     ("ironfield_edge_standbys", "Players' idle second connections here"),
     ("ironfield_edge_unauthenticated", "Connections that have not shown a ticket yet"),
     (

@@ -1,18 +1,22 @@
 //! The archive's folders in a cell that spans zones.
 
-use crate::archive::{HASTY, follow, result_of};
-use crate::lab::Lab;
+use crate::archive::{HASTY, follow, replay, result_of};
+use crate::feed_gaps::catch_up;
+use crate::lab::{Lab, until};
+use crate::wiped_hosts::wipe;
+use ironfield_protocol::MatchId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 /// The lowest-numbered hosts share a zone.
 const ZONES: [(u32, &str); 5] = [(1, "a"), (2, "a"), (3, "a"), (4, "b"), (5, "c")];
 
-fn archive_a_match(lab: &Lab, label: &str) {
+fn archive_a_match(lab: &Lab, label: &str) -> MatchId {
     let api = lab.api(1);
     let id = api.create_running(label);
     api.call(&format!("POST /v1/matches/{id}/end")).bytes();
     follow(&api, &mut String::new(), result_of(id));
+    id
 }
 
 /// In how many zones each file of the archive is, as soon as `health` passes.
@@ -54,4 +58,32 @@ fn old_and_new_objects_are_in_every_zone_once_health_passes() {
     lab.switch(5, "archive_down off");
     let all = zones_of_files(&lab);
     assert!(all.len() >= old.len() + 6 && all.values().all(|&zones| zones == 3), "{all:?}");
+}
+
+#[test]
+fn a_zone_that_returns_blank_needs_no_operator_but_hosts_that_have_only_now_joined_it_do() {
+    let flags = ["a", "b", "c"].map(|zone| format!("{HASTY} --zone={zone}"));
+    let mut lab = Lab::new(false).with_hosts(flags.each_ref().map(String::as_str));
+    for (host, flags) in [(4, &flags[1]), (5, &flags[2])] {
+        lab.plan(host, "host", &format!("{flags} {}", lab.as_peer(1)));
+        lab.start(host);
+    }
+    let id = archive_a_match(&lab, "before the zone was lost");
+    lab.await_members(1, 5);
+    assert!(lab.run_ok(1, "admin health").contains("or one whole zone"));
+
+    [3, 5].into_iter().for_each(|host| wipe(&mut lab, host));
+    until("the feed ends without the zone", || catch_up(&lab, String::new()));
+    [3, 5].into_iter().for_each(|host| lab.start(host));
+    lab.await_members(1, 5);
+    until("the feed ends", || catch_up(&lab, String::new()));
+    replay(&lab.api(5), id);
+
+    // These two may have had the only copies of a match, whatever zone they are in now.
+    [4, 5].into_iter().for_each(|host| wipe(&mut lab, host));
+    let zone = lab.server(4).arguments.iter_mut().find(|it| it.starts_with("--zone"));
+    *zone.unwrap() = "--zone=c".into();
+    [4, 5].into_iter().for_each(|host| lab.start(host));
+    lab.await_problem(1, "Host 4 has lost its archive folder");
+    assert_eq!(catch_up(&lab, String::new()), None);
 }

@@ -3,7 +3,7 @@
 use crate::api::{self, Api};
 use anyhow::Context;
 use ironfield_protocol::api::Pass;
-use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, NodeInfo, alternate_machines};
+use ironfield_protocol::{EdgeAddress, EdgeOrder, NodeId, NodeInfo, keep_neighbours_apart};
 use ironfield_server_membership::machines::apart_in_a_trial;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -95,7 +95,8 @@ impl EdgeSelector {
             edges.truncate(if wanted == Edges::Local { 1 } else { EDGES_MAX });
         }
         edges.truncate(EDGES_MAX);
-        alternate_machines(&mut pass.edges, edges, |edge| machine(edge.node));
+        let place = |edge: &EdgeAddress| info(edge.node).map(NodeInfo::place).unwrap_or_default();
+        keep_neighbours_apart(&mut pass.edges, edges, place);
         pass
     }
 }
