@@ -21,6 +21,7 @@ macro_rules! metrics {
 metrics! {
     violations: u64,
     matches: u64,
+    matches_refused: u64,
     players: u64,
     spectators: u64,
     command_p50_ms: Option<f64>,
@@ -39,6 +40,7 @@ metrics! {
     bystander_command_p99_ms: Option<f64>,
     return_gap_max_ms: Option<f64>,
     unplanned_elections: u64,
+    health_passes_after_s: Option<f64>,
     join_p99_ms: Option<f64>,
     joins_failed: u64,
     joins_from_snapshot: u64,

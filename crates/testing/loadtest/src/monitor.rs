@@ -114,6 +114,7 @@ impl ServerMonitor<'_> {
         let cluster = self.cell.cluster().or_else(|_| self.cell.cluster()).ok()?;
         let at_ms = self.window.run_ms(clock::now());
         let Seen { log, elections, groups, .. } = &mut *lock(&self.seen);
+        log.healthy_at.extend(cluster.problems.is_empty().then_some(at_ms));
         let ours = cluster.nodes.iter().filter(|node| log.nodes.contains(&node.info.id));
         for node in ours.filter(|node| node.state != NodeState::Unreachable) {
             let before = elections.insert(node.info.id, node.elections).unwrap_or(node.elections);

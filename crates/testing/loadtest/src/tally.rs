@@ -60,6 +60,7 @@ pub struct Counts {
     /// was flagged.
     pub divergences: Vec<(MatchKey, TurnNumber, Option<u32>)>,
     pub replays_checked: u64,
+    pub matches_refused: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -138,6 +139,8 @@ pub struct ServerLog {
     pub machine_busy: Option<f64>,
     /// When a host was seen to have won elections, and how many.
     pub elections: Vec<(RunMs, NodeId, u64)>,
+    /// Each time that `health` passed.
+    pub healthy_at: Vec<RunMs>,
     /// Each group as it was first seen, and after every change.
     pub groups: Vec<GroupObservation>,
 }
@@ -188,6 +191,7 @@ impl Counts {
         self.snapshot_ages.add(&other.snapshot_ages);
         self.divergences.extend_from_slice(&other.divergences);
         self.replays_checked += other.replays_checked;
+        self.matches_refused += other.matches_refused;
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod child;
 mod cores;
+mod delay_line;
 pub mod disk;
 mod launch;
 mod markers;
@@ -21,6 +22,7 @@ pub use stalls::StallWatch;
 use crate::api::{self, Access, Api};
 use crate::lock;
 use anyhow::{Context, Result, bail};
+use delay_line::DelayLine;
 use ironfield_protocol::NodeId;
 use ironfield_server_net::{Keys, faults, keys};
 use std::process::Command;
@@ -38,6 +40,7 @@ pub struct Cluster {
     launch: Launch,
     access: Access,
     markers: Markers,
+    _delay_lines: Vec<DelayLine>,
     _ports: Ports,
     /// The folder of the fault sockets. It is not under `launch.dir`, because a socket's path may
     /// have only about 100 bytes.
@@ -56,7 +59,10 @@ impl Cluster {
         let (mut ports, sockets) = (Ports::default(), tempfile::tempdir()?);
         let nodes = node::lay_out(&launch, &mut ports, sockets.path())?;
         let urls = nodes.iter().filter(|it| it.role == Role::Host).map(|it| it.api.clone());
+        let one_way = Duration::from_millis(launch.shape.round_trip_ms.into()) / 2;
+        let open = |it: &Node| Some(DelayLine::open(it.delay_line?, it.peer_address, one_way));
         let cluster = Cluster {
+            _delay_lines: nodes.iter().filter_map(open).collect::<Result<_, _>>()?,
             access: Access { urls: urls.collect(), key, trust_pem },
             processes: nodes.iter().map(|_| Mutex::default()).collect(),
             nodes,
@@ -122,6 +128,10 @@ impl Cluster {
     pub fn cut_power(&self) -> Result<()> {
         self.nodes.iter().for_each(|node| self.kill(node.id));
         Ok(self.markers.lose()?)
+    }
+
+    pub fn lose_marker(&self, id: NodeId) -> Result<()> {
+        Ok(self.markers.lose_that_of(id)?)
     }
 
     /// Starts the node on whatever its disk holds, killing it first if it runs.

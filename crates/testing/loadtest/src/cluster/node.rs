@@ -25,10 +25,13 @@ pub struct Node {
     /// The imitated machine that the node is on, named after its first node. A fault hits all nodes
     /// of a machine together.
     pub machine: NodeId,
+    pub zone: Option<u32>,
     /// The base URL of the node's HTTP API.
     pub api: String,
     pub api_address: SocketAddr,
     pub peer_address: SocketAddr,
+    /// Where the others reach `peer_address`, if the servers are to seem far apart.
+    pub delay_line: Option<SocketAddr>,
     /// Where clients connect, with the cluster's transport.
     pub edge: SocketAddr,
     pub for_browsers: Option<SocketAddr>,
@@ -48,13 +51,17 @@ pub fn lay_out(launch: &Launch, ports: &mut Ports, sockets: &Path) -> Result<Vec
         let api_address = ports.claim()?;
         let plain = launch.is_plaintext() || role == Role::Registry;
         let name = format!("{role:?}-{id}").to_lowercase();
+        let (machine, is_far) =
+            (machine.unwrap_or(id), role == Role::Host && shape.round_trip_ms > 0);
         Ok(Node {
             id,
             role,
-            machine: machine.unwrap_or(id),
+            machine,
+            zone: machine.0.checked_rem(shape.zones),
             api: format!("{}://{api_address}", if plain { "http" } else { "https" }),
             api_address,
             peer_address: ports.claim()?,
+            delay_line: is_far.then(|| ports.claim()).transpose()?,
             edge: ports.claim()?,
             for_browsers: launch.browsers.then(|| ports.claim()).transpose()?,
             data: launch.dir.join("data").join(&name),
@@ -66,6 +73,11 @@ pub fn lay_out(launch: &Launch, ports: &mut Ports, sockets: &Path) -> Result<Vec
 }
 
 impl Node {
+    /// The host's archive folder, in a cluster with zones. Otherwise all hosts share one.
+    pub fn own_archive(&self) -> PathBuf {
+        self.data.with_extension("archive")
+    }
+
     pub(super) fn command(&self, launch: &Launch, nodes: &[Node]) -> Result<Command> {
         let mut command = match self.role {
             Role::Registry => self.etcd(),
@@ -80,7 +92,9 @@ impl Node {
         let mut command = Command::new(&launch.binary);
         if self.role == Role::Host {
             command.args(["host", "--peer-address", &self.peer_address.to_string()]);
-            command.arg("--archive").arg(launch.dir.join("archive"));
+            let archive = self.zone.map_or(launch.dir.join("archive"), |_| self.own_archive());
+            command.arg("--archive").arg(archive);
+            command.args(self.delay_line.map(|it| format!("--advertise-peer-address={it}")));
         } else {
             command.arg("gateway");
         }
@@ -88,6 +102,7 @@ impl Node {
         command.arg("--fault-socket").arg(&self.fault_socket);
         command.arg(format!("--id={}", self.id)).arg(format!("--api={}", self.api_address));
         command.arg(format!("--machine=machine-{}", self.machine));
+        command.args(self.zone.map(|zone| format!("--zone=zone-{zone}")));
         launch.cores.iter().for_each(|cores| cores.confine(&mut command));
         command.arg(format!("--threads={}", launch.shape.threads));
         command.arg(format!("--{}={}", word(launch.shape.transport), self.edge));
@@ -100,7 +115,8 @@ impl Node {
         command.args(nodes.iter().filter_map(|it| match it.role {
             Role::Registry => Some(format!("--etcd={}", it.api)),
             Role::Host if !launch.etcd => {
-                Some(format!("--peer={}@{}@{}", it.id, it.peer_address, it.api_address))
+                let peer_address = it.delay_line.unwrap_or(it.peer_address);
+                Some(format!("--peer={}@{peer_address}@{}", it.id, it.api_address))
             }
             _ => None,
         }));

@@ -71,10 +71,10 @@ impl FaultAction {
             Pause => Mechanism::Freeze,
             // etcd has no fault switches. To its clients, each remaining fault looks like a freeze
             // or a crash.
-            PowerLoss if is_etcd => Mechanism::Kill,
+            PowerLoss | Reboot | NewMachine if is_etcd => Mechanism::Kill,
             ClockJump if is_etcd => Mechanism::Nothing,
             _ if is_etcd => Mechanism::Freeze,
-            PowerLoss => Mechanism::PowerOff,
+            PowerLoss | Reboot | NewMachine => Mechanism::PowerOff,
             ClockJump => {
                 let [on, off] = [CLOCK_JUMP_S, -CLOCK_JUMP_S].map(|by| format!("clock_jump {by}"));
                 Mechanism::Switch { on, off }
@@ -126,6 +126,12 @@ impl FaultAction {
             cluster.kill(node.id);
             match self.kind {
                 FaultKind::Wipe => disk::wipe(&node.data)?,
+                FaultKind::Reboot => cluster.lose_marker(node.id)?,
+                FaultKind::NewMachine => {
+                    cluster.lose_marker(node.id)?;
+                    disk::wipe(&node.data)?;
+                    disk::wipe(&node.own_archive())?;
+                }
                 FaultKind::Corrupt => disk::corrupt(&node.data, rng)?,
                 FaultKind::FlipBit => disk::flip_bit_in_log(&node.data, rng)?,
                 FaultKind::OldDisk => {

@@ -145,6 +145,7 @@ impl<'a> Injector<'a> {
             }
             Target::Gateway => self.busiest(Role::Gateway, |id| vec![id])?,
             Target::Busiest => self.busiest(Role::Host, |id| self.machine(id))?,
+            Target::Zone => self.busiest(Role::Host, |id| self.zone(id))?,
             Target::Random | Target::Leader | Target::Follower => {
                 let hosts = self.hosts_for(target);
                 self.rng.choice(hosts).map_or(Vec::new(), |host| self.machine(host))
@@ -161,6 +162,11 @@ impl<'a> Injector<'a> {
             .filter(|node| node.machine == host)
             .map(|node| node.id)
             .collect()
+    }
+
+    fn zone(&self, host: NodeId) -> Vec<NodeId> {
+        let zone = self.cluster.node(host).zone;
+        self.cluster.servers().filter(|node| node.zone == zone).map(|node| node.id).collect()
     }
 
     /// Returns the nodes of `role` that are neither under a fault nor already chosen for one.
@@ -236,8 +242,9 @@ impl<'a> Injector<'a> {
         action.apply(self.cluster, &self.others(index))?;
         let sure_from_ms = self.run_ms(clock::now()) + SIGNAL_TIME_MS;
         let actions = together.iter().filter_map(|&it| self.actions[it].as_ref());
-        let machines: BTreeSet<_> =
-            actions.flat_map(|it| self.servers_of(it)).map(|node| node.machine).collect();
+        // A zone is held to the promises for one machine.
+        let unit = |node: &Node| node.zone.ok_or(node.machine);
+        let machines: BTreeSet<_> = actions.flat_map(|it| self.servers_of(it)).map(unit).collect();
         let injected = InjectedFault {
             kind: word(fault.kind),
             target: word(fault.target),

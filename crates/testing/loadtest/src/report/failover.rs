@@ -256,6 +256,21 @@ fn judge_one(index: usize, evidence: &Evidence) -> FaultMetrics {
     }
 }
 
+/// The longest that `health` took to pass after a fault was undone. It is `None` if `health` once failed until the
+/// next fault, or the end of the run.
+pub fn health_passes_after_s(results: &RunResults) -> Option<f64> {
+    let faults = results.injected_faults.iter().filter(|it| !it.is_witnessed());
+    let passes = results.shards.iter().flat_map(|shard| &shard.tally.servers.healthy_at);
+    let wait_s = |undone_ms: f64| {
+        let later = faults.clone().map(|it| it.from_ms).filter(|&at| at > undone_ms);
+        let span = undone_ms..later.fold(f64::INFINITY, f64::min);
+        let within = passes.clone().map(|&at| f64::from(at)).filter(|at| span.contains(at));
+        Some((within.reduce(f64::min)? - undone_ms) / 1e3)
+    };
+    let waits: Option<Vec<_>> = faults.clone().filter_map(|it| it.until_ms).map(wait_s).collect();
+    waits?.into_iter().reduce(f64::max)
+}
+
 /// Counts the elections that no fault explains: those won by a host that shares no group with a
 /// machine that had just failed or returned.
 pub fn unplanned_elections(results: &RunResults, groups: &Groups) -> u64 {

@@ -112,6 +112,7 @@ impl<'a> Scope<'a> {
         Metrics {
             violations: counts.violations.count,
             matches: most_at_once(match_spans(clients.iter().copied())),
+            matches_refused: counts.matches_refused,
             players: most_at_once(spans(true)),
             spectators: most_at_once(spans(false)),
             command_p50_ms: counts.commands.quantile_ms(0.5),
@@ -164,6 +165,7 @@ impl<'a> Scope<'a> {
         let (traffic, lag) = (traffic.unwrap_or_default(), self.results.lag());
         Metrics {
             unplanned_elections: failover::unplanned_elections(self.results, self.groups),
+            health_passes_after_s: failover::health_passes_after_s(self.results).map(round),
             server_cpu_us_per_match_turn: cpu_s.map(|cpu_s| round(cpu_s * 1e6 / turns)),
             matches_per_core: cpu_s.map(|cpu_s| (match_s / cpu_s).round()),
             egress_bytes_per_player_turn: traffic.egress_bytes_per_player_turn().map(round),

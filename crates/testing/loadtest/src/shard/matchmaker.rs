@@ -26,6 +26,8 @@ const RETRY_MAX: Duration = Duration::from_secs(1);
 
 /// A spectator that a full cell has refused for this long gives up, and counts as a failed join.
 const FULL_CELL_RETRY_FOR: Duration = Duration::from_secs(2);
+/// The same for a match that is meant to fill the cell. By then admission has measured the others.
+const FILLING_RETRY_FOR: Duration = Duration::from_secs(12);
 /// How long the home shard has to create a match with old turns before the other shards look for
 /// it.
 const HOME_HEAD_START: Duration = Duration::from_secs(2);
@@ -116,6 +118,15 @@ pub fn serve(context: &ShardContext) {
         }
         let is_turned_away = matches!((job, &why), (Job::Watch(_), RetryReason::Api(error)) if error.is_cell_full())
             && clock::now() > since + FULL_CELL_RETRY_FOR;
+        if let (Job::Enter(key), RetryReason::Api(error)) = (job, &why)
+            && let population = context.plan.population_of(key.slot)
+            && context.plan.workload.matches[population].fills_the_cell
+            && error.is_cell_full()
+            && clock::now() > since + FILLING_RETRY_FOR
+        {
+            lock(&context.tally).populations[population].matches_refused += 1;
+            return stop_expecting(context, key);
+        }
         if is_final || is_turned_away || clock::now() > last_chance(context, job, since) {
             return give_up(context, job, since, &why);
         }
@@ -150,15 +161,17 @@ fn give_up(context: &ShardContext, job: Job, since: Time, why: &RetryReason) {
             if since + bot::GIVE_UP_AFTER < context.window.end() || key.generation == 0 =>
         {
             context.violation(key, format!("the match could not be created ({why})"));
-            own_seats(context, key)
-                .iter()
-                .for_each(|_| context.progress.seated(key.generation == 0));
+            stop_expecting(context, key);
         }
         Job::Record(key, _) => {
             context.violation(key, format!("P18: no replay could be fetched ({why})"))
         }
         _ => {}
     }
+}
+
+fn stop_expecting(context: &ShardContext, key: MatchKey) {
+    own_seats(context, key).iter().for_each(|_| context.progress.seated(key.generation == 0));
 }
 
 fn own_seats(context: &ShardContext, key: MatchKey) -> Vec<Seat> {

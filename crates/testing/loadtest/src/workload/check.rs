@@ -13,6 +13,7 @@ const SECONDS_MAX: f64 = 604_800.0;
 pub fn check(workload: &Workload) -> Result<()> {
     within("duration_s", workload.duration_s, 1.0, SECONDS_MAX)?;
     within("cluster.hosts", workload.cluster.hosts as f64, 3.0, 200.0)?;
+    within("cluster.zones", workload.cluster.zones as usize, 0, workload.cluster.hosts)?;
     within("cluster.threads", workload.cluster.threads as f64, 1.0, 256.0)?;
     ensure!(workload.matches.iter().any(|it| it.count > 0), "it needs some [[matches]]");
     for (index, it) in workload.matches.iter().enumerate() {
@@ -77,6 +78,7 @@ fn faults(workload: &Workload) -> Result<()> {
         interval(1.0, it.at_s, it.for_s.unwrap_or(0.0))?;
         match it.target {
             Target::Gateway => ensure!(gateways > 0, "a fault needs a gateway, but there is none"),
+            Target::Zone => ensure!(workload.cluster.zones > 0, "a fault needs cluster.zones"),
             Target::Same => ensure!(index > 0, "the first fault has no fault before it"),
             _ => {}
         }
@@ -131,6 +133,7 @@ mod tests {
             ("[[surge]]\nmatches = 'other'", "other"),
             ("[[fault]]\nkind = 'flood'", "flood"),
             ("[[fault]]\ntarget = 'gateway'", "gateway"),
+            ("[[fault]]\ntarget = 'zone'", "cluster.zones"),
             ("[expect]\nspeed = { max = 1 }", "speed"),
         ] {
             let error = Workload::parse(&format!("{LADDER}{rest}"), &[]).unwrap_err();

@@ -24,6 +24,10 @@ pub struct Workload {
 #[serde(default, deny_unknown_fields)]
 pub struct Shape {
     pub hosts: usize,
+    /// How many zones the machines are dealt to, or 0 if they name none.
+    pub zones: u32,
+    /// What every round trip between two servers is made to take.
+    pub round_trip_ms: u16,
     pub gateways: usize,
     pub sidecars: usize,
     pub threads: usize,
@@ -46,6 +50,8 @@ pub enum Transport {
 pub struct Population {
     pub name: String,
     pub count: u32,
+    /// Whether `count` is more than the cell should admit, so that a refusal is no violation.
+    pub fills_the_cell: bool,
     /// The weight of each match size. TOML's keys are strings.
     pub players: BTreeMap<String, f64>,
     pub turn_hz: u8,
@@ -142,6 +148,7 @@ pub enum Target {
     Registry,
     Archive,
     Same,
+    Zone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +168,8 @@ pub enum FaultKind {
     DiskFull,
     ClockJump,
     Drain,
+    Reboot,
+    NewMachine,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -195,6 +204,8 @@ impl Default for Shape {
     fn default() -> Shape {
         Shape {
             hosts: 5,
+            zones: 0,
+            round_trip_ms: 0,
             gateways: 0,
             sidecars: 0,
             threads: 4,
@@ -209,6 +220,7 @@ impl Default for Population {
         Population {
             name: String::new(),
             count: 100,
+            fills_the_cell: false,
             players: BTreeMap::from([("2".into(), 1.0)]),
             turn_hz: 10,
             length_turns: [36_000; 2],
