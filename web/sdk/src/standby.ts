@@ -79,6 +79,8 @@ export class Standby {
   /** It is drawn once, so failed edges take turns. */
   private readonly leaveAloneMs = between(...LEAVE_ALONE_MS);
   private returnHomeAt = Infinity;
+  /** Whether the client is moving home at a time of its own choosing, and so not in a crowd. */
+  private isReturning = false;
   private returnedHomeAt = -Infinity;
 
   constructor(private readonly owner: StandbyOwner) {}
@@ -99,6 +101,8 @@ export class Standby {
     // Unless the client has come home, it has left the other edge because that failed.
     if (!this.isHome(node)) this.leaveAlone(now, this.primary);
     [this.primary, this.nextDial] = [node, now + between(...DIAL_AFTER_MS)];
+    if (this.isReturning && this.isHome(node)) this.nextDial = now;
+    this.isReturning = false;
     for (const conn of [this.ready, this.attempt]) if (conn?.isOpen) this.namePrimary(conn);
   }
 
@@ -111,6 +115,7 @@ export class Standby {
   take(now: number): OpenConnection | null {
     const { ready } = this;
     if (!ready) return null;
+    this.isReturning = this.isTimeToReturnHome(now);
     if (this.isHome(ready.node)) this.returnedHomeAt = now;
     this.ready = null;
     this.closeAll();

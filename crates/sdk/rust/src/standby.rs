@@ -83,6 +83,8 @@ pub(crate) struct Standby {
     leave_alone_for: Duration,
     return_home_at: Time,
     returned_home_at: Option<Time>,
+    /// Whether the client is moving home at a time of its own choosing, and so not in a crowd.
+    is_returning: bool,
     rng: fastrand::Rng,
 }
 
@@ -101,6 +103,7 @@ impl Standby {
             leave_alone_for: Duration::from_millis(rng.u64(LEAVE_ALONE_MS)),
             return_home_at: Time::NEVER,
             returned_home_at: None,
+            is_returning: false,
             rng,
         };
         standby.learn(edges);
@@ -138,6 +141,9 @@ impl Standby {
         self.locate_primary();
         self.connections().for_each(|connection| self.name_primary(connection.id, out));
         self.next_dial = now + self.some_ms(DIAL_AFTER_MS);
+        if std::mem::take(&mut self.is_returning) && self.is_home(node) {
+            self.next_dial = now;
+        }
     }
 
     /// Asks a player's standby to push turns if the hosts come to suspect the primary's node.
@@ -162,6 +168,7 @@ impl Standby {
     /// Hands the standby over, for the client to move to it.
     pub fn take(&mut self, now: Time, out: &mut Output) -> Option<Connection> {
         let connection = self.ready.take()?;
+        self.is_returning = self.is_time_to_return_home(now);
         if self.is_home(connection.node) {
             cov_mark::hit!(client_returns_home);
             self.returned_home_at = Some(now);

@@ -67,7 +67,7 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     let listeners = listeners::bind(&mut config.listen, config.threads)?;
     // The surplus is for standbys, and for connections that have yet to show a ticket, or are closing.
     let connections_max =
-        2 * share.edge.clients_max + share.edge.unauthenticated_max + share.edge.lingering_max;
+        share.edge.clients_max * 7 / 3 + share.edge.unauthenticated_max + share.edge.lingering_max;
     let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
     let mut handle = Handle {
         addresses: config.listen,

@@ -54,3 +54,14 @@ fn clients_return_within_a_minute_to_an_edge_that_is_back_and_no_turn_is_late() 
     assert_eq!(tally.get("clients away from their first edge at the end"), 0);
     assert!(tally.get("ms late at most, with no fault") < 100);
 }
+
+#[test]
+fn a_player_that_has_just_returned_home_has_a_standby_again() {
+    let tally = sweep(3, 8, |cell, step| {
+        two_gateways(cell);
+        let (again, edge) = (42_000 + 3000 * step, Target::Machine(3));
+        cell.faults = [13_000, again].map(|at| fault(at, Fault::PowerLoss, edge, 3000)).into();
+        cell.heal_at = ms(again + 4000);
+    });
+    assert!(tally.get(LATE_IN_A_FAILOVER) < 150, "{} ms", tally.get(LATE_IN_A_FAILOVER));
+}

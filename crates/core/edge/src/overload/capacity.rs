@@ -3,7 +3,7 @@
 //! A player gets in ahead of a spectator, a spectator ahead of a player's standby, and that ahead
 //! of a spectator's standby. There are two limits: one on all clients, and a lower one on those that use a socket of their own, since a process has
 //! only so many descriptors. UDP clients share one socket, and count only against the first. Their players' standbys
-//! have as many places again, so that a full cell fails over as quickly as any.
+//! have places of their own, so that a full cell fails over as quickly as any.
 
 use crate::{ConnId, Settings};
 use std::collections::BTreeMap;
@@ -84,7 +84,11 @@ impl Capacity {
     pub fn new(settings: &Settings) -> Capacity {
         Capacity {
             all: Pool { max: settings.clients_max, ..Pool::default() },
-            udp_standbys: Pool { max: settings.clients_max, ..Pool::default() },
+            // While a zone is away, the others have a standby for every seat, and not quite evenly.
+            udp_standbys: Pool {
+                max: settings.clients_max.saturating_mul(3) / 2,
+                ..Pool::default()
+            },
             with_sockets: Pool { max: settings.socket_clients_max, ..Pool::default() },
         }
     }
@@ -152,6 +156,6 @@ mod tests {
         };
         assert_eq!(admitted(Kind::Player, false), 20);
         assert_eq!(admitted(Kind::Standby, true) + admitted(Kind::SpectatorStandby, false), 0);
-        assert_eq!(admitted(Kind::Standby, false), 17);
+        assert_eq!(admitted(Kind::Standby, false), 25);
     }
 }
