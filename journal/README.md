@@ -39,6 +39,9 @@ before the first release.
 | [membership](membership.md) | A process has one view of who is in the cluster. |
 | [identity](identity.md) | Directories, connections and calls say whose they are, and an id has one process. |
 | [admission](admission.md) | A cell takes only what it could carry with one machine gone. |
+| [zones](zones.md) | A zone is lost like one machine, and may return on blank disks. |
+| [regions](regions.md) | A cell may span three regions, and a failover costs six round trips. |
+| [three-replicas](three-replicas.md) | A group has three replicas and not five, and a match never leaves its group. |
 
 ## Disks, restarts and upgrades
 

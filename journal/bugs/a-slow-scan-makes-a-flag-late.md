@@ -9,7 +9,8 @@ Seed 1020046473 of `--hangs` breaks P17 beside hung disks, as it did at 34e02f0f
 
 ## Cause
 
-Turns go on while a scan has neither ended nor failed.
+Turns go on while a scan has neither ended nor failed. And a scan grows with the match's age: reports are stored in the order of their arrival, so one about an early turn
+makes it read and decode every later segment of the room, on a thread that all of the host's scans share.
 
 ## Fix
 
