@@ -7,8 +7,6 @@ mod descriptors;
 pub mod faults;
 pub mod keys;
 mod lookup;
-#[cfg(target_os = "linux")]
-mod packet_info;
 mod peers;
 mod polling;
 mod shares;
@@ -32,7 +30,7 @@ pub use polling::wait_for_events;
 pub use shares::{Share, Shares};
 pub use stream::{Stream, listen, round_trip, time_in_backlog};
 pub use timer::Timer;
-pub use udp::{BATCH as UDP_BATCH, Steering, UdpSocket};
+pub use udp::{BATCH as UDP_BATCH, Sender as UdpSender, Steering, UdpSocket};
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -1,7 +1,7 @@
 //! Linux's calls for many datagrams at once, and its steering among sockets that share a port.
 
+use super::control::{self, Control};
 use super::{BATCH, Incoming, KERNEL_BUFFER, SLOT, Steering};
-use crate::packet_info::{self, Control};
 use crate::socket_option;
 use ironfield_transport_udp::{Batch, Ends, Outgoing};
 use socket2::Socket;
@@ -9,24 +9,31 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::os::fd::AsRawFd;
 
+pub use super::raw::RawSender;
+
 /// The most packets that the kernel is given as one, to split as late as it can.
 const SEGMENTS_MAX: usize = 8;
 
 pub const STEERS: bool = true;
 
-pub(super) fn count(result: libc::c_int) -> io::Result<usize> {
+fn count(result: libc::c_int) -> io::Result<usize> {
     result.try_into().map_err(|_| io::Error::last_os_error())
 }
 
-pub fn prepare(socket: &Socket, bound_to: IpAddr, shared: bool) -> io::Result<()> {
-    if bound_to.is_unspecified() {
-        packet_info::enable(socket, bound_to)?;
-    }
+pub fn enlarge_buffers(socket: &Socket) -> io::Result<()> {
     socket.set_recv_buffer_size(KERNEL_BUFFER)?;
     socket.set_send_buffer_size(KERNEL_BUFFER)?;
     for forced in [libc::SO_RCVBUFFORCE, libc::SO_SNDBUFFORCE] {
         socket_option::set(socket, libc::SOL_SOCKET, forced, &(KERNEL_BUFFER as libc::c_int)).ok();
     }
+    Ok(())
+}
+
+pub fn prepare(socket: &Socket, bound_to: IpAddr, shared: bool) -> io::Result<()> {
+    if bound_to.is_unspecified() {
+        control::enable(socket, bound_to)?;
+    }
+    enlarge_buffers(socket)?;
     // Linux reports twice what it has granted.
     let bytes = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) / 2;
     if bytes < KERNEL_BUFFER {
@@ -190,10 +197,33 @@ impl Messages {
             runs[len] = run.len() as u8;
             (packets, len) = (rest, len + 1);
         }
-        let (fd, headers) = (socket.as_raw_fd(), self.headers.as_mut_ptr());
-        // SAFETY: the first `len` headers point at buffers that outlive the call and are only read.
-        let sent = count(unsafe { libc::sendmmsg(fd, headers, len as _, 0) })?;
+        // SAFETY: so many point into `bytes`.
+        let sent = unsafe { self.send_first(socket, len) }?;
         Ok(runs[..sent].iter().map(|&run| usize::from(run)).sum())
+    }
+
+    /// Sends at least the first of `frames` on a socket that needs no address, and returns how many it sent.
+    pub fn send_frames<'a>(
+        &mut self,
+        socket: &Socket,
+        frames: impl Iterator<Item = &'a [u8]>,
+    ) -> io::Result<usize> {
+        let mut len = 0;
+        for frame in frames.take(BATCH) {
+            self.describe(len, std::ptr::from_ref(frame).cast_mut());
+            self.headers[len].msg_hdr.msg_namelen = 0;
+            len += 1;
+        }
+        // SAFETY: so many point at the frames.
+        unsafe { self.send_first(socket, len) }
+    }
+
+    /// # Safety
+    ///
+    /// The first `len` messages must have been described since `self` last moved, with bytes that are still there.
+    unsafe fn send_first(&mut self, socket: &impl AsRawFd, len: usize) -> io::Result<usize> {
+        // SAFETY: those headers point at buffers that outlive the call and are only read.
+        count(unsafe { libc::sendmmsg(socket.as_raw_fd(), self.headers.as_mut_ptr(), len as _, 0) })
     }
 }
 

@@ -1,9 +1,13 @@
 //! A server's UDP socket, which reads and writes many packets in each system call.
 
 #[cfg(target_os = "linux")]
+mod control;
+#[cfg(target_os = "linux")]
 mod linux;
 #[cfg(not(target_os = "linux"))]
 mod portable;
+#[cfg(target_os = "linux")]
+mod raw;
 
 #[cfg(target_os = "linux")]
 use linux as sys;
@@ -37,6 +41,33 @@ pub struct Steering {
     pub offset: usize,
 }
 
+/// How packets leave.
+///
+/// `Packet` and `Raw` save about half of the kernel's time for each (journal/raw-sender.md). They are not the default,
+/// since they need a privilege and bypass the machine's firewall. Use one where processor time limits an edge.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Sender {
+    #[default]
+    Socket,
+    /// As frames, through `AF_PACKET` and the device's queueing discipline.
+    Packet,
+    /// The same, but through `AF_XDP` and straight to the device, if that has a queue to spare.
+    Raw,
+}
+
+impl std::str::FromStr for Sender {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Sender, Self::Err> {
+        match name {
+            "socket" => Ok(Sender::Socket),
+            "packet" => Ok(Sender::Packet),
+            "raw" => Ok(Sender::Raw),
+            _ => Err("it must be socket, packet or raw"),
+        }
+    }
+}
+
 /// One socket, with the buffers for a batch of packets each way.
 pub struct UdpSocket {
     socket: mio::net::UdpSocket,
@@ -44,6 +75,7 @@ pub struct UdpSocket {
     inbox: Box<[[u8; SLOT]]>,
     incoming: Vec<Incoming>,
     messages: Box<sys::Messages>,
+    raw: Option<sys::RawSender>,
     wire_bytes: u64,
 }
 
@@ -83,10 +115,19 @@ impl UdpSocket {
                 inbox: vec![[0; SLOT]; BATCH].into(),
                 incoming: Vec::new(),
                 messages: sys::Messages::new(address.ip()),
+                raw: None,
                 wire_bytes: 0,
             });
         }
         Ok(sockets)
+    }
+
+    /// Sends this way from now on, wherever that can serve.
+    pub fn set_sender(&mut self, kind: Sender) -> io::Result<()> {
+        let local = self.local_addr()?;
+        self.raw =
+            (kind != Sender::Socket).then(|| sys::RawSender::start(local, kind)).transpose()?;
+        Ok(())
     }
 
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
@@ -125,7 +166,8 @@ impl UdpSocket {
         }
         let mut refused = 0;
         if self.faults.can_send(Traffic::Client) {
-            refused = self.messages.send(&self.socket, batch);
+            refused += self.raw.as_mut().map_or(0, |raw| raw.send(crate::clock::now(), batch));
+            refused += self.messages.send(&self.socket, batch);
         }
         batch.clear();
         refused

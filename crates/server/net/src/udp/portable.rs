@@ -47,3 +47,15 @@ impl Messages {
         batch.packets.iter().map(send).filter(Result::is_err).count()
     }
 }
+
+pub enum RawSender {}
+
+impl RawSender {
+    pub fn start(_: std::net::SocketAddr, _: super::Sender) -> io::Result<RawSender> {
+        Err(io::Error::new(ErrorKind::Unsupported, "the raw sender needs Linux"))
+    }
+
+    pub fn send(&mut self, _: ironfield_protocol::Time, _: &mut Batch) -> usize {
+        match *self {}
+    }
+}
