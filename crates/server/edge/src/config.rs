@@ -4,7 +4,7 @@ use crate::Addresses;
 use ironfield_core_edge::{OtherEdge, Settings};
 use ironfield_protocol::keep_neighbours_apart;
 use ironfield_server_membership::{Membership, Status};
-use ironfield_server_net::{Descriptors, Faults, Keys, LocalHost};
+use ironfield_server_net::{Descriptors, Faults, Keys, LocalHost, UdpSender};
 use std::time::Duration;
 
 #[derive(Clone)]
@@ -38,6 +38,7 @@ pub struct Tuning {
     /// Whether live turns go before catching up and handshakes. It is turned off only to measure
     /// what that gains.
     pub budgets: bool,
+    pub udp_sender: UdpSender,
 }
 
 impl Default for Tuning {
@@ -48,6 +49,7 @@ impl Default for Tuning {
             connections_max: 200_000,
             memory_bytes: 512 << 20,
             budgets: true,
+            udp_sender: UdpSender::default(),
         }
     }
 }

@@ -61,7 +61,8 @@ pub fn bind(config: &mut Config, connections_max: usize) -> io::Result<Vec<Datag
     })?;
     *address = sockets[0].local_addr()?;
     let (shards, node) = (sockets.len() as u8, config.membership.me().id.0.into());
-    let serve = |(socket, shard)| {
+    let serve = |(mut socket, shard): (UdpSocket, u8)| {
+        socket.set_sender(config.tuning.udp_sender)?;
         let secrets = config.keys.datagram_secrets();
         let server = Server::new(ServerConfig { secrets, node, shard, shards, connections_max })?;
         let (batch, time_on_strangers) = Default::default();

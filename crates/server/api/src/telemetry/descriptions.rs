@@ -82,6 +82,7 @@ const COUNTERS: &[Description] = &[
         "ironfield_edge_accept_errors_total",
         "Failures to accept a connection, such as for lack of descriptors",
     ),
+    ("ironfield_edge_raw_datagrams_total", "UDP packets that the raw sender took from the socket"),
     (
         "ironfield_edge_datagrams_unsent_total",
         "UDP packets that the kernel refused, as when its buffer is full",

@@ -100,6 +100,10 @@ pub struct NodeArgs {
     /// [default: 512]
     #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
     pub edge_memory_mib: Option<u32>,
+    /// How UDP packets leave: socket, packet (AF_PACKET) or raw (AF_XDP where it can). The last two cost less, need
+    /// CAP_NET_RAW and bypass this machine's firewall [default: socket]
+    #[arg(long, value_name = "KIND", help_heading = "Tuning")]
+    pub udp_sender: Option<ironfield_server_net::UdpSender>,
     /// How often a busy edge thread wakes [default: 4000]
     #[arg(long, value_parser = value_parser!(u64).range(100..=50_000), help_heading = "Tuning")]
     pub edge_tick_us: Option<u64>,
