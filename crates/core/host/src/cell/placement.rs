@@ -164,6 +164,12 @@ pub fn shares_a_zone(cell: &Cell, voters: &[NodeId], host: NodeId) -> bool {
     voters.iter().any(|&other| other != host && zone(other) == zone(host))
 }
 
+/// Whether the cell has hosts in other zones than this one's, and they are all silent.
+pub fn hears_only_its_zone(cell: &Cell, now: Time) -> bool {
+    let mut beyond = cell.others().filter(|&it| !shares_a_zone(cell, &[cell.me], it)).peekable();
+    beyond.peek().is_some() && beyond.all(|host| cell.is_silent(now, host))
+}
+
 /// The hosts that could add a zone to a group of which two voters share one. There are some once a zone
 /// is back whose replicas were replaced. A learner counts while it is up, though its copy unsettles it and
 /// may fill it.

@@ -1,5 +1,6 @@
 //! Handling the connections and messages of edges.
 
+use crate::cell::placement;
 use crate::feeds::{Feed, Origin};
 use crate::group::ended_feeds;
 use crate::group::relays::RelayRequest;
@@ -53,13 +54,29 @@ impl Host {
         }
     }
 
+    /// Whether this host hears only its own zone, which is too little for any of its groups. Clients would wait for a
+    /// leader in vain, at one edge of the zone after another.
+    fn is_cut_off_with_its_zone(&self) -> bool {
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        let may_serve = |(_, replica): (_, &Replica)| match replica.active() {
+            Some(group) => {
+                let members = &group.consensus.members;
+                let heard = members.voters.iter().filter(|&&host| !cell.is_silent(now, host));
+                heard.count() >= members.majority()
+            }
+            None => replica.sealed().is_some(),
+        };
+        placement::hears_only_its_zone(cell, now) && !self.replicas.iter().any(may_serve)
+    }
+
     /// Handles one frame from an edge. A malformed frame closes the connection.
     pub(super) fn on_edge(&mut self, edge: EdgeId, body: &[u8]) {
         let cx = &mut self.cx;
         match cx.out.edge_format(edge).decode(body) {
             Ok(ToHost::Ping) => {
                 cx.reach.on_ping(edge, cx.now);
-                cx.out.edge(edge, &ToEdge::Pong { connected: cx.cell.is_connected(cx.now) });
+                let connected = cx.cell.is_connected(cx.now) && !self.is_cut_off_with_its_zone();
+                self.cx.out.edge(edge, &ToEdge::Pong { connected });
             }
             Ok(ToHost::Late) => cx.out.edge(edge, &cx.reach.on_late(edge, cx.now)),
             Ok(ToHost::Heartbeat) => {
