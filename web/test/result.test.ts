@@ -93,6 +93,7 @@ test("the turns after `ending` decide nothing, and make no liar of a seat that p
     dishonest: [],
     forfeits: [1],
     resumeFrom: null,
+    formerOccupants: [],
   });
   assert.deepEqual(rule(3).outcome, Uint8Array.of(1));
 });
@@ -128,5 +129,28 @@ test("the true outcome is kept though the game writes its memory again", () => {
     dishonest: [],
     forfeits: [],
     resumeFrom: null,
+    formerOccupants: [],
   });
+});
+
+test("each occupant of a seat answers only for the hashes of its own turns", () => {
+  const liars = (turn: number) => {
+    const lie = { kind: "diverged", turn, hashes: [{ seat: 0, hash: 9n }] };
+    const turns = [[], [], [lie], [{ kind: "ended", hashes: [] }]].map((items, number) => ({
+      number,
+      items,
+    }));
+    const occupants = [{ exit: "removed" }, { fromTurn: 2, exit: null }];
+    const replay = { turns, result: { seats: [{ outcome: null, occupants }] } };
+    const game = { begin: () => null, step: () => {}, hash: () => 0n };
+    const ruling = adjudicate(game, replay as unknown as Replay, () => null);
+    return [ruling.formerOccupants[0]!.forfeits, ruling.dishonest];
+  };
+  assert.deepEqual(
+    [liars(1), liars(2)],
+    [
+      [true, []],
+      [false, [0]],
+    ],
+  );
 });
