@@ -106,6 +106,7 @@ before the first release.
 | [overflow](overflow.md) | A large audience is shared with the gateways, and then the hosts, of other cells. |
 | [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
 | [forged-snapshots](forged-snapshots.md) | Snapshots are held under their digest, and served only while they are the winner. |
+| [saves](saves.md) | A suspended match's snapshot is in the archive, and its backing in the log. |
 | [seats](seats.md) | A match has 1 to 250 seats, and one of up to eight keeps its bytes. |
 | [seats-change-hands](seats-change-hands.md) | One turn divides a seat between its occupants, and signals go through the leader. |
 | [season](season.md) | Results and officials use only the events that shipped clients know. |
@@ -151,6 +152,7 @@ The project once had a vocabulary of its own, which older entries and commit mes
 |---|---|
 | ailing, sick | degraded; in the simulator, having a lasting fault |
 | anchor, stand-in, goodbye, receipt, witness, bulletin, standing | gone; see [recorded-membership](recorded-membership.md) |
+| fork, for two histories of one match | split |
 | ballot | hard state; in a room, a snapshot vote |
 | book, witness (in the simulator) | match model, client checker |
 | borrow, lend | copy a log from a peer (state transfer) |
