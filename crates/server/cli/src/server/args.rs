@@ -84,7 +84,7 @@ pub struct NodeArgs {
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub machine: Option<String>,
     /// The name of this node's availability zone. A group's replicas, and the copies in the archive's
-    /// folders, go to different zones where there are enough
+    /// folders, go to different zones where there are enough. With three, the cell keeps room to lose one
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub zone: Option<String>,
 
@@ -93,7 +93,8 @@ pub struct NodeArgs {
     #[arg(long, value_name = "FORMAT", help_heading = "Cluster")]
     pub format_max: Option<u8>,
 
-    /// The most client connections that this node takes [default: 200000]
+    /// The most client connections that this node takes, besides players' standbys over UDP
+    /// [default: 200000]
     #[arg(long, value_parser = value_parser!(u32).range(16..), help_heading = "Tuning")]
     pub connections_max: Option<u32>,
     /// Memory for caches of turns and snapshots, and for bytes that slow clients have yet to take
