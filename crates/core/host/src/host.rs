@@ -198,8 +198,8 @@ impl Host {
 
     /// The time by which `tick` must be called again, even if no input arrives.
     pub fn next_deadline(&self) -> Time {
-        let shared = self.cx.failure_detector.deadline().min(self.cx.wal.flush_due());
-        self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline()).min(shared)
+        let heartbeats = self.cx.failure_detector.deadline();
+        self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline()).min(heartbeats)
     }
 
     /// When a cohort will next close its turns, as far as that is known.

@@ -270,7 +270,6 @@ impl Leading<'_> {
             // dropped.
             let index = self.consensus.propose(&Command::Records(&records), self.cx);
             let index = index.expect("a leader that may propose");
-            self.consensus.own_sync.turns_index = index;
             self.leader.unsaved.push_back((index, now));
             self.leader.receipts.extend(receipts.into_iter().map(|receipt| (index, receipt)));
         }

@@ -7,5 +7,4 @@ pub mod election;
 pub mod lineage;
 pub mod log;
 pub mod members;
-pub mod own_sync;
 pub mod position;

@@ -14,7 +14,6 @@ use crate::raft::catch_up::LIVE_WINDOW;
 use crate::raft::election::ElectionTimer;
 use crate::raft::log::{Body, Entry, HardState, Log};
 use crate::raft::members::{Change, Members};
-use crate::raft::own_sync::{OwnSync, RIDE_AWAITED_FOR};
 use crate::raft::position::{NUMBER_MAX, Position};
 use crate::schedule::pace::Arrivals;
 use crate::wire::{GroupMessage, Kind, RaftMessage};
@@ -88,7 +87,6 @@ pub struct Consensus {
     next_behind: Time,
     /// When it may next send an extra heartbeat, for a follower whose replication is stuck.
     next_probe: Time,
-    pub own_sync: OwnSync,
 }
 
 impl Consensus {
@@ -129,7 +127,6 @@ impl Consensus {
             answered: BTreeMap::new(),
             next_behind: cx.now,
             next_probe: cx.now,
-            own_sync: OwnSync::default(),
         }
     }
 
@@ -366,16 +363,12 @@ impl Consensus {
     /// When `tick` must next be called.
     pub fn deadline(&self, cx: &Context) -> Time {
         if self.is_leader() {
-            return self.heartbeat_due().min(self.own_sync.deadline());
+            return self.last_sent + GROUP_HEARTBEAT_INTERVAL;
         }
         // The time that an election is given follows measurements, which may fall meanwhile.
         let look_again =
             if self.timer.is_voting() { cx.now + GROUP_HEARTBEAT_INTERVAL } else { Time::NEVER };
         self.campaign_due(cx).min(look_again)
-    }
-
-    fn heartbeat_due(&self) -> Time {
-        self.last_sent + GROUP_HEARTBEAT_INTERVAL
     }
 
     fn campaign_due(&self, cx: &Context) -> Time {
@@ -410,7 +403,7 @@ impl Consensus {
             self.node.raft.become_follower(self.term(), raft::INVALID_ID);
             self.timer.reset(cx.now);
             self.leading_since = None;
-        } else if cx.now >= self.heartbeat_due() || self.is_extra_heartbeat_due(cx.now) {
+        } else if cx.now >= self.deadline(cx) || self.is_extra_heartbeat_due(cx.now) {
             self.node.ping();
             self.last_sent = cx.now;
         }
@@ -572,20 +565,10 @@ impl Consensus {
             // The crate does not expect an entry to be applied before it is on this host's disk.
             self.node.advance_apply_to(self.applied.min(self.node.raft.raft_log.persisted));
             if !self.node.has_ready() {
-                break;
+                return;
             }
             self.take_ready(cx);
         }
-        if self.own_sync.has_become_urgent(self.committed(), cx.now) {
-            cx.wal.hurry();
-        }
-    }
-
-    fn can_followers_commit_alone(&self, cx: &Context) -> bool {
-        let is_prompt =
-            |&&voter: &&NodeId| voter != cx.me() && self.has_saved(voter, self.committed(), cx.now);
-        self.is_leader()
-            && self.members.voters.iter().filter(is_prompt).count() >= self.members.majority()
     }
 
     fn take_ready(&mut self, cx: &mut Context) {
@@ -600,14 +583,7 @@ impl Consensus {
             self.arrivals.note(first.at.index, cx.now);
         }
         if ready.must_sync() {
-            let due = cx.wal.flush_due();
             self.newest_batch = cx.wal.append(self.group, self.log(), hard_state, &entries);
-            if let [only] = &entries[..]
-                && self.can_followers_commit_alone(cx)
-                && self.own_sync.try_to_put_off(only.at.index, cx.now)
-            {
-                cx.wal.flush_by(due.min(cx.now + RIDE_AWAITED_FOR));
-            }
         }
         assert!(self.log_mut().append(hard_state, entries), "Raft's entries follow its own log");
 

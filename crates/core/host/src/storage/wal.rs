@@ -83,8 +83,6 @@ pub struct Wal {
     /// The format that the cell uses, in which records are encoded.
     pub format: Format,
     open: Vec<u8>,
-    /// When the open batch must go to the driver.
-    open_due: Time,
     open_summary: Vec<u8>,
     open_groups: Vec<GroupId>,
     extents: BTreeMap<GroupId, Extent>,
@@ -128,22 +126,7 @@ impl Wal {
         self.issued + 1
     }
 
-    /// When [`flush`](Self::flush) next has a batch to give.
-    pub fn flush_due(&self) -> Time {
-        if self.open.is_empty() { Time::NEVER } else { self.open_due }
-    }
-
-    /// Lets the open batch wait until that time, or until another record is added to it.
-    pub fn flush_by(&mut self, until: Time) {
-        self.open_due = until;
-    }
-
-    pub fn hurry(&mut self) {
-        self.open_due = Time::ZERO;
-    }
-
     fn put(&mut self, record: &Record) {
-        self.hurry();
         if self.open.is_empty() {
             put_record(self.format, &mut self.open, &Record::Adopted(self.adopted));
         }
@@ -472,7 +455,7 @@ impl Wal {
         if std::mem::replace(&mut self.announced, self.adopted) < self.adopted {
             out.push(Effect::Adopt(self.adopted));
         }
-        if now >= self.flush_due() {
+        if !self.open.is_empty() {
             let (incarnation, age) = (self.notes.incarnation(), self.notes.age());
             let is_aging = std::mem::take(&mut self.is_aging);
             if is_aging {
