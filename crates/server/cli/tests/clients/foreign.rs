@@ -272,6 +272,19 @@ fn csharp_and_c_play_each_other_through_a_killed_host_over_tls() {
 }
 
 #[test]
+fn python_is_told_that_it_is_too_old_before_the_backends_first_input() {
+    let running = start(Transport::Tcp);
+    let spec = MatchSpec { turn_hz: 60, start_timeout_s: 0, ..MatchSpec::default() };
+    let Created { status, passes } = running.api.create("older", &spec).unwrap();
+    let arguments = [serde_json::to_string(&passes[0]).unwrap(), INPUTS.to_string()];
+    let mut player = Player::spawn(python("client.py").args(arguments).stderr(Stdio::piped()));
+    player.await_said("saved", 1);
+    running.post::<Value>(&format!("/v1/matches/{}/inputs", status.id), &json!({ "payload": "" }));
+    let complaint = std::io::read_to_string(player.child.stderr.take().unwrap()).unwrap();
+    assert!(complaint.contains("BadVersion needs version 2:"), "{complaint}");
+}
+
+#[test]
 fn c_and_csharp_exchange_signals_and_get_what_the_backend_announces() {
     let running = start(Transport::Tls);
     compile_c(&running);
