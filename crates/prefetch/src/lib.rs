@@ -44,9 +44,15 @@ pub fn ahead<T>(items: &[T], at: usize, mut request: impl FnMut(&T, Depth)) {
 /// Starts to load all of `value`.
 #[inline]
 pub fn value<T: ?Sized>(value: &T) {
+    start_of(value, size_of_val(value));
+}
+
+/// Starts to load the first `len` bytes of `value`.
+#[inline]
+pub fn start_of<T: ?Sized>(value: &T, len: usize) {
     let start = core::ptr::from_ref(value).cast::<u8>();
     let before = start.addr() % LINE_BYTES;
-    for offset in (0..before + size_of_val(value)).step_by(LINE_BYTES) {
+    for offset in (0..before + len).step_by(LINE_BYTES) {
         line(start.wrapping_sub(before).wrapping_add(offset));
     }
 }

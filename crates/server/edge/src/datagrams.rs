@@ -3,7 +3,7 @@
 
 use crate::Config;
 use ironfield_core_edge::{ConnId, Stats};
-use ironfield_prefetch::{self as prefetch, Depth};
+use ironfield_prefetch::Depth;
 use ironfield_protocol::Time;
 use ironfield_server_net::{Steering, UDP_BATCH, UdpSocket, clock};
 use ironfield_transport_udp::{Batch, Handle, ROUTED_KIND, SHARD_OFFSET, Server, ServerConfig};
@@ -14,9 +14,6 @@ use std::time::Duration;
 /// How many batches of packets are read between two time slices. The limit leaves time for turns
 /// during a flood.
 const BATCHES_PER_SLICE: usize = 64;
-
-/// A load from memory takes about as long as this many packets do to seal.
-const LOOK_AHEAD: usize = 2;
 
 /// Takes clients' bytes straight from their packets.
 pub trait Sink {
@@ -117,25 +114,10 @@ impl Datagrams {
         let Datagrams { socket, server, .. } = self;
         let (began, before, mut packets) = (clock::now(), server.packets_of_clients(), 0);
         let has_unread = (0..BATCHES_PER_SLICE).all(|_| {
-            let mut batch = socket.receive();
+            let batch = socket.receive();
             let is_full = batch.len() == UDP_BATCH;
             packets += batch.len() as u32;
-            while batch.len() > 0 {
-                let mut handles = [None; prefetch::GROUP];
-                for (handle, (_, packet)) in handles.iter_mut().zip(batch.clone()) {
-                    *handle = server.addressee(packet);
-                }
-                prefetch::group(handles.iter().flatten(), |&handle, depth| {
-                    if depth == Depth::Entry {
-                        server.prefetch_for_receiving(handle);
-                    }
-                    sink.prefetch(ConnId(server.owner(handle) as usize), depth);
-                });
-                for (from, packet) in batch.by_ref().take(prefetch::GROUP) {
-                    let offer = |owner, bytes: &[u8]| sink.offer(ConnId(owner as usize), bytes);
-                    server.receive_and_offer(now, from, packet, offer);
-                }
-            }
+            server.receive_each(now, batch, &mut ByOwner(&mut sink));
             is_full
         });
         let of_strangers = packets - (server.packets_of_clients() - before) as u32;
@@ -152,38 +134,18 @@ impl Datagrams {
         &mut self,
         now: Time,
         writes: impl Iterator<Item = (Handle, &'a [u8])> + Clone,
-        mut short: impl FnMut(Handle, &'a [u8]),
+        short: impl FnMut(Handle, &'a [u8]),
     ) {
-        let (mut far, mut near) = (writes.clone(), writes.clone());
-        let mut load = |server: &Server, far_count, near_count| {
-            for (handle, _) in far.by_ref().take(far_count) {
-                server.prefetch_for_sending(handle, Depth::Child);
-            }
-            for (handle, _) in near.by_ref().take(near_count) {
-                server.prefetch_for_sending(handle, Depth::Grandchild);
-            }
-        };
-        load(&self.server, 2 * LOOK_AHEAD, LOOK_AHEAD);
-        for (handle, bytes) in writes {
-            load(&self.server, 1, 1);
-            let taken = self.server.send(now, handle, bytes, &mut self.batch);
-            if taken < bytes.len() {
-                short(handle, &bytes[taken..]);
-            }
-            if self.batch.packets.len() >= UDP_BATCH {
-                self.flush();
-            }
-        }
+        let Datagrams { server, socket, batch, .. } = self;
+        server.send_each(now, writes, batch, |batch| flush_if_full(socket, batch), short);
     }
 
     /// Sends one packet for each client that has any to be sent.
     pub fn send_prompt(&mut self, now: Time) {
         while self.server.transmit_into(now, false, &mut self.batch) {
-            if self.batch.packets.len() >= UDP_BATCH {
-                self.flush();
-            }
+            flush_if_full(&mut self.socket, &mut self.batch);
         }
-        self.flush();
+        flush(&mut self.socket, &mut self.batch);
     }
 
     /// Sends one batch of the remaining packets of clients that have more than one.
@@ -191,13 +153,32 @@ impl Datagrams {
         while self.batch.packets.len() < UDP_BATCH
             && self.server.transmit_into(now, true, &mut self.batch)
         {}
-        self.flush();
+        flush(&mut self.socket, &mut self.batch);
+    }
+}
+
+fn flush_if_full(socket: &mut UdpSocket, batch: &mut Batch) {
+    if batch.packets.len() >= UDP_BATCH {
+        flush(socket, batch);
+    }
+}
+
+fn flush(socket: &mut UdpSocket, batch: &mut Batch) {
+    let refused = socket.send(batch);
+    if refused > 0 {
+        metrics::counter!("ironfield_edge_datagrams_unsent_total").increment(refused as u64);
+    }
+}
+
+/// Gives a sink the clients for which the server's owners stand.
+struct ByOwner<'a, S>(&'a mut S);
+
+impl<S: Sink> ironfield_transport_udp::Sink for ByOwner<'_, S> {
+    fn prefetch(&self, owner: u32, depth: Depth) {
+        self.0.prefetch(ConnId(owner as usize), depth);
     }
 
-    fn flush(&mut self) {
-        let refused = self.socket.send(&mut self.batch);
-        if refused > 0 {
-            metrics::counter!("ironfield_edge_datagrams_unsent_total").increment(refused as u64);
-        }
+    fn offer(&mut self, owner: u32, bytes: &[u8]) -> bool {
+        self.0.offer(ConnId(owner as usize), bytes)
     }
 }

@@ -162,7 +162,10 @@ impl Channel {
     /// Starts to load the buffers that an incoming packet will touch.
     pub fn prefetch_for_receiving(&self) {
         self.sender.prefetch_for_acknowledgement();
-        self.receiver.prefetch();
+        // A server's bytes are nearly always taken from their packet.
+        if self.side == Side::Client {
+            self.receiver.prefetch();
+        }
     }
 
     /// How many more bytes `write` would take.
@@ -186,7 +189,7 @@ impl Channel {
 
     /// The smoothed round-trip time.
     pub fn round_trip(&self) -> Duration {
-        self.sender.round_trip.smoothed
+        self.sender.round_trip.smoothed()
     }
 
     /// From when the other end, though it is heard, should be taken not to hear this one.
@@ -205,13 +208,8 @@ impl Channel {
         self.path.set_supply(now, supply);
     }
 
-    /// Takes the losses that the last packet showed. A stranger's are not believed.
-    pub(crate) fn take_losses(&mut self) -> Option<Losses> {
-        Some(self.losses.take()).filter(|_| !self.is_with_a_stranger())
-    }
-
     /// Whether this is a server's end that has not answered its client, has dismissed it or has closed.
-    fn is_with_a_stranger(&self) -> bool {
+    pub(crate) fn is_with_a_stranger(&self) -> bool {
         let is_served = self.sender.has_written() && self.linger_until == Time::NEVER;
         self.side == Side::Server && (!is_served || self.is_dismissed)
     }
@@ -222,16 +220,14 @@ impl Channel {
         self.ack_at = Time::ZERO;
     }
 
-    /// Notes that the authenticated packet `number` has arrived, and returns whether it is the
-    /// newest so far.
-    pub fn note_arrival(&mut self, now: Time, number: u32) -> bool {
+    /// Notes that the authenticated packet `number` has arrived.
+    pub(crate) fn note_arrival(&mut self, now: Time, number: u32) -> Losses {
         self.path.on_arrival(now, number, self.newest.0);
-        self.losses.on_arrival(now, number, self.newest.0);
-        let is_newest = number > self.newest.0;
-        if is_newest {
+        let inbound = self.losses.on_arrival(now, number, self.newest.0);
+        if number > self.newest.0 {
             self.newest = (number, now);
         }
-        is_newest
+        Losses { inbound, ..Losses::default() }
     }
 
     /// Handles the body and the data that were in authenticated packet `number`. The caller deals
@@ -248,40 +244,52 @@ impl Channel {
         body: &Body,
         data: &[u8],
         offer: impl FnOnce(&[u8]) -> bool,
-    ) {
+    ) -> Losses {
         if self.closed.is_some() {
-            return;
+            return Losses::default();
         }
-        let is_newest = self.note_arrival(now, number);
+        let is_newest = number > self.newest.0;
+        let mut losses = self.note_arrival(now, number);
         let outcome = match body {
-            Body::Stream(header) => self.on_stream(now, is_newest, header, data, offer),
+            Body::Stream(header) if is_newest => self
+                .on_report(now, header, &mut losses)
+                .and_then(|()| self.on_stream(now, header, data, offer)),
+            Body::Stream(header) => self.on_stream(now, header, data, offer),
             Body::Data { offset } => self.on_data(now, *offset, data, offer),
             Body::Challenge(_) | Body::Response(_) => Err(Closed::Violation),
         };
         if let Err(why) = outcome {
             self.fail(why);
         }
+        losses
+    }
+
+    /// Acts on what the newest header says of the other end.
+    fn on_report(
+        &mut self,
+        now: Time,
+        header: &StreamHeader,
+        losses: &mut Losses,
+    ) -> Result<(), Closed> {
+        self.path.on_report(header.flags & LOSSY != 0);
+        self.sender.acknowledged(now, &header.ack)?;
+        match self.side {
+            Side::Server => {
+                losses.outbound = self.losses.on_report(now, header, &mut self.sender.round_trip)
+            }
+            Side::Client if header.flags & CONGESTED != 0 => self.set_supply(now, Supply::Short),
+            Side::Client => self.set_supply(now, Supply::Spare),
+        }
+        Ok(())
     }
 
     fn on_stream(
         &mut self,
         now: Time,
-        is_newest: bool,
         header: &StreamHeader,
         data: &[u8],
         offer: impl FnOnce(&[u8]) -> bool,
     ) -> Result<(), Closed> {
-        if is_newest {
-            self.path.on_report(header.flags & LOSSY != 0);
-            self.sender.acknowledged(now, &header.ack)?;
-            match self.side {
-                Side::Server => self.losses.on_report(now, header, &mut self.sender.round_trip),
-                Side::Client if header.flags & CONGESTED != 0 => {
-                    self.set_supply(now, Supply::Short)
-                }
-                Side::Client => self.set_supply(now, Supply::Spare),
-            }
-        }
         self.on_data(now, header.offset, data, offer)?;
         if header.flags & URGENT != 0 {
             self.ack_at = Time::ZERO;
@@ -315,7 +323,9 @@ impl Channel {
             Side::Server => Time::NEVER,
             // The packet that completes the handshake may have been lost, so it is repeated until
             // the server has been heard.
-            Side::Client if self.newest.0 == 0 => self.last_sent + self.sender.round_trip.timeout(),
+            Side::Client if self.newest.0 == 0 => {
+                self.last_sent + Duration::from_nanos(self.sender.round_trip.timeout_ns())
+            }
             Side::Client => {
                 let quiet_since = self.last_sent.min(self.newest.1);
                 (quiet_since + KEEP_ALIVE_AFTER).max(self.last_sent + KEEP_ALIVE_AGAIN_AFTER)
@@ -376,7 +386,7 @@ impl Channel {
     fn plan(&mut self, now: Time, number: u32) -> Option<Plan> {
         let room = (PACKET_MAX - OVERHEAD_MAX - self.receiver.range_count() * RANGE_LEN_MAX) as u64;
         let is_closing = self.linger_until != Time::NEVER;
-        let redundancy = self.path.redundancy(now, self.side, self.sender.round_trip.least);
+        let redundancy = self.path.redundancy(now, self.side, self.sender.round_trip.least());
         let hurry = is_closing || number <= HURRIED_PACKETS;
         if let Some(plan) = self.sender.plan(now, number, room, redundancy, hurry) {
             Some(plan)

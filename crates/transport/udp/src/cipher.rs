@@ -72,8 +72,7 @@ pub fn respond(
 
 /// The key for one direction, used as Noise's `AESGCM` cipher says.
 ///
-/// It is expanded again for each packet. The expanded form is 500 bytes, and a server would wait
-/// longer for them to come from memory than it takes to compute them.
+/// The expanded form is 544 bytes, so it is made again for each packet unless the key is in constant use.
 struct Key([u8; 32]);
 
 impl Key {
@@ -92,6 +91,7 @@ fn nonce(number: u32) -> Nonce {
 pub struct Cipher {
     sending: Key,
     receiving: Key,
+    expanded_sending: Option<Box<LessSafeKey>>,
     sent: u32,
     newest: u32,
     /// The replay window. Bit `n` is set once packet `newest - n` has been accepted.
@@ -114,7 +114,16 @@ impl Cipher {
             noise.is_handshake_finished().then(|| noise.dangerously_get_raw_split())?;
         let (sending, receiving) = if noise.is_initiator() { (up, down) } else { (down, up) };
         let (sending, receiving) = (Key(sending), Key(receiving));
-        Some(Cipher { sending, receiving, sent: 0, newest: 0, accepted: 1 })
+        Some(Cipher { sending, receiving, expanded_sending: None, sent: 0, newest: 0, accepted: 1 })
+    }
+
+    /// Spends memory on sealing faster.
+    pub fn keep_expanded(&mut self) {
+        self.expanded_sending.get_or_insert_with(|| Box::new(self.sending.expand()));
+    }
+
+    pub fn prefetch_for_sealing(&self) {
+        self.expanded_sending.as_deref().into_iter().for_each(ironfield_prefetch::value);
     }
 
     pub fn next_number(&self) -> u32 {
@@ -150,7 +159,10 @@ impl Cipher {
         header.put(out);
         let start = out.len();
         put(out);
-        let key = self.sending.expand();
+        let key = match &self.expanded_sending {
+            Some(key) => &**key,
+            None => &self.sending.expand(),
+        };
         let tag = key.seal_in_place_separate_tag(nonce(number), Aad::empty(), &mut out[start..]);
         out.extend_from_slice(tag.expect("a packet is short").as_ref());
         true

@@ -11,34 +11,54 @@ const WINDOW_MIN: usize = 4 * PACKET_MAX;
 
 /// The least margin in a timeout. An edge looks at its timers only about this often, so a smaller
 /// one would cause needless retransmissions.
-const GRANULARITY: Duration = Duration::from_millis(10);
+const GRANULARITY: u64 = 10 * MILLISECOND;
+const MILLISECOND: u64 = 1_000_000;
 
+/// Times here are in nanoseconds, which take half the room of a `Duration` and need no carrying.
 #[derive(Clone, Copy)]
 pub struct RoundTrip {
-    pub smoothed: Duration,
-    pub least: Duration,
-    pub latest: Duration,
-    variation: Duration,
-    /// How far the last sample was above the least, until that is taken.
-    pub queueing: Option<Duration>,
+    smoothed: u64,
+    least: u64,
+    latest: u64,
+    variation: u64,
+    is_latest_new: bool,
 }
 
 impl RoundTrip {
     pub fn new(first: Duration) -> RoundTrip {
+        let first = first.as_nanos() as u64;
         RoundTrip {
             smoothed: first,
             least: first,
             latest: first,
             variation: first / 4,
-            queueing: None,
+            is_latest_new: false,
         }
     }
 
     pub fn sample(&mut self, sample: Duration) {
-        (self.least, self.latest) = (self.least.min(sample), sample);
-        self.queueing = Some(sample - self.least);
+        let sample = sample.as_nanos() as u64;
+        (self.least, self.latest, self.is_latest_new) = (self.least.min(sample), sample, true);
         self.variation = (self.variation * 3 + self.smoothed.abs_diff(sample)) / 4;
         self.smoothed = (self.smoothed * 7 + sample) / 8;
+    }
+
+    pub fn smoothed(&self) -> Duration {
+        Duration::from_nanos(self.smoothed)
+    }
+
+    pub fn least(&self) -> Duration {
+        Duration::from_nanos(self.least)
+    }
+
+    pub fn latest(&self) -> Duration {
+        Duration::from_nanos(self.latest)
+    }
+
+    /// How far the latest sample was above the least, unless that has been taken already.
+    pub fn take_queueing(&mut self) -> Option<Duration> {
+        std::mem::take(&mut self.is_latest_new)
+            .then(|| Duration::from_nanos(self.latest - self.least))
     }
 
     /// Whether packets are waiting on the way, by more than jitter would explain.
@@ -47,14 +67,16 @@ impl RoundTrip {
     }
 
     /// How long to wait for an immediate acknowledgement before probing.
-    pub fn timeout(&self) -> Duration {
+    pub fn timeout_ns(&self) -> u64 {
         self.smoothed + (self.variation * 4).max(GRANULARITY)
     }
 
     /// The age at which a packet counts as lost, and not merely reordered, once a later one has
     /// been acknowledged.
     pub fn loss_threshold(&self) -> Duration {
-        self.smoothed + (self.smoothed / 4).max(self.variation * 2).max(Duration::from_millis(1))
+        Duration::from_nanos(
+            self.smoothed + (self.smoothed / 4).max(self.variation * 2).max(MILLISECOND),
+        )
     }
 }
 

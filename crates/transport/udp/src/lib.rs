@@ -26,7 +26,9 @@ mod x25519;
 
 pub use cipher::public_key;
 pub use client::Client;
-pub use server::{Batch, Caller, Ends, Event, Handle, Outgoing, Pacing, Server, ServerConfig};
+pub use server::{
+    Batch, Caller, Ends, Event, Handle, Outgoing, Pacing, Server, ServerConfig, Sink,
+};
 pub use wire::{PACKET_MAX, ROUTED_KIND, SHARD_OFFSET};
 
 /// Why a connection is over. Bytes that had arrived in order can still be read.

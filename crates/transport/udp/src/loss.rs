@@ -25,7 +25,7 @@ pub struct Loss {
     pub queueing: Option<Duration>,
 }
 
-/// The losses that have come to light since they were last taken.
+/// The losses that one packet has shown.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Losses {
     pub inbound: Loss,
@@ -40,16 +40,15 @@ pub struct LossCounter {
     reported_missed: u8,
     reported_newest: u32,
     reported_at: Time,
-    fresh: Losses,
 }
 
 impl LossCounter {
     /// Notes that packet `number` has arrived, when the highest before it was `newest`.
-    pub fn on_arrival(&mut self, now: Time, number: u32, newest: u32) {
+    pub fn on_arrival(&mut self, now: Time, number: u32, newest: u32) -> Loss {
         let packets = number.saturating_sub(newest);
         let missed = packets.min(u8::MAX.into()) as i32 - 1;
         self.missed = self.missed.wrapping_add(missed as u8);
-        self.fresh.inbound = Loss { since: now, passed_at: now, packets, missed, queueing: None };
+        Loss { since: now, passed_at: now, packets, missed, queueing: None }
     }
 
     /// The bits by which a client's flags report how many packets it has missed.
@@ -58,23 +57,24 @@ impl LossCounter {
     }
 
     /// Notes a client's header, and takes the queueing that its acknowledgement showed.
-    pub fn on_report(&mut self, now: Time, header: &StreamHeader, round_trip: &mut RoundTrip) {
+    pub fn on_report(
+        &mut self,
+        now: Time,
+        header: &StreamHeader,
+        round_trip: &mut RoundTrip,
+    ) -> Loss {
         // The smoothed round trip can be far off for seconds, and would date a packet within an outage.
-        let age = round_trip.latest + Duration::from_millis(header.ack.delay_ms.into());
+        let age = round_trip.latest() + Duration::from_millis(header.ack.delay_ms.into());
         let (missed, newest) = (header.flags >> MISSED_SHIFT, header.ack.newest);
         let change = missed.wrapping_sub(self.reported_missed).wrapping_add(REORDERED_MAX);
-        self.fresh.outbound = Loss {
+        let loss = Loss {
             since: self.reported_at,
             passed_at: now - age,
             packets: newest.saturating_sub(self.reported_newest),
             missed: i32::from(change % MISSED_MODULUS) - i32::from(REORDERED_MAX),
-            queueing: round_trip.queueing.take(),
+            queueing: round_trip.take_queueing(),
         };
         (self.reported_missed, self.reported_newest, self.reported_at) = (missed, newest, now);
-    }
-
-    /// Takes what the last packet showed. A server calls this after each packet.
-    pub fn take(&mut self) -> Losses {
-        std::mem::take(&mut self.fresh)
+        loss
     }
 }

@@ -28,7 +28,7 @@ const DUPLICATE_AFTER: Duration = Duration::from_millis(12);
 const DUPLICATED_BURST_MAX: u64 = 4 * PACKET_MAX as u64;
 
 /// The wait between probes doubles until it reaches this.
-const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL_MAX_NS: u64 = 2_000_000_000;
 
 /// After this many unanswered probes the congestion window falls to its minimum, because the path's
 /// capacity is no longer known.
@@ -38,6 +38,9 @@ const PROBES_TO_COLLAPSE: u32 = 3;
 /// work that one can cause. The larger of the two windows is 85 full packets.
 const FLIGHTS_MAX: usize = 128;
 
+/// A player at 60 turns a second has up to this many in flight.
+const FLIGHTS_KEPT: usize = 32;
+
 /// A player acknowledges about this many packets at a time.
 const FLIGHTS_PREFETCHED: usize = 6;
 
@@ -45,13 +48,18 @@ const FLIGHTS_PREFETCHED: usize = 6;
 /// copies in other packets are not tracked.
 struct Flight {
     number: u32,
-    bytes: Range<u64>,
+    len: u32,
+    start: u64,
     sent: Time,
 }
 
 impl Flight {
     fn len(&self) -> u64 {
-        self.bytes.end - self.bytes.start
+        self.len.into()
+    }
+
+    fn bytes(&self) -> Range<u64> {
+        self.start..self.start + self.len()
     }
 
     /// What this packet counts for in the congestion window.
@@ -81,7 +89,7 @@ pub struct Sender {
     /// The other end's receive window, which is also the most that is buffered here.
     capacity: usize,
     /// How long the other end may delay an acknowledgement that is not urgent.
-    ack_delay: Duration,
+    ack_delay_ns: u64,
     /// The stream from the offset `acked` on. It has been sent up to `sent`, and flow control
     /// allows sending up to `limit`.
     buffer: VecDeque<u8>,
@@ -106,6 +114,9 @@ pub struct Sender {
     pub round_trip: RoundTrip,
     window: Window,
     packet_size: PacketSize,
+    /// When the oldest packet in flight will count as lost. That never happens until a later packet
+    /// has been acknowledged.
+    loss_at: Time,
     duplicate_at: Time,
     probe_at: Time,
     probes: u32,
@@ -117,7 +128,7 @@ impl Sender {
     pub fn new(capacity: usize, ack_delay: Duration, round_trip: Duration) -> Sender {
         Sender {
             capacity,
-            ack_delay,
+            ack_delay_ns: ack_delay.as_nanos() as u64,
             buffer: VecDeque::new(),
             acked: 0,
             sent: 0,
@@ -133,6 +144,7 @@ impl Sender {
             round_trip: RoundTrip::new(round_trip),
             window: Window::new(),
             packet_size: PacketSize::default(),
+            loss_at: Time::NEVER,
             duplicate_at: Time::NEVER,
             probe_at: Time::NEVER,
             probes: 0,
@@ -167,10 +179,8 @@ impl Sender {
         taken
     }
 
-    /// Starts to load where the next bytes, and the record of their packet, will go, and the oldest
-    /// record, which decides when a packet counts as lost.
+    /// Starts to load where the next bytes, and the record of their packet, will go.
     pub fn prefetch_for_sending(&self) {
-        self.flights.front().into_iter().for_each(prefetch::value);
         prefetch::end_of_ring(self.buffer.as_slices());
         prefetch::end_of_ring(self.flights.as_slices());
     }
@@ -189,9 +199,9 @@ impl Sender {
         let (start, end) = ((bytes.start - self.acked) as usize, (bytes.end - self.acked) as usize);
         let (front, back) = self.buffer.as_slices();
         out.extend_from_slice(&front[start.min(front.len())..end.min(front.len())]);
-        out.extend_from_slice(
-            &back[start.saturating_sub(front.len())..end.saturating_sub(front.len())],
-        );
+        if end > front.len() {
+            out.extend_from_slice(&back[start.saturating_sub(front.len())..end - front.len()]);
+        }
     }
 
     /// Applies an acknowledgement, which must come from the newest packet received so far.
@@ -222,9 +232,9 @@ impl Sender {
         };
         self.lost.retain(|bytes| !has_arrived(bytes));
         let in_flight = self.in_flight;
-        self.flights.retain(|flight| {
-            if !has_arrived(&flight.bytes) {
-                return true;
+        let mut lands = |flight: &Flight| {
+            if !has_arrived(&flight.bytes()) {
+                return false;
             }
             if flight.number == ack.newest {
                 let held = Duration::from_millis(ack.delay_ms.into());
@@ -233,26 +243,29 @@ impl Sender {
             }
             self.in_flight -= flight.cost();
             self.window.delivered(flight.cost(), flight.sent, in_flight);
-            false
-        });
+            true
+        };
+        // Nearly always it is the oldest that have arrived, and those leave without moving the rest.
+        while self.flights.pop_front_if(|flight| lands(flight)).is_some() {}
+        self.flights.retain(|flight| !lands(flight));
         if self.is_drained() {
             (self.probe_at, self.probes) = (Time::NEVER, 0);
-            self.flights.shrink_to(16);
+            self.flights.shrink_to(FLIGHTS_KEPT);
         } else if progress && !self.flights.is_empty() {
             self.probes = 0;
         }
+        self.time_loss();
         Ok(())
     }
 
-    /// When the oldest packet in flight will count as lost. That never happens until a later packet
-    /// has been acknowledged.
-    fn loss_at(&self) -> Time {
+    fn time_loss(&mut self) {
         let oldest = self.flights.front().filter(|flight| flight.number <= self.arrived);
-        oldest.map_or(Time::NEVER, |flight| flight.sent + self.round_trip.loss_threshold())
+        self.loss_at =
+            oldest.map_or(Time::NEVER, |flight| flight.sent + self.round_trip.loss_threshold());
     }
 
     pub fn deadline(&self) -> Time {
-        self.loss_at().min(self.duplicate_at).min(self.probe_at)
+        self.loss_at.min(self.duplicate_at).min(self.probe_at)
     }
 
     /// Whether all that was written has been sent, so that [`plan`](Self::plan) has nothing to do before the deadline.
@@ -274,17 +287,23 @@ impl Sender {
         hurry: bool,
     ) -> Option<Plan> {
         self.numbered = number - 1;
-        while self.loss_at() <= now
+        while self.loss_at <= now
             && let Some(flight) = self.flights.pop_front()
         {
             self.in_flight -= flight.cost();
             self.window.lost(now, flight.sent);
             self.packet_size.lost(now, flight.len());
-            self.lost.push_back(flight.bytes);
+            self.lost.push_back(flight.bytes());
+            self.time_loss();
         }
         let room = self.packet_size.limit(now, room);
         let mut plan = if let Some((bytes, again)) = self.next_bytes(room) {
-            let flight = Flight { number, bytes: bytes.clone(), sent: now };
+            let flight = Flight {
+                number,
+                len: (bytes.end - bytes.start) as u32,
+                start: bytes.start,
+                sent: now,
+            };
             self.waiting_since = self.waiting_since.min(now);
             self.in_flight += flight.cost();
             self.flights.push_back(flight);
@@ -370,8 +389,9 @@ impl Sender {
     }
 
     fn arm_probe(&mut self, now: Time, urgent: bool) {
-        let wait = self.round_trip.timeout() + if urgent { Duration::ZERO } else { self.ack_delay };
-        self.probe_at = now + (wait * (1 << self.probes.min(8))).min(PROBE_INTERVAL_MAX.max(wait));
+        let wait = self.round_trip.timeout_ns() + if urgent { 0 } else { self.ack_delay_ns };
+        let wait = (wait << self.probes.min(8)).min(PROBE_INTERVAL_MAX_NS.max(wait));
+        self.probe_at = Time::from_nanos(now.as_nanos().saturating_add(wait));
     }
 
     /// The newest bytes that were sent and are not known to have arrived.
@@ -404,8 +424,8 @@ impl Sender {
     /// Treats everything in flight as lost, because it went to an address that the other end has
     /// left.
     pub fn start_over(&mut self, keep_window: bool) {
-        self.lost.extend(self.flights.drain(..).map(|flight| flight.bytes));
-        (self.in_flight, self.probes) = (0, 0);
+        self.lost.extend(self.flights.drain(..).map(|flight| flight.bytes()));
+        (self.in_flight, self.probes, self.loss_at) = (0, 0, Time::NEVER);
         if !keep_window {
             self.window = Window::new();
         }

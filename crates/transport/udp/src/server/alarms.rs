@@ -15,9 +15,15 @@ pub struct Alarms {
 
 impl Alarms {
     pub fn set(&mut self, slot: usize, at: Time) {
-        self.by_slot.resize(self.by_slot.len().max(slot + 1), Time::NEVER);
+        if slot >= self.by_slot.len() {
+            self.by_slot.resize(slot + 1, Time::NEVER);
+        }
         self.by_slot[slot] = at;
         self.earliest = self.earliest.min(at);
+    }
+
+    pub fn prefetch(&self, slot: usize) {
+        self.by_slot.get(slot).into_iter().for_each(ironfield_prefetch::value);
     }
 
     pub fn earliest(&self) -> Time {

@@ -7,6 +7,7 @@ use super::{Connection, Ends, Server};
 use crate::Closed;
 use crate::channel::{Channel, Side};
 use crate::cipher::Direction;
+use crate::loss::Losses;
 use crate::wire::{Body, ConnectionId, Form, Packet};
 use ironfield_protocol::{Time, frame};
 
@@ -123,18 +124,21 @@ impl Server {
         let offer = |bytes: &[u8]| has_owner && offer(owner, bytes);
         let Connection { id, ends, moves, channel, cipher, witnesses, .. } = connection;
         let unread = channel.readable().len();
-        match Body::parse(&self.plaintext[..len]) {
+        let losses = match Body::parse(&self.plaintext[..len]) {
             Some((Body::Response(response), _)) => {
-                channel.note_arrival(now, number);
                 if response == self.tokens.challenge(*id, from.client, *moves) {
                     channel.moved(from.client.ip() == ends.client.ip());
                     (*ends, *moves) = (from, *moves + 1);
                 }
+                channel.note_arrival(now, number)
             }
             Some((body, data)) => channel.receive_and_offer(now, number, &body, data, offer),
-            None => channel.fail(Closed::Violation),
-        }
-        if let Some(losses) = channel.take_losses() {
+            None => {
+                channel.fail(Closed::Violation);
+                Losses::default()
+            }
+        };
+        if !channel.is_with_a_stranger() {
             self.pacer.note_losses(now, witnesses, losses);
             self.packets_of_clients += 1;
         }

@@ -30,6 +30,7 @@ use unauthenticated::Unauthenticated;
 
 pub use batch::{Batch, Outgoing};
 pub use pacer::Pacing;
+pub use prefetch::Sink;
 pub use unauthenticated::Caller;
 
 /// The longest that a connection waits in the bulk queue before its next packet counts as prompt.
@@ -93,15 +94,11 @@ pub enum Event {
     Ready(Handle),
 }
 
+/// Its fields are in this order so that sending touches only those before `id`.
+#[repr(C, align(64))]
 struct Connection {
-    id: ConnectionId,
     /// The last address at which the client has proved that it receives. Data goes nowhere else.
     ends: Ends,
-    /// How often the address has changed. A challenge includes it, so that none can be replayed.
-    moves: u64,
-    cipher: Cipher,
-    channel: Channel,
-    witnesses: Witnesses,
     owner: u32,
     /// Whether [`Event::Opened`] has been reported.
     announced: bool,
@@ -110,6 +107,12 @@ struct Connection {
     wants_room: bool,
     /// The application has closed it, and no longer knows its handle.
     released: bool,
+    channel: Channel,
+    cipher: Cipher,
+    id: ConnectionId,
+    /// How often the address has changed. A challenge includes it, so that none can be replayed.
+    moves: u64,
+    witnesses: Witnesses,
 }
 
 /// A connection that has sent one packet and has more to send.
@@ -244,12 +247,13 @@ impl Server {
     }
 
     /// Like [`write`](Self::write), but adds the packets to `batch` at once, unless the connection has to wait for its
-    /// turn to send.
+    /// turn to send. It is for connections that are written to all the time, and keeps 544 bytes more for each.
     pub fn send(&mut self, now: Time, handle: Handle, bytes: &[u8], batch: &mut Batch) -> usize {
         if self.connections[handle.0].in_senders || self.pacer.pacing().limit.is_some() {
             return self.write(handle, bytes);
         }
         let taken = self.take(handle, bytes);
+        self.connections[handle.0].cipher.keep_expanded();
         let mut left = if taken <= BURST_MAX * PACKET_MAX { BURST_MAX } else { 1 };
         while let Some(to) = self.seal_next(now, handle.0, &mut batch.bytes) {
             batch.end_packet(to, true);

@@ -4,7 +4,7 @@ use super::kernel::{Mac, Path};
 use super::xdp::XdpQueue;
 use crate::udp::Sender;
 use crate::udp::linux::{self, Messages};
-use etherparse::{Ethernet2Header, Ipv4Header, Ipv6Header, PacketBuilder, UdpHeader};
+use etherparse::{EtherType, Ethernet2Header, IpNumber, Ipv4Header, Ipv6Header, UdpHeader};
 use socket2::{Domain, SockAddr, SockAddrStorage, Socket, Type};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr};
@@ -12,6 +12,8 @@ use std::ops::Range;
 
 /// As Linux's default.
 const HOP_LIMIT: u8 = 64;
+
+const FITS: &str = "a packet fits its frame";
 
 /// Each pair is the source and then the destination.
 pub struct Frame<'a> {
@@ -33,17 +35,39 @@ impl Frame<'_> {
 
     /// Fills `out`, which has the frame's length.
     pub fn write(&self, mut out: &mut [u8]) {
-        let ethernet = PacketBuilder::ethernet2(self.macs.0, self.macs.1);
-        let ip = match (self.path.from, self.path.to) {
+        // `etherparse`'s builder would copy kilobytes for each frame.
+        let ((source, destination), (from_port, to_port)) = (self.macs, self.ports);
+        let ethernet = |ether_type| Ethernet2Header { source, destination, ether_type }.to_bytes();
+        let mut put =
+            |bytes: &[u8]| out.split_off_mut(..bytes.len()).expect(FITS).copy_from_slice(bytes);
+        let udp_len = (UdpHeader::LEN + self.payload.len()) as u16;
+        let udp = match (self.path.from, self.path.to) {
             (IpAddr::V4(from), IpAddr::V4(to)) => {
-                ethernet.ipv4(from.octets(), to.octets(), HOP_LIMIT)
+                let mut ip =
+                    Ipv4Header::new(udp_len, HOP_LIMIT, IpNumber::UDP, from.octets(), to.octets())
+                        .expect(FITS);
+                ip.header_checksum = ip.calc_header_checksum();
+                put(&ethernet(EtherType::IPV4));
+                put(&ip.to_bytes()[..Ipv4Header::MIN_LEN]);
+                UdpHeader::with_ipv4_checksum(from_port, to_port, &ip, self.payload)
             }
             (IpAddr::V6(from), IpAddr::V6(to)) => {
-                ethernet.ipv6(from.octets(), to.octets(), HOP_LIMIT)
+                let ip = Ipv6Header {
+                    payload_length: udp_len,
+                    next_header: IpNumber::UDP,
+                    hop_limit: HOP_LIMIT,
+                    source: from.octets(),
+                    destination: to.octets(),
+                    ..Ipv6Header::default()
+                };
+                put(&ethernet(EtherType::IPV6));
+                put(&ip.to_bytes());
+                UdpHeader::with_ipv6_checksum(from_port, to_port, &ip, self.payload)
             }
             _ => unreachable!("such a path has no hop"),
         };
-        ip.udp(self.ports.0, self.ports.1).write(&mut out, self.payload).expect("it fits");
+        put(&udp.expect(FITS).to_bytes());
+        put(self.payload);
     }
 }
 
