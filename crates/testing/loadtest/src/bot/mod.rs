@@ -103,6 +103,10 @@ impl Bot {
         self.sockets.prefetch(&self.session, depth);
         if depth == Depth::Entry {
             prefetch::value(&*self.match_plan);
+            if let Some(world) = self.world.as_ref().filter(|_| !may_send) {
+                prefetch::value(world.players());
+                prefetch::large_value(world.units());
+            }
             self.session.prefetch(may_send);
             self.sender.iter().for_each(|sender| sender.prefetch(may_send));
         }
