@@ -163,36 +163,36 @@ test("an edge that answers is raced only once it falls silent, and later in an o
 
 test("a turn off the chain never reaches the game, and fails the client in the end", (t) => {
   const { client, log, newest, play, wait } = scripted(t);
-  const fork = new Log();
-  fork.add(items.paused);
-  fork.add();
+  const split = new Log();
+  split.add(items.paused);
+  split.add();
   log.add();
   for (let attempt = 0; attempt < 4; attempt++) {
     assert.equal(client.isOver, false);
-    assert.ok(newest().open().welcome().turns(log.turns[0]!, fork.turns[1]!).closed);
+    assert.ok(newest().open().welcome().turns(log.turns[0]!, split.turns[1]!).closed);
     wait(100);
   }
   assert.deepEqual(play("failed"), [{ kind: "failed", failure: new Failure("broken_chain") }]);
   assert.equal(client.playedTurns, 1);
 });
 
-test("a fork is not blamed on a snapshot that later turns have followed", (t) => {
+test("a split is not blamed on a snapshot that later turns have followed", (t) => {
   const { log, newest, play, wait } = scripted(t, null);
   const links = Array.from({ length: 10 }, () => (log.add(), log.link));
-  const [fork, state] = [new Log(), counting.save({ turns: 5n })];
-  for (let turn = 0; turn <= 10; turn++) fork.add(...(turn === 8 ? [items.paused] : []));
+  const [split, state] = [new Log(), counting.save({ turns: 5n })];
+  for (let turn = 0; turn <= 10; turn++) split.add(...(turn === 8 ? [items.paused] : []));
   const edge = newest().open().welcome({ seat: null, head: 10 });
   edge.snapshot(claimOf(4, 5n, state), links[4]!, state).turns(...log.turns.slice(5));
   edge.reset();
   for (let attempt = 0; attempt < 4; attempt++) {
     wait(1500);
-    newest().open().welcome({ seat: null, head: 11 }).turns(fork.turns[10]!);
+    newest().open().welcome({ seat: null, head: 11 }).turns(split.turns[10]!);
   }
   const told = play("failed", "snapshot_rejected");
   assert.deepEqual(told, [{ kind: "failed", failure: new Failure("broken_chain") }]);
 });
 
-test("a match that has ended short of the client's turn is a fork", (t) => {
+test("a match that has ended short of the client's turn is a split", (t) => {
   const { log, newest, play } = scripted(t);
   newest().open().welcome().turns(log.add(), log.add()).bye(0);
   const told = play("failed", "ended");
@@ -447,6 +447,17 @@ test("the final hash is that of the turn with `ending`, as the server records it
   assert.deepEqual([client.finalHash, runner.world], [null, { turns: 1n }]);
   play();
   assert.deepEqual([client.finalHash, runner.world], [2n, { turns: 4n }]);
+});
+
+test("a match that is suspended says so, just before its end", (t) => {
+  const nobodyAsks = Uint8Array.of(1, 5, 0);
+  const { log, newest, play } = scripted(t);
+  const last = [log.add(nobodyAsks), log.add(items.requestedEnding, nobodyAsks)];
+  const edge = newest().open().welcome().turns(...last);
+  const told = () => [1, 2].flatMap(() => play("suspended", "ended"));
+  assert.deepEqual(told(), []);
+  edge.turns(log.add(items.ended));
+  assert.deepEqual(told(), [{ kind: "suspended" }, { kind: "ended" }]);
 });
 
 test("a game that the backend's end decides can give its outcome ahead of its final hash", (t) => {

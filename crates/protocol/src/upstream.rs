@@ -69,6 +69,17 @@ pub struct StoredSnapshot {
     pub header: SnapshotHeader,
     /// The name of its bytes, by which an edge fetches, checks and caches them.
     pub name: PackedDigest,
+    /// The seats that disputed it in the match's parent, and must not be sent it. Otherwise a majority that forged it
+    /// would have every player of the fork agree with it.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub dissenters: SeatSet,
+}
+
+impl StoredSnapshot {
+    /// A snapshot that any client may be sent.
+    pub fn new(header: SnapshotHeader, name: PackedDigest) -> StoredSnapshot {
+        StoredSnapshot { header, name, dissenters: SeatSet::EMPTY }
+    }
 }
 
 /// A snapshot that has lost its backing.

@@ -21,6 +21,8 @@ pub(crate) struct Saves {
     pub parent: Option<Relative>,
     /// The snapshots whose bytes are in the archive, oldest first. Some may have been withdrawn since.
     archived: Vec<(SnapshotClaim, Link)>,
+    /// The seats that disputed the parent's snapshot of this turn, if any did.
+    dissent: Option<Box<(TurnNumber, SeatSet)>>,
 }
 
 impl Saves {
@@ -37,6 +39,10 @@ impl Saves {
                 archived.remove(at);
             }
         }
+    }
+
+    pub fn inherited_dissenters(&self, claim: SnapshotClaim) -> SeatSet {
+        self.dissent.as_deref().filter(|it| it.0 == claim.turn).map_or(SeatSet::EMPTY, |it| it.1)
     }
 
     pub fn is_archived(&self, claim: SnapshotClaim) -> bool {
@@ -62,7 +68,9 @@ impl MatchState {
     fn archived_snapshots(&self) -> impl DoubleEndedIterator<Item = ArchivedSnapshot> {
         self.saves.archived.iter().filter_map(|&(claim, link)| {
             let Backing { backers, against, .. } = self.snapshot_votes.backing_of(claim)?;
-            Some(ArchivedSnapshot { claim, link, backers, against })
+            let dissenters =
+                self.snapshot_votes.dissenters(claim) | self.saves.inherited_dissenters(claim);
+            Some(ArchivedSnapshot { claim, link, backers, against, dissenters })
         })
     }
 }
@@ -90,6 +98,8 @@ impl Room {
         if backing.wins() && snapshot.claim.turn < state.turns {
             self.state.snapshot_votes.inherit(snapshot.claim, backing);
             self.state.saves.note_archived(snapshot.claim, snapshot.link);
+            let dissenters = Some(snapshot.dissenters).filter(|it| !it.is_empty());
+            self.state.saves.dissent = dissenters.map(|it| Box::new((snapshot.claim.turn, it)));
         }
     }
 

@@ -169,6 +169,13 @@ impl SnapshotVotes {
         (won == claim).then_some(backing)
     }
 
+    /// The seats whose first hash for a claim's turn is not the claim's.
+    pub fn dissenters(&self, claim: SnapshotClaim) -> SeatSet {
+        let recent = self.get(claim.turn).map(|vote| &vote.hashes);
+        let hashes = recent.or(self.withdrawals.win_of(claim).map(|win| &win.hashes));
+        hashes.map_or(SeatSet::EMPTY, |it| it.reporters() - it.holders(claim.hash))
+    }
+
     /// Takes over a win of the match that this one was forked from. It supersedes the recorded log's votes so far.
     pub fn inherit(&mut self, SnapshotClaim { turn, hash, .. }: SnapshotClaim, backing: Backing) {
         self.all.retain(|vote| vote.turn > turn);

@@ -89,14 +89,16 @@ impl Withdrawals {
         }
     }
 
+    pub fn win_of(&self, claim: SnapshotClaim) -> Option<&Win> {
+        let at = self.old_wins.binary_search_by_key(&claim.turn, |win| win.turn).ok()?;
+        Some(&self.old_wins[at]).filter(|win| win.hash == claim.hash)
+    }
+
     /// The backing of an old win that still stands.
     pub fn backing_of(&self, claim: SnapshotClaim) -> Option<Backing> {
-        let at = self.old_wins.binary_search_by_key(&claim.turn, |win| win.turn).ok()?;
-        match self.old_wins[at] {
-            Win { hash, standing: Standing::Backed(backing), .. } if hash == claim.hash => {
-                Some(backing)
-            }
-            _ => None,
+        match self.win_of(claim)?.standing {
+            Standing::Backed(backing) => Some(backing),
+            Standing::Withdrawn { .. } => None,
         }
     }
 

@@ -31,4 +31,7 @@ pub struct ArchivedSnapshot {
     pub backers: SeatSet,
     /// The seats that count against it.
     pub against: SeatSet,
+    /// Those of them that have given another hash. A fork does not send them the snapshot.
+    #[serde(default)]
+    pub dissenters: SeatSet,
 }

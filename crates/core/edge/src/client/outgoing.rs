@@ -291,7 +291,10 @@ impl Writer<'_> {
                 return Err(Stop::Waiting);
             }
         };
-        let StoredSnapshot { header, name } = snapshot;
+        let StoredSnapshot { header, name, dissenters } = snapshot;
+        if self.client.role.player().is_some_and(|player| dissenters.contains(player.seat)) {
+            return Ok(Cursor::Turn(0));
+        }
         match self.snapshots.want(self.now, snapshot, self.client.role.urgency()) {
             CacheStatus::Whole if !self.feed.snapshot_lookups.is_confirmed(since) => {
                 if self.feed.snapshot_lookups.begin_confirming(self.now) {

@@ -375,7 +375,7 @@ impl Rig {
 pub fn stored((turn, packed): (TurnNumber, Vec<u8>)) -> StoredSnapshot {
     let claim = SnapshotClaim { turn, hash: 0.into(), digest: Digest::default(), len: 1 };
     let header = SnapshotHeader { claim, link: Link::default(), packed_len: packed.len() as u32 };
-    StoredSnapshot { header, name: PackedDigest::of(&packed) }
+    StoredSnapshot::new(header, PackedDigest::of(&packed))
 }
 
 pub fn run(turns: std::ops::Range<TurnNumber>) -> Vec<TurnNumber> {

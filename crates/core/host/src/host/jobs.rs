@@ -118,7 +118,7 @@ impl Host {
         if let Some(CheckedSnapshot { name, repacked }) = checked {
             let packed = repacked.map_or(packed, Into::into);
             header.packed_len = packed.len() as u32;
-            kept = Some(StoredSnapshot { header, name });
+            kept = Some(StoredSnapshot::new(header, name));
             self.cx.stats.snapshots_accepted += 1;
             let bytes = packed.len() + size_of_val(&(room, name));
             for (room, name) in self.cx.snapshots.insert((room, name), packed, bytes) {

@@ -19,7 +19,7 @@ const RETRIED_FOR: Duration = Duration::from_secs(600);
 /// How long the end of a write is remembered, for those who are asking about it.
 const SETTLED_FOR: Duration = Duration::from_secs(3);
 
-/// The snapshots that are on their way to the archive. There is at most one write for each vote.
+/// The snapshots that are on their way to the archive.
 #[derive(Debug, Default)]
 pub(super) struct ArchiveWrites(Vec<Write>);
 
@@ -42,6 +42,12 @@ enum Stage {
 impl ArchiveWrites {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn begin(&mut self, now: Time, before: TurnNumber) {
+        if self.0.iter().all(|it| it.before != before) {
+            self.0.push(Write { before, since: now, stage: Stage::Due(now) });
+        }
     }
 
     /// The `before` of a write that needs its snapshot found. Answer with [`ArchiveWrites::found`].
@@ -96,16 +102,23 @@ impl Sequencer {
         let Some(wanted) = newest.filter(|&claim| !saves.is_archived(claim)) else {
             return Poll::Ready(newest.map(|claim| claim.turn));
         };
-        let (writes, before) = (&mut self.uploads.archive_writes.0, wanted.turn + 1);
-        match writes.iter().find(|it| it.before == before).map(|it| it.stage) {
+        let (writes, before) = (&mut self.uploads.archive_writes, wanted.turn + 1);
+        match writes.0.iter().find(|it| it.before == before).map(|it| it.stage) {
             Some(Stage::Settled(claim, _)) if claim.is_none_or(|it| saves.is_archived(it)) => {
                 return Poll::Ready(claim.map(|claim| claim.turn));
             }
-            Some(_) => {}
-            None => writes.push(Write { before, since: now, stage: Stage::Due(now) }),
+            _ => writes.begin(now, before),
         }
         self.uploads_idle = false;
         Poll::Pending
+    }
+
+    /// Has the newest snapshot archived, since every player may quit during an official's pause.
+    pub(super) fn archive_for_pause(&mut self, now: Time) {
+        if Needs::<2>::met_by_scope().is_some() {
+            self.uploads.archive_writes.begin(now, self.record.state.turns);
+            self.uploads_idle = false;
+        }
     }
 
     /// Takes the answer to a [`RoomEffect::WriteToArchive`].

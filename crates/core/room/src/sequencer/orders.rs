@@ -26,6 +26,7 @@ impl Sequencer {
             Order::Pause { limit_s, .. } => {
                 self.lifecycle.discount_stall(now, &self.spec);
                 self.lifecycle.save_paused_time(now, &mut self.record);
+                self.archive_for_pause(now);
                 let pause = ImposedPause::Official { left_ms: limit_s * 1000 };
                 self.record.league_note(LeagueNote::Pause(Some(pause)));
                 self.record.league_note(LeagueNote::PauseOrdered { limit_s: Some(limit_s) });

@@ -215,7 +215,7 @@ impl Uploads {
     /// Notes a snapshot that passed its check, and gives up the other uploads of it.
     fn accept(&mut self, winner: Upload, name: PackedDigest) {
         let claim = winner.header.claim;
-        self.checked.insert(claim.turn, StoredSnapshot { header: winner.header, name });
+        self.checked.insert(claim.turn, StoredSnapshot::new(winner.header, name));
         self.stallers.remove(winner.seat);
         self.back_off = Duration::ZERO;
         while let Some(loser) = self.take(|u| u.header.claim == claim && u.is_receiving()) {
@@ -348,6 +348,10 @@ impl Uploads {
             let Request { asker, before, .. } = self.requests.remove(at)?;
             let snapshot =
                 self.held(room, before).find(|it| unsaved.backing_of(it.header.claim).is_some());
+            let snapshot = snapshot.map(|it| StoredSnapshot {
+                dissenters: room.state.saves.inherited_dissenters(it.header.claim),
+                ..it
+            });
             let effect = match asker {
                 Asker::Edge { requester, .. } => {
                     Some(RoomEffect::Found { requester, before, snapshot })

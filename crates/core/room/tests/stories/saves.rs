@@ -280,3 +280,27 @@ fn a_fork_waits_for_a_player_who_is_loading_but_not_for_ever_nor_for_one_who_nev
         assert_eq!(table.events()[0], (612, Event::Started { present: seats(present) }));
     }
 }
+
+#[test]
+fn a_fork_withholds_its_snapshot_from_a_seat_that_disputed_it_but_not_from_a_silent_one() {
+    let mut parent = with_snapshot(5, &SMALL[0]);
+    suspend(&mut parent).unwrap();
+    vouch(&mut parent, 0..3, &SMALL[0]);
+    parent.act(3, Action::Vouch(claim(611, 666, b"the true world")));
+    conclude(&mut parent);
+    let mut table = fork(&parent);
+    table.find_snapshot(612);
+    assert_eq!((table.found, table.dissenters), (vec![Some(611)], seats(&[3])));
+    assert_eq!(table.room.archived_snapshots()[0].dissenters, seats(&[3]));
+}
+
+#[test]
+fn players_who_all_quit_in_an_officials_pause_come_back_to_a_snapshot() {
+    let mut table = with_snapshot(2, &SMALL[0]);
+    table.pause().unwrap();
+    upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| archived(&it.room) == [600]);
+    table.fail_over();
+    table.run(100);
+    table.find_snapshot(TurnNumber::MAX);
+    assert_eq!(table.found, [Some(600)]);
+}

@@ -44,6 +44,8 @@ pub struct Table {
     pub can_wait: bool,
     pub archive: Vec<StoredSnapshot>,
     pub is_archive_down: bool,
+    /// The seats that must not be sent the snapshot which was found last.
+    pub dissenters: SeatSet,
     /// Seats that report the true hash of each hash turn as it is saved.
     pub reporting: SeatSet,
 }
@@ -85,6 +87,7 @@ impl Table {
             can_wait: false,
             archive: Vec::new(),
             is_archive_down: false,
+            dissenters: SeatSet::EMPTY,
             reporting: SeatSet::EMPTY,
         }
     }
@@ -232,6 +235,7 @@ impl Table {
             match effect {
                 RoomEffect::AskUpload { seat, turn } => self.asked.push((seat.0, turn)),
                 RoomEffect::Found { snapshot, .. } => {
+                    self.dissenters = snapshot.map(|it| it.dissenters).unwrap_or_default();
                     self.found.push(snapshot.map(|stored| stored.header.claim.turn));
                 }
                 RoomEffect::StillFinding { .. } => assert!(self.can_wait),

@@ -10,7 +10,8 @@ use ironfield_demo_game::World;
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::{Created, FeedEvent, Forks, MatchPage, MatchStatus, Phase, Relative};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
-use ironfield_protocol::{CellId, MatchId, TurnNumber};
+use ironfield_protocol::turn::Event;
+use ironfield_protocol::{Agreement, CellId, MatchId, TurnNumber};
 use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::thread::JoinHandle;
@@ -197,6 +198,66 @@ fn a_fork_in_another_cell_takes_its_snapshot_along() {
         assert_eq!(fork.status.id.cell(), CellId(2));
         Game::join(&fork).play_out(&lab.api(21), Some(newest_snapshot(&parent).unwrap()));
     }
+}
+
+#[test]
+fn a_majority_that_forged_the_snapshot_is_still_disputed_in_the_fork() {
+    let lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let Created { status, passes } =
+        api.create("forged", json!({ "spec": { "seats": 3, "turn_hz": 50 } }));
+    for (pass, is_honest) in passes.iter().zip([false, false, true]) {
+        crate::player::play(pass, is_honest);
+    }
+    api.status_once(status.id, |it| it.room.turns > 20);
+    let last = newest_snapshot(&post(&api, status.id, "suspend", None, json!({})).json());
+    let fork = Game::join(&post(&api, status.id, "fork", Some("next"), json!({})).json());
+    api.status_once(fork.id, |it| it.room.phase == Phase::Playing);
+    let ended: MatchStatus = post(&api, fork.id, "end", None, json!({})).json();
+    let restored = Vec::from_iter(fork.players.into_iter().map(|it| it.join().unwrap().restored));
+    assert!(last.is_some() && restored == [last, last, None], "{restored:?}");
+    assert_eq!(ended.result.unwrap().agreement, Some(Agreement::Disagreed));
+}
+
+#[test]
+fn a_fork_has_the_seats_and_the_backends_inputs_of_its_turn() {
+    let lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let spec = json!({ "seats": 4, "turn_hz": 50, "start_timeout_s": 0 });
+    let id = api
+        .create("open", json!({ "spec": spec, "players": ["ann", "bob", null, null] }))
+        .status
+        .id;
+    let early = api.status_once(id, |it| it.room.turns > 0).room.turns;
+    post(&api, id, "seats/2/assign", Some("cat"), json!({ "player": "cat" })).bytes();
+    post(&api, id, "pause", None, json!({})).bytes();
+    post(&api, id, "inputs", Some("gift"), json!({ "payload": "0102" })).bytes();
+    post(&api, id, "seats/1/remove", None, json!({})).bytes();
+    post(&api, id, "suspend", None, json!({})).bytes();
+    for (turns, players, gifts) in [(Some(early), "ann bob - -", 0), (None, "ann bob! cat -", 1)] {
+        let body = turns.map_or(json!({}), |turns| json!({ "turns": turns }));
+        let Created { status, passes } = post(&api, id, "fork", Some(players), body).json();
+        let seats = status.result.unwrap().seats.into_iter();
+        let seats =
+            seats.map(|it| it.player.unwrap_or("-".into()) + if it.removed { "!" } else { "" });
+        assert_eq!((&*Vec::from_iter(seats).join(" "), passes.len()), (players, 2 + gifts));
+        assert!(passes.iter().all(|pass| pass.ticket.starts_with("2.")));
+        post(&api, status.id, "end", None, json!({})).bytes();
+        let replay = Replay::read(&replay(&api, status.id), BODY_BYTES_MAX).unwrap();
+        let events = replay.turns().flat_map(|turn| turn.events());
+        assert_eq!(events.filter(|it| matches!(it, Event::BackendInput { .. })).count(), gifts);
+    }
+}
+
+#[test]
+fn snapshots_and_the_notes_of_forks_expire_with_the_replays() {
+    let lab = Lab::new(false).with_cell(&format!("{HASTY} --retention-days=0.00005"));
+    let api = lab.api(1);
+    let id = Game::begin(&api, None).id;
+    post(&api, id, "fork", Some("brief"), json!({})).bytes();
+    let files = || disk::files(&lab.path("data-1.archive/replays")).len();
+    assert!(files() > 0);
+    until("they have expired", || (files() == 0).then_some(()));
 }
 
 #[track_caller]

@@ -122,17 +122,20 @@ fn a_cut_off_is_told_archived_and_resumed(mut lab: Lab, archive: &str) {
     assert!(!verified.status.success() && text(&verified).contains("turns are sound"));
 
     let kept = fs::read(lab.path("kept")).unwrap();
-    let route = "POST /v1/matches/from-replay";
-    let attempt = || api.try_send(route, Some("again"), kept.clone()).filter(|it| it.status != 503);
-    let Created { status: resumed, passes } = until("it is resumed", attempt).json();
-    let players = resumed.result.unwrap().seats.into_iter().flat_map(|seat| seat.player);
-    assert!(resumed.id != id && players.eq(["ann", "bob"]));
-    let again = Vec::from_iter(passes.iter().map(play));
-    api.status_once(resumed.id, |it| it.room.turns > cut_off.turns + 10);
-    end(&api, resumed.id);
-    let kept = ..cut_off.turns as usize;
-    again.into_iter().for_each(|it| assert!(it.join().unwrap()[kept] == played[kept]));
-    assert!(!follow(&api, &mut String::new(), result_of(resumed.id)).iter().any(result_of(id)));
+    for (way, body) in [("from-replay".into(), kept), (format!("{id}/fork"), vec![])] {
+        let route = format!("POST /v1/matches/{way}");
+        let attempt =
+            || api.try_send(&route, Some(&way), body.clone()).filter(|it| it.status != 503);
+        let Created { status: resumed, passes } = until("it is resumed", attempt).json();
+        let players = resumed.result.unwrap().seats.into_iter().flat_map(|seat| seat.player);
+        assert!(resumed.id != id && players.eq(["ann", "bob"]));
+        let again = Vec::from_iter(passes.iter().map(play));
+        api.status_once(resumed.id, |it| it.room.turns > cut_off.turns + 10);
+        end(&api, resumed.id);
+        let kept = ..cut_off.turns as usize;
+        again.into_iter().for_each(|it| assert!(it.join().unwrap()[kept] == played[kept]));
+        assert!(!follow(&api, &mut String::new(), result_of(resumed.id)).iter().any(result_of(id)));
+    }
 }
 
 /// A cut-off stays on its replicas for 60 times the linger, which is long enough to ask about it there.
