@@ -31,6 +31,11 @@ pub(super) fn save_call(id: MatchId, call: SaveCall) -> Call {
 }
 
 impl Matchmaker {
+    /// When the match was forked from its parent, or zero if it has none.
+    pub fn forked_at(&self) -> Time {
+        self.inheritance.map_or(Time::ZERO, |it| it.asked_at)
+    }
+
     /// Says how to fork the match, if it is under way and the time for that has come.
     pub(super) fn saving_due(&mut self, status: &MatchStatus, world: &mut World) -> Option<Saving> {
         let is_under_way =

@@ -11,7 +11,7 @@ use ironfield_protocol::{MatchId, PassGeneration, SeatSet, Time, TurnNumber};
 pub struct Inheritance {
     pub parent: Relative,
     pub snapshot: Option<ArchivedSnapshot>,
-    asked_at: Time,
+    pub asked_at: Time,
 }
 
 impl Oracle {
