@@ -162,6 +162,7 @@ fn only_a_match_under_way_can_be_suspended_and_a_paused_one_gets_one_more_turn()
 
     let mut table = with_snapshot(2, &SMALL[0]);
     table.pause().unwrap();
+    upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| archived(&it.room) == [600]);
     table.run(50);
     suspend(&mut table).unwrap();
     let last = table.events().into_iter().filter(|(turn, _)| *turn == 612).map(|(_, it)| it);

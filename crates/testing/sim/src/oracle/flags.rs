@@ -16,7 +16,13 @@ pub fn check(model: &MatchModel, tally: &mut Tally) -> Verdict {
     by_turn.values_mut().for_each(|reports| reports.sort_by_key(|report| report.seat));
     let differ = |reports: &Vec<&Report>| reports.iter().any(|r| r.hash != reports[0].hash);
     for (n, _) in model.flags.iter().filter(|(_, told)| *told >= model.fresh) {
-        let grounds = by_turn.get(n).is_some_and(differ);
+        // A fork's reports are also compared with the vouches for the snapshot that it has inherited.
+        let disputes_inherited = |reports: &Vec<&Report>| {
+            let mut inherited =
+                model.vouches.iter().filter(|it| it.claim.turn == *n && *n < model.fresh);
+            inherited.any(|it| it.claim.hash != reports[0].hash)
+        };
+        let grounds = by_turn.get(n).is_some_and(|it| differ(it) || disputes_inherited(it));
         require("P17", grounds, || format!("turn {n} was flagged, but no reports for it differ"))?;
     }
     if !by_turn.values().any(differ) {
