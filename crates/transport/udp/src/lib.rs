@@ -10,6 +10,7 @@
 #![forbid(unsafe_code)]
 #![deny(missing_docs)]
 
+mod cadence;
 mod channel;
 mod cipher;
 mod client;

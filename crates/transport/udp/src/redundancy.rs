@@ -78,6 +78,8 @@ pub struct Redundancy {
     pub repeat: Repeat,
     /// Whether the new bytes are sent once more shortly afterwards, if they end a burst.
     pub duplicate: bool,
+    /// Whether a loss is unlikely enough to be left for the next turn to show.
+    pub trusts_path: bool,
 }
 
 /// What one end knows about its path's losses, and about its own recent sending.
@@ -160,6 +162,7 @@ impl PathHistory {
             Side::Server if is_at_risk || is_far && is_in_doubt => Repeat::PreviousPacket,
             Side::Server => Repeat::Nothing,
         };
-        Redundancy { repeat, duplicate: is_at_risk && self.supply == Supply::Spare }
+        let trusts_path = side == Side::Server && !self.is_lossy(now) && !self.is_congested();
+        Redundancy { repeat, trusts_path, duplicate: is_at_risk && self.supply == Supply::Spare }
     }
 }

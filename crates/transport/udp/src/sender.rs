@@ -4,6 +4,7 @@
 //! lost because the path is lossy, or nothing has been acknowledged for too long (a probe).
 
 use crate::Closed;
+use crate::cadence::{BRISK_GAP_MAX, Cadence};
 use crate::congestion::{RoundTrip, Window};
 use crate::packet_size::PacketSize;
 use crate::receiver::{BUFFER_KEPT, RANGES_MAX};
@@ -102,6 +103,9 @@ pub struct Sender {
     burst_start: u64,
     /// Whether the newest packet with new bytes left none waiting.
     had_ended_burst: bool,
+    /// Whether the present burst asks for no acknowledgement, however much is outstanding.
+    is_burst_patient: bool,
+    cadence: Cadence,
     flights: VecDeque<Flight>,
     /// The sum of the costs of `flights`.
     in_flight: usize,
@@ -136,6 +140,8 @@ impl Sender {
             newest_start: 0,
             burst_start: 0,
             had_ended_burst: true,
+            is_burst_patient: false,
+            cadence: Cadence::default(),
             flights: VecDeque::new(),
             in_flight: 0,
             lost: VecDeque::new(),
@@ -255,6 +261,7 @@ impl Sender {
             self.probes = 0;
         }
         self.time_loss();
+        self.cadence.note_ack();
         Ok(())
     }
 
@@ -342,6 +349,12 @@ impl Sender {
         };
         plan.urgent |= hurry;
         self.arm_probe(now, plan.urgent);
+        if plan.urgent && plan.has_new_bytes && self.is_burst_patient && !hurry {
+            // If no turn follows after all, the probe still comes soon.
+            (plan.urgent, self.probe_at) = (false, self.probe_at + BRISK_GAP_MAX);
+        } else if plan.urgent {
+            self.cadence.note_ack();
+        }
         Some(plan)
     }
 
@@ -356,7 +369,11 @@ impl Sender {
         if self.duplicate_at == Time::NEVER && self.had_ended_burst {
             self.burst_start = new.start;
         }
-        self.had_ended_burst = ends_burst;
+        if std::mem::replace(&mut self.had_ended_burst, ends_burst) {
+            self.is_burst_patient = self.cadence.begin_burst(now) && redundancy.trusts_path;
+        }
+        let due = self.in_flight + (self.written() - self.sent) as usize;
+        self.is_burst_patient &= due < self.window.bytes / 2 && self.written() <= self.limit;
         self.duplicate_at =
             if redundancy.duplicate && ends_burst { now + DUPLICATE_AFTER } else { Time::NEVER };
         let previous_start = std::mem::replace(&mut self.newest_start, new.start);
@@ -442,7 +459,8 @@ mod tests {
         let mut sender = Sender::new(96 << 10, Duration::ZERO, Duration::from_millis(10));
         let mut send = |sender: &mut Sender, len| {
             sender.write(&vec![0; len]);
-            let redundancy = Redundancy { repeat: Repeat::Nothing, duplicate: false };
+            let redundancy =
+                Redundancy { repeat: Repeat::Nothing, duplicate: false, trusts_path: false };
             while sender.plan(now, number + 1, 1100, redundancy, false).is_some() {
                 number += 1;
             }

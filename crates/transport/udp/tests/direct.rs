@@ -122,3 +122,39 @@ fn an_upload_that_is_taken_as_it_comes_keeps_the_window_open() {
     assert!(wire.until(Duration::from_secs(3), |it| it.edge.received.len() == upload.len()));
     assert!(wire.edge.received == upload);
 }
+
+/// Sends turns of this length 30 times a second. Returns the packets that the client sent, and the turns that were late.
+fn play_briskly(
+    wire: &mut Wire<ironfield_transport_udp::Client, Direct>,
+    len: usize,
+    turns: usize,
+) -> (u64, usize) {
+    let (before, mut late) = (wire.tally[UP].packets, 0);
+    let mut written = wire.player.received.len();
+    for _ in 0..turns {
+        wire.server.send(wire.now, &vec![0; len]);
+        wire.wait(ms(33));
+        late += usize::from(wire.player.received.len() < written);
+        written += len;
+    }
+    (wire.tally[UP].packets - before, late)
+}
+
+#[test]
+fn large_turns_in_quick_succession_share_their_acknowledgements() {
+    for (len, acks_max) in [(200, 100), (700, 100), (1600, 200)] {
+        let mut wire = wire(Path { round_trip: ms(80), ..Path::default() }, 1, 0.0);
+        let (acks, late) = play_briskly(&mut wire, len, 300);
+        assert!(acks <= acks_max && late == 0, "{len} bytes: {acks} acknowledgements, {late} late");
+    }
+}
+
+#[test]
+fn the_last_of_such_turns_arrives_though_it_is_lost() {
+    let mut wire = wire(Path { round_trip: ms(80), ..Path::default() }, 1, 0.0);
+    play_briskly(&mut wire, 1600, 100);
+    wire.path.loss = 1.0;
+    play_briskly(&mut wire, 1600, 1);
+    wire.path.loss = 0.0;
+    assert!(wire.until(ms(300), |it| it.player.received.len() == 101 * 1600));
+}
