@@ -49,6 +49,17 @@ jobs:
       - run: scripts/check-guide
       - run: cargo test -p ironfield --test clients bevy -- --ignored
 
+  # These tests make network namespaces, which a container may not.
+  raw-sender:
+    runs-on: ubuntu-latest
+    timeout-minutes: 30
+    env:
+      CARGO_TARGET_X86_64_UNKNOWN_LINUX_GNU_RUNNER: sudo -E
+    steps:
+      - uses: actions/checkout@v4
+      - uses: Swatinem/rust-cache@v2
+      - run: cargo test -p ironfield-server-net --test raw_sender -- --ignored
+
   dependencies:
     runs-on: ubuntu-latest
     steps:

@@ -17,10 +17,16 @@ const FRAMES: u32 = 256;
 /// The kernel takes at most this many frames in one call, and fewer if the device is busy.
 const FRAMES_PER_CALL: usize = 32;
 
+const LOOK_AHEAD: usize = 8;
+/// A small match's turn fits in this much of a frame.
+const LOADED_BYTES: usize = 128;
+
 pub struct XdpQueue {
     socket: XdpSocket,
     to_send: TxRing,
     sent: CompletionRing,
+    /// The next frames to be filled, which are being loaded into the cache.
+    blank: HeapSlab,
     filled: HeapSlab,
     /// Whether the last flush had to leave frames in the ring.
     is_behind: bool,
@@ -61,6 +67,7 @@ impl XdpQueue {
             socket: builder.bind(xdp::nic::NicIndex(index), queue, flags).map_err(cause)?,
             to_send: rings.tx_ring.expect("it was asked for"),
             sent: rings.completion_ring,
+            blank: HeapSlab::with_capacity(LOOK_AHEAD),
             filled: HeapSlab::with_capacity(FRAMES as usize),
             is_behind: false,
             memory,
@@ -80,8 +87,13 @@ impl XdpQueue {
         if self.is_behind {
             return false;
         }
-        // SAFETY: the packet goes into `filled`, which is dropped before the memory.
-        let Some(mut packet) = (unsafe { self.memory.alloc() }) else { return false };
+        while self.blank.len() < LOOK_AHEAD {
+            // SAFETY: the packet goes into `blank` and then `filled`, which are dropped before the memory.
+            let Some(packet) = (unsafe { self.memory.alloc() }) else { break };
+            ironfield_prefetch::start_of(&packet[..], LOADED_BYTES);
+            self.blank.push_front(packet);
+        }
+        let Some(mut packet) = self.blank.pop_back() else { return false };
         packet.adjust_tail(frame.len() as i32).expect("the longest frame fits");
         frame.write(&mut packet);
         self.filled.push_front(packet);
