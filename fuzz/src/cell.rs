@@ -212,15 +212,25 @@ impl Cell {
         let (now, mut out) = (self.now, Vec::new());
         self.edge.tick(now);
         while let Some(task) = self.edge.next_task(now, &mut out) {
-            let Task::Write { conn: id, is_last } = task else { continue };
-            let (index, conn) = self.conns[id.0].expect("a delivery to nobody");
-            let bytes = framed(self.tamperer.pass(Hop::EdgeToClient, &out));
-            let session = &mut self.players[index].session;
-            bytes.chunks(97).for_each(|part| session.received(now, conn, part));
-            if is_last {
-                self.conns[id.0] = None;
-                self.edge.closed(now, id);
-                session.closed(now, conn);
+            let mut writes = Vec::new();
+            match task {
+                Task::Write { conn, .. } => {
+                    writes.push(ironfield_core_edge::SeatWrite { conn, bytes: 0..out.len() })
+                }
+                Task::WriteEach => self.edge.take_seat_writes(&mut writes),
+                _ => {}
+            }
+            let is_last = matches!(task, Task::Write { is_last: true, .. });
+            for (id, out) in writes.into_iter().map(|write| (write.conn, &out[write.bytes])) {
+                let (index, conn) = self.conns[id.0].expect("a delivery to nobody");
+                let bytes = framed(self.tamperer.pass(Hop::EdgeToClient, out));
+                let session = &mut self.players[index].session;
+                bytes.chunks(97).for_each(|part| session.received(now, conn, part));
+                if is_last {
+                    self.conns[id.0] = None;
+                    self.edge.closed(now, id);
+                    session.closed(now, conn);
+                }
             }
         }
         while let Some((id, effect)) = self.edge.poll_upstream(now, &mut out) {

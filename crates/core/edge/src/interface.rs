@@ -4,6 +4,7 @@ use ironfield_protocol::client::{CloseReason, ServerMessage};
 use ironfield_protocol::ticket::Grant;
 use ironfield_protocol::{CellId, MatchId, NodeId, PassGeneration, frame};
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 /// The driver's name for a client connection: a small index, which it may use again once the
@@ -51,9 +52,20 @@ pub enum Task {
         /// The bytes end in `Bye`. Deliver them, and then shut the sending half of the socket.
         is_last: bool,
     },
+    /// Send new turns to many players, each as by a `Write`.
+    /// [`Edge::take_seat_writes`](crate::Edge::take_seat_writes) says which bytes go to whom.
+    WriteEach,
     /// Close the connection at once. The edge has forgotten it.
     Close(ConnId),
     Job(Job),
+}
+
+/// One player's part of a [`Task::WriteEach`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SeatWrite {
+    pub conn: ConnId,
+    /// Where its bytes are in the caller's buffer. Most seats of a room share theirs.
+    pub bytes: Range<usize>,
 }
 
 /// Work that belongs to the driver, but competes for the thread and so is scheduled by the edge.
@@ -106,6 +118,8 @@ pub struct Settings {
     pub lingering_max: usize,
     /// The least time between two writes of players' actions to one upstream connection.
     pub upstream_batch: Duration,
+    /// The most players that one task writes to. That should take well under a millisecond.
+    pub seats_per_task: usize,
     pub page_cache_bytes: usize,
     pub snapshot_cache_bytes: usize,
     /// Whether the scheduler puts live turns before other work, and fetches from hosts are limited.
@@ -124,6 +138,7 @@ impl Default for Settings {
             unauthenticated_max: 4096,
             lingering_max: 1024,
             upstream_batch: Duration::from_millis(7),
+            seats_per_task: 64,
             page_cache_bytes: 16 << 20,
             snapshot_cache_bytes: 64 << 20,
             budgets: true,

@@ -6,6 +6,9 @@
 //! memory. Whatever a player has sent is kept here until it is saved, and is sent again if the
 //! leader changes.
 //!
+//! The unit of live work is a room's turn: see `feed::fan_out`. A connection is looked at only when it
+//! sends something, or is not `settled`.
+//!
 //! There is no I/O, clock or randomness in this crate. A driver reports what its sockets have
 //! ready, calls [`Edge::tick`] every few milliseconds, and then performs each [`Edge::next_task`]
 //! and drains [`Edge::poll_upstream`].
@@ -20,20 +23,22 @@ mod feed;
 mod interface;
 mod overload;
 mod prefetch;
+mod settled;
 mod sweep;
 mod tasks;
 mod upstream;
 
 pub use client::alternatives::OtherEdge;
 pub use interface::{
-    ConnId, Job, PassUse, Settings, SocketKind, Source, Stats, Task, UpstreamEffect, refusal,
+    ConnId, Job, PassUse, SeatWrite, Settings, SocketKind, Source, Stats, Task, UpstreamEffect,
+    refusal,
 };
 pub use overload::capacity::NON_PLAYERS_STOP_AT_PERCENT;
 pub use prefetch::Upcoming;
 pub use sweep::SWEEP;
 
 use catch_up::{pages, snapshots};
-use client::{advice, alternatives, conn, standby};
+use client::{advice, alternatives, conn, standby, table};
 use ironfield_protocol::ticket::TicketKeys;
 use ironfield_protocol::{CellId, NodeId, Time};
 use overload::{capacity, debts, gate, pairing, scheduler, strain};
@@ -47,7 +52,7 @@ pub struct Edge {
     keys: TicketKeys,
     unix_s: u64,
 
-    conns: conn::Conns,
+    conns: table::Conns,
     scheduler: scheduler::Scheduler,
     gate: gate::Gate,
     /// The connection that the driver is reading, and since when.
@@ -63,6 +68,7 @@ pub struct Edge {
     sheddable_since: Option<Time>,
 
     feeds: feed::Feeds,
+    fan_out: feed::fan_out::FanOut,
     pages: pages::Pages,
     snapshots: snapshots::Snapshots,
 
@@ -88,7 +94,7 @@ impl Edge {
         Edge {
             keys,
             unix_s: 0,
-            conns: conn::Conns::with_capacity(settings.clients_max),
+            conns: table::Conns::with_capacity(settings.clients_max),
             scheduler: scheduler::Scheduler::new(settings.budgets),
             gate: gate::Gate::default(),
             reading: None,
@@ -100,6 +106,7 @@ impl Edge {
             sheddable_since: None,
             next_serial: u64::from(seed) << 16,
             feeds: feed::Feeds::default(),
+            fan_out: feed::fan_out::FanOut::default(),
             pages: pages::Pages::new(settings.page_cache_bytes),
             snapshots: snapshots::Snapshots::new(settings.snapshot_cache_bytes),
             upstreams: BTreeMap::new(),

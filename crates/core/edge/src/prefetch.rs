@@ -30,7 +30,7 @@ impl Edge {
         let tasks = group.into_iter().filter_map(|work| match work? {
             Work::Read(conn) => Some(Upcoming::Read(conn)),
             Work::Write(conn) => Some(Upcoming::Write(conn)),
-            Work::Close(_) | Work::Job(_) => None,
+            Work::FanOut(..) | Work::Close(_) | Work::Job(_) => None,
         });
         prefetch::group(tasks, |task, depth| {
             self.prefetch(task, depth);

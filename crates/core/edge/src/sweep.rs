@@ -1,14 +1,14 @@
 //! The sweep does an edge's periodic work: timeouts, retries, keep-alives and batched writes.
 //!
-//! There are no timers. The sweep visits each connection and feed every [`SWEEP`], a few at each
-//! tick, and does whatever is due. That spreads a crowd's writes evenly, and no timer has to be
-//! reset for each turn. It also means that a missed wake-up can delay a client by one sweep at
-//! most.
+//! There are no timers. The sweep visits each connection and feed that is not [settled](crate::settled)
+//! every [`SWEEP`], a few at each tick, and does whatever is due. That spreads a crowd's writes evenly.
+//! It also means that a missed wake-up can delay a client by one sweep at most.
 
 use crate::client::conn::{ConnState, Cursor, Role};
 use crate::client::leaving::{Disconnect, refused};
-use crate::feed::{FeedKey, FeedState};
+use crate::feed::{Feed, FeedKey, FeedState};
 use crate::overload::scheduler::{Class, TURN_WAIT_MAX, Work};
+use crate::settled::is_sound;
 use crate::upstream::cut_off::NO_LEADER;
 use crate::{ConnId, Edge};
 use ironfield_protocol::Time;
@@ -28,7 +28,7 @@ const LINGER: Duration = Duration::from_secs(15);
 
 /// How long a player or standby may send nothing before it is disconnected. It should ping every 5
 /// s, so by then it has missed three pings.
-const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
+pub const PLAYER_SILENT_FOR_MAX: Duration = Duration::from_secs(16);
 
 /// A player that has been silent for longer has missed a ping, and counts as away since it was last
 /// heard. In a match that drops seats sooner than the limit above, it is disconnected as soon, but never before this.
@@ -75,6 +75,12 @@ pub fn silence_max(period: Duration) -> Duration {
     alive_after(period) + SWEEP + Duration::from_millis(150)
 }
 
+/// How long one of the feed's players may send nothing.
+pub fn player_silence_max(feed: &Feed) -> Duration {
+    let drop_after_s = feed.spec.as_ref().map_or(u32::MAX, |spec| spec.drop_after_s);
+    Duration::from_secs(drop_after_s.into()).clamp(PING_MISSED_AFTER, PLAYER_SILENT_FOR_MAX)
+}
+
 /// How far the current sweep has got.
 #[derive(Default)]
 pub struct Sweep {
@@ -95,17 +101,8 @@ impl Edge {
         self.routing.is_cell_reachable =
             self.upstreams.values().any(|t| t.cell == home && t.failing_since(now).is_none());
         self.follow_those_ahead(now);
-        while self.sweep.next_feed < share(self.feeds.span()) {
-            self.visit_feed(now, FeedKey(self.sweep.next_feed));
-            self.sweep.next_feed += 1;
-        }
-        while self.sweep.next_conn < share(self.conns.span()) {
-            let id = ConnId(self.sweep.next_conn);
-            if let Err((why, detail)) = self.visit_conn(now, id) {
-                self.disconnect(now, id, why, detail);
-            }
-            self.sweep.next_conn += 1;
-        }
+        self.sweep_feeds(now, share(self.feeds.span()));
+        self.sweep_conns(now, share(self.conns.span()));
         if elapsed == SWEEP {
             let took = now - self.sweep.started_at;
             self.strain.note_sweep(
@@ -119,6 +116,27 @@ impl Edge {
             self.tell_of_alternatives(now);
             self.revise_advice(now);
         }
+    }
+
+    fn sweep_feeds(&mut self, now: Time, until: usize) {
+        let are_hosts_sound = self.upstreams.values().all(|upstream| is_sound(now, upstream));
+        for key in (self.sweep.next_feed..until).map(FeedKey) {
+            if !(are_hosts_sound && self.feeds.is_settled(now, key)) {
+                self.visit_feed(now, key);
+            }
+        }
+        self.sweep.next_feed = until;
+    }
+
+    fn sweep_conns(&mut self, now: Time, until: usize) {
+        if self.draining || !self.routing.is_cell_reachable {
+            self.conns.unsettle_all();
+        }
+        while let Some(id) = self.conns.first_due(now, self.sweep.next_conn..until) {
+            self.visit_conn(now, id);
+            self.sweep.next_conn = id.0 + 1;
+        }
+        self.sweep.next_conn = until;
     }
 
     fn expire(&mut self, now: Time) {
@@ -159,13 +177,15 @@ impl Edge {
             self.note_if_leaderless(now, key);
         }
         self.seek_overdue_turn(now, key);
+        self.settle_feed(key);
+        self.players_to_visit(now, key).into_iter().for_each(|id| self.visit_conn(now, id));
     }
 
     /// Records what a feed from another cell needs of the connections to that cell.
     fn note_foreign_feed(&mut self, now: Time, key: FeedKey) {
         let feed = &self.feeds[key];
         let (cell, route) = (feed.match_id.cell(), feed.route());
-        let played_at = feed.players.values().any(Option::is_some).then_some(now);
+        let played_at = feed.players().next().map(|_| now);
         self.routing.foreign_cells.insert(cell, now);
         let lacks_leader = match route {
             Some(route) => {
@@ -180,7 +200,16 @@ impl Edge {
         }
     }
 
-    fn visit_conn(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
+    fn visit_conn(&mut self, now: Time, id: ConnId) {
+        self.conns.unsettle(id);
+        match self.attend_to(now, id) {
+            Ok(()) => self.settle(now, id),
+            Err((why, detail)) => self.disconnect(now, id, why, detail),
+        }
+    }
+
+    /// Does whatever is due for a connection.
+    fn attend_to(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         if self.conns.get(id).is_some_and(|conn| conn.is_readable) {
             self.readable(now, id);
         }
@@ -204,7 +233,8 @@ impl Edge {
             _ => return Ok(()),
         };
         let feed = &self.feeds[client.feed];
-        let needs_host = !matches!(client.cursor, Cursor::Turn(next) if feed.holds_the_rest(next));
+        let needs_host =
+            !matches!(client.cursor(feed), Cursor::Turn(next) if feed.holds_the_rest(next));
         if needs_host && let FeedState::Refused(why) = feed.state {
             return Err(refused(why));
         }
@@ -218,11 +248,7 @@ impl Edge {
                 return Err(NO_LEADER);
             }
         }
-        let is_player = matches!(client.role, Role::Player(_));
-        let drop_after_s = feed.spec.as_ref().map_or(u32::MAX, |spec| spec.drop_after_s);
-        let silence_max = Duration::from_secs(drop_after_s.into())
-            .clamp(PING_MISSED_AFTER, PLAYER_SILENT_FOR_MAX);
-        if is_player && now - conn.heard_at >= silence_max {
+        if conn.is_a_player() && now - conn.heard_at >= player_silence_max(feed) {
             return Err((CloseReason::TimedOut, "a player must send something every 5 s"));
         }
         match conn.blocked_since {
@@ -269,9 +295,10 @@ impl Edge {
     fn check_progress(&mut self, now: Time, id: ConnId) -> Result<(), Disconnect> {
         let Some(conn) = self.conns.get_mut(id) else { return Ok(()) };
         let ConnState::Admitted(client) = &mut conn.state else { return Ok(()) };
-        let visible = self.feeds[client.feed].visible(client.role.urgency());
-        let has_all = matches!(client.cursor, Cursor::Turn(next) if next >= visible);
-        let is_on_its_way = matches!(client.cursor, Cursor::SnapshotHeader { .. })
+        let feed = &self.feeds[client.feed];
+        let visible = feed.visible(client.role.urgency());
+        let has_all = matches!(client.cursor(feed), Cursor::Turn(next) if next >= visible);
+        let is_on_its_way = matches!(client.cursor(feed), Cursor::SnapshotHeader { .. })
             && client
                 .waiting_since
                 .is_some_and(|it| it < self.feeds[client.feed].snapshot_lookups.still_finding_at);
@@ -288,10 +315,19 @@ impl Edge {
         let Some(conn) = self.conns.get_mut(id) else { return };
         let ConnState::Admitted(client) = &mut conn.state else { return };
         let (feed, class) = (&self.feeds[client.feed], client.role.write_class());
-        if now - conn.wrote_at >= alive_after(feed.period()) {
+        // A second write would only keep two turns from sharing one.
+        if class == Class::Turn
+            && client.catching_up_since.is_none()
+            && self.scheduler.has_fan_out(client.feed)
+        {
+            return;
+        }
+        let fanned_out_at =
+            client.role.player().map_or(Time::ZERO, |it| feed.seats[it.seat].wrote_at);
+        if now - conn.wrote_at.max(fanned_out_at) >= alive_after(feed.period()) {
             self.scheduler.push(class, Work::Write(id), now);
         }
-        let is_owed = match client.cursor {
+        let is_owed = match client.cursor(feed) {
             Cursor::Welcome(_) => false,
             Cursor::Turn(next) => feed.ended || next < feed.visible(client.role.urgency()),
             Cursor::SnapshotHeader { .. } | Cursor::Chunk { .. } => true,

@@ -90,12 +90,12 @@ impl Edge {
     /// Tells the edge that a connection may have bytes to be read. A [`Task::Read`] follows when
     /// the scheduler gets to it.
     pub fn readable(&mut self, now: Time, id: ConnId) {
-        let Some(conn) = self.conns.get_mut(id) else { return };
+        let Some(conn) = self.conns.get_mut_quietly(id) else { return };
         conn.is_readable = true;
         if !may_read(now, conn) {
             // The sweep tries again.
             self.counts.reads_throttled += 1;
-            return;
+            return self.conns.unsettle(id);
         }
         let class = match &conn.state {
             ConnState::Unauthenticated { .. } => {
@@ -124,12 +124,12 @@ impl Edge {
     }
 
     /// Returns what the driver must do next, or `None` when it is time to poll the sockets again.
-    /// For a [`Task::Write`], `out` is replaced with the bytes.
+    /// For a task that writes, `out` is replaced with the bytes.
     ///
     /// `now` must be read afresh for each call, since that is how the edge learns what work costs.
     pub fn next_task(&mut self, now: Time, out: &mut Vec<u8>) -> Option<Task> {
         if let Some((id, began)) = self.reading.take()
-            && let Some(conn) = self.conns.get_mut(id)
+            && let Some(conn) = self.conns.get_mut_quietly(id)
         {
             conn.meter.charge_time(now, now - began);
         }
@@ -145,6 +145,7 @@ impl Edge {
                 (_, Work::Job(job)) => Some(Task::Job(job)),
                 (_, Work::Read(conn)) => self.begin_read(now, conn),
                 (class, Work::Write(conn)) => self.write(now, conn, class, out),
+                (_, Work::FanOut(feed, first)) => self.fan_out(now, feed, first, out),
                 (_, Work::Close(conn)) => self.end_lingering(now, conn),
             };
             if task.is_some() {
@@ -169,11 +170,12 @@ impl Edge {
     }
 
     fn begin_read(&mut self, now: Time, id: ConnId) -> Option<Task> {
-        let conn = self.conns.get_mut(id).filter(|conn| conn.is_readable)?;
+        let conn = self.conns.get_mut_quietly(id).filter(|conn| conn.is_readable)?;
         if matches!(conn.state, ConnState::Unauthenticated { .. }) {
             self.gate.begin_read(now, id, &mut self.scheduler);
         }
         if !may_read(now, conn) {
+            self.conns.unsettle(id);
             return None;
         }
         conn.is_readable = false;

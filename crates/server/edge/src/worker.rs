@@ -263,6 +263,20 @@ impl Worker {
                         self.send_datagrams(now);
                     }
                 }
+                Some(Task::WriteEach) => {
+                    let mut writes = Vec::new();
+                    self.edge.take_seat_writes(&mut writes);
+                    for write in writes {
+                        self.clients.write(
+                            now,
+                            write.conn,
+                            &self.out[write.bytes],
+                            false,
+                            &mut self.edge,
+                        );
+                    }
+                    self.send_datagrams(now);
+                }
                 Some(Task::Close(conn)) => self.clients.close(conn),
                 Some(Task::Job(Job::FlushUpstreams)) => self.write_upstreams(began),
                 Some(Task::Job(Job::Accept)) => {

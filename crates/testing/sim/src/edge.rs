@@ -25,6 +25,12 @@ const TICK: Duration = ms(20);
 /// A client's socket is full with this many writes unread.
 const SOCKET_WRITES: usize = 8;
 
+/// About how long a real thread takes for one task's writes of live turns.
+const TASK_TIME: Duration = Duration::from_micros(600);
+
+/// This is far fewer than in the server, so that tasks often end in the middle of a room.
+const SEATS_PER_TASK_MAX: usize = 5;
+
 pub const UNIX_S: u64 = 1_800_000_000;
 
 pub fn ticket_keys() -> TicketKeys {
@@ -74,7 +80,12 @@ pub struct EdgeDriver {
 
 impl EdgeDriver {
     pub fn start(process: Process, world: &mut World) -> EdgeDriver {
-        let mut core = Edge::new(Settings::default(), ticket_keys(), world.events.rng.u32(..));
+        let affordable = TASK_TIME.div_duration_f32(world.scenario.load.costs.write) as usize;
+        let settings = Settings {
+            seats_per_task: affordable.clamp(1, SEATS_PER_TASK_MAX),
+            ..Settings::default()
+        };
+        let mut core = Edge::new(settings, ticket_keys(), world.events.rng.u32(..));
         core.set_unix_s(UNIX_S);
         let others = world.scenario.edges.iter().filter(|&&machine| machine != process.machine);
         let other = |&machine: &usize| OtherEdge {
@@ -259,7 +270,16 @@ impl EdgeDriver {
         while let Some(task) = self.core.next_task(self.now, &mut self.buffer) {
             match task {
                 Task::Read(conn) => self.read(conn, world),
-                Task::Write { conn, is_last } => self.write(conn, is_last, world),
+                Task::Write { conn, is_last } => {
+                    self.write(conn, self.buffer.clone(), is_last, world)
+                }
+                Task::WriteEach => {
+                    let mut writes = Vec::new();
+                    self.core.take_seat_writes(&mut writes);
+                    for write in writes {
+                        self.write(write.conn, self.buffer[write.bytes].to_vec(), false, world);
+                    }
+                }
                 Task::Close(conn) => self.close(conn, world),
                 Task::Job(Job::Transmit) => {
                     self.send_bulk(world);
@@ -300,8 +320,7 @@ impl EdgeDriver {
         }
     }
 
-    fn write(&mut self, conn: ConnId, is_last: bool, world: &mut World) {
-        let bytes = self.buffer.clone();
+    fn write(&mut self, conn: ConnId, bytes: Vec<u8>, is_last: bool, world: &mut World) {
         match self.clients[conn.0] {
             Client::Stream { socket, .. } => {
                 world.net.send(socket, bytes, &mut world.events);

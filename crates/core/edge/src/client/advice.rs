@@ -30,6 +30,10 @@ impl Advice {
         self.suspected_at.insert(node, now);
     }
 
+    pub fn changes(&self) -> u32 {
+        self.changes
+    }
+
     /// Appends the advice to `out`, unless the client has `heard` of its last change.
     pub fn put_if_new(&self, heard: &mut u32, out: &mut Vec<u8>) {
         if std::mem::replace(heard, self.changes) != self.changes {

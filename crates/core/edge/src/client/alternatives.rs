@@ -120,7 +120,11 @@ impl Edge {
         }
         for (id, serial) in untold.split_off(untold.len().saturating_sub(MOVES_PER_SWEEP)) {
             let Some(conn) = self.conns.get_mut(id) else { continue };
-            match conn.client().filter(|client| client.claim.serial == serial).map(|it| it.cursor) {
+            match conn
+                .client()
+                .filter(|client| client.claim.serial == serial)
+                .map(|it| it.stored_cursor)
+            {
                 Some(Cursor::Turn(_)) => {
                     serving.rotate_left(1);
                     conn.notify(&move_to(serving, 0));

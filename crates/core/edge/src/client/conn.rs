@@ -1,8 +1,9 @@
 //! The state of one client connection: who is on it, and what it is to be sent next.
 
+use crate::client::advice::Advice;
 use crate::client::standby::Standby;
 use crate::client::unsaved::Unsaved;
-use crate::feed::FeedKey;
+use crate::feed::{Feed, FeedKey};
 use crate::overload::capacity::Claim;
 use crate::overload::debts::Account;
 use crate::overload::meter::{Meter, Rates};
@@ -71,7 +72,8 @@ pub struct Client {
     pub feed: FeedKey,
     pub since: Time,
     pub role: Role,
-    pub cursor: Cursor,
+    /// Read it with [`Client::cursor`], since the fan-out moves only the copy in a player's seat.
+    pub(super) stored_cursor: Cursor,
     /// The turn of the snapshot that its world came from, if it has asked to be told should that be
     /// withdrawn.
     pub loaded: Option<TurnNumber>,
@@ -215,6 +217,10 @@ impl Conn {
         }
     }
 
+    pub fn is_a_player(&self) -> bool {
+        matches!(self.state, ConnState::Admitted(Client { role: Role::Player(_), .. }))
+    }
+
     /// Whether it is a player whose window of reports is full, and which is left unread for that.
     pub fn awaits_receipt(&self) -> bool {
         match &self.state {
@@ -223,6 +229,12 @@ impl Conn {
             }
             _ => false,
         }
+    }
+
+    /// Whether it has been told the latest advice, or wants none.
+    pub fn has_heard(&self, advice: &Advice) -> bool {
+        let ConnState::Admitted(client) = &self.state else { return true };
+        client.advice_heard.is_none_or(|heard| heard == advice.changes())
     }
 
     pub fn rates(&self) -> Rates {
@@ -235,9 +247,32 @@ impl Conn {
 }
 
 impl Client {
+    pub fn cursor(&self, feed: &Feed) -> Cursor {
+        match (&self.role, self.stored_cursor) {
+            (Role::Player(player), Cursor::Turn(_)) => Cursor::Turn(feed.seats[player.seat].next),
+            (_, cursor) => cursor,
+        }
+    }
+
+    pub fn set_cursor(&mut self, feed: &mut Feed, cursor: Cursor) {
+        self.stored_cursor = cursor;
+        if let (Role::Player(player), Cursor::Turn(next)) = (&self.role, cursor) {
+            feed.seats[player.seat].next = next;
+        }
+    }
+
+    pub fn is_welcomed(&self) -> bool {
+        !matches!(self.stored_cursor, Cursor::Welcome(_))
+    }
+
+    /// Whether it is past its `Welcome` and its snapshot.
+    pub fn is_at_turns(&self) -> bool {
+        matches!(self.stored_cursor, Cursor::Turn(_))
+    }
+
     /// Queues a bulk write, for a client that is owed more than the newest turns.
     pub fn queue_catch_up(&mut self, now: Time, id: ConnId, scheduler: &mut Scheduler) {
-        let class = match (&self.role, self.cursor) {
+        let class = match (&self.role, self.stored_cursor) {
             (Role::Player(_), _) => Class::Resume,
             (Role::Spectator { .. }, Cursor::Turn(_)) => Class::Replay,
             (Role::Spectator { .. }, _) => Class::Snapshot,
@@ -281,68 +316,5 @@ impl Role {
             Role::Player(_) => Class::Turn,
             Role::Spectator { .. } => Class::Spectator,
         }
-    }
-}
-
-/// All of the edge's connections, indexed by [`ConnId`].
-pub struct Conns {
-    by_id: Vec<Option<Conn>>,
-    sockets: usize,
-}
-
-impl Conns {
-    /// Reserves space for `count` connections at once. Unused space takes no physical memory,
-    /// whereas growing the table would delay turns just as a crowd arrives.
-    pub fn with_capacity(count: usize) -> Conns {
-        Conns { by_id: Vec::with_capacity(count), sockets: 0 }
-    }
-
-    /// How many of them have a socket of their own.
-    pub fn sockets(&self) -> usize {
-        self.sockets
-    }
-
-    /// One more than the highest id that has been used.
-    pub fn span(&self) -> usize {
-        self.by_id.len()
-    }
-
-    /// A connection's place in the table. Unlike `get`, this does not read it.
-    pub fn entry(&self, id: ConnId) -> Option<&Option<Conn>> {
-        self.by_id.get(id.0)
-    }
-
-    pub fn get(&self, id: ConnId) -> Option<&Conn> {
-        self.by_id.get(id.0)?.as_ref()
-    }
-
-    pub fn get_mut(&mut self, id: ConnId) -> Option<&mut Conn> {
-        self.by_id.get_mut(id.0)?.as_mut()
-    }
-
-    pub fn client(&mut self, id: ConnId) -> Option<&mut Client> {
-        self.get_mut(id)?.client()
-    }
-
-    pub fn standby(&mut self, id: ConnId) -> Option<&mut Standby> {
-        match &mut self.get_mut(id)?.state {
-            ConnState::Standby(standby) => Some(standby),
-            _ => None,
-        }
-    }
-
-    pub fn insert(&mut self, id: ConnId, conn: Conn) {
-        if self.by_id.len() <= id.0 {
-            self.by_id.resize_with(id.0 + 1, || None);
-        }
-        self.sockets += usize::from(conn.has_socket);
-        assert!(self.by_id[id.0].replace(conn).is_none(), "the driver accepted {id:?} twice");
-    }
-
-    pub fn remove(&mut self, id: ConnId) -> Option<Conn> {
-        self.by_id
-            .get_mut(id.0)?
-            .take()
-            .inspect(|conn| self.sockets -= usize::from(conn.has_socket))
     }
 }

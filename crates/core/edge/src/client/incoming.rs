@@ -25,7 +25,7 @@ impl Edge {
     /// bytes were read from the socket to get them, before TLS and WebSocket were taken off. All
     /// their frames are handled before anything is written, so a `Loaded` that comes with its `Hello` is in time.
     pub fn receive(&mut self, now: Time, id: ConnId, raw_len: usize, bytes: &[u8]) {
-        let Some(conn) = self.conns.get_mut(id) else { return };
+        let Some(conn) = self.conns.get_mut_quietly(id) else { return };
         conn.meter.charge_bytes(now, conn.rates(), raw_len);
         if bytes.is_empty() {
             return;
@@ -37,7 +37,7 @@ impl Edge {
             joined.extend_from_slice(bytes);
             stream = &joined;
         }
-        while let Some(conn) = self.conns.get_mut(id) {
+        while let Some(conn) = self.conns.get_mut_quietly(id) {
             let frame_max = match conn.state {
                 ConnState::Unauthenticated { .. } => HELLO_FRAME_MAX,
                 ConnState::Admitted(_) | ConnState::Standby(_) => CLIENT_FRAME_MAX,
@@ -62,9 +62,19 @@ impl Edge {
         body: &[u8],
         rest: &[u8],
     ) -> Result<(), Disconnect> {
-        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        let conn = self.conns.get_mut_quietly(id).expect("its bytes are being read");
         conn.meter.charge_message(now, conn.rates());
-        match (frame::decode(body), &mut conn.state) {
+        let message = frame::decode(body);
+        // These are nearly all that a player sends, and they leave it settled.
+        if let Ok(ClientMessage::Act(action @ (Action::Input { .. } | Action::Report { .. }))) =
+            message
+            && conn.is_a_player()
+        {
+            self.on_action(now, id, action);
+            return Ok(());
+        }
+        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        match (message, &mut conn.state) {
             (Ok(ClientMessage::Hello { .. }), ConnState::Admitted(_)) => {
                 Err((CloseReason::Malformed, "a second Hello"))
             }
@@ -172,7 +182,7 @@ impl Edge {
     }
 
     fn on_action(&mut self, now: Time, id: ConnId, action: Action) {
-        let conn = self.conns.get_mut(id).expect("its bytes are being read");
+        let conn = self.conns.get_mut_quietly(id).expect("its bytes are being read");
         let client = conn.client().expect("only admitted clients act");
         let feed = &self.feeds[client.feed];
         let player = client.role.player().expect("only players act");
@@ -187,7 +197,9 @@ impl Edge {
         // An upload is not kept, and may overtake anything.
         let is_held = player.unsaved.is_held()
             && !matches!(action, Action::Upload { .. } | Action::CannotUpload { .. });
-        match (player.unsaved.take(feed.seen(seat), action), action) {
+        let taken = player.unsaved.take(feed.seen(seat), action);
+        let is_unsettled = taken.is_err() || player.unsaved.needs_visits();
+        match (taken, action) {
             (Ok(true), _) => {
                 self.counts.inputs_taken += u64::from(matches!(action, Action::Input { .. }));
                 if let Some(route) = feed.route().filter(|_| !is_held) {
@@ -202,6 +214,9 @@ impl Edge {
                 self.scheduler.push(Class::Turn, Work::Write(id), now);
             }
             _ => {}
+        }
+        if is_unsettled {
+            self.conns.unsettle(id);
         }
     }
 

@@ -66,7 +66,7 @@ impl Edge {
         let feed = &mut self.feeds[key];
         let role = match ticket.grant {
             Grant::Seat(seat) => {
-                feed.players[seat] = Some(id);
+                feed.seats[seat].set_player(Some(id));
                 feed.pass_generations[seat] = ticket.generation;
                 let unsaved = Unsaved::new(ticket.generation);
                 Role::Player(Box::new(Player {
@@ -99,7 +99,7 @@ impl Edge {
             feed: key,
             since: now,
             role,
-            cursor: Cursor::Welcome(start),
+            stored_cursor: Cursor::Welcome(start),
             loaded: None,
             came_with_loaded: greeting.has_loaded,
             speaks_version_2: greeting.speaks_version_2,
@@ -259,9 +259,8 @@ impl Edge {
         let Some(key) = self.feeds.of_match(match_id) else { return };
         let feed = &self.feeds[key];
         let FeedState::Refused(why) = feed.state else { return };
-        let clients: Vec<_> =
-            feed.players.values().flatten().chain(feed.views.values()).copied().collect();
-        feed.standbys.clone().values().flatten().for_each(|&standby| self.leave_feed(standby));
+        let clients = feed.clients();
+        feed.standbys.clone().into_values().for_each(|standby| self.leave_feed(standby));
         for client in clients {
             self.disconnect(now, client, why, refused(why).1);
         }

@@ -75,10 +75,12 @@ impl Edge {
         };
         let feed = &mut self.feeds[client.feed];
         feed.waiters.remove(&id);
+        feed.last_wanted_at = now;
         self.capacity.remove(client.claim);
         match client.role {
             Role::Player(player) => {
-                feed.players[player.seat] = None;
+                feed.seats[player.seat].put_receipt(&mut conn.notices);
+                feed.seats[player.seat].set_player(None);
                 if let Some(route) = feed.route() {
                     let silence = Some(now - conn.heard_at).filter(|&it| it >= PING_MISSED_AFTER);
                     let silent_ms = silence.map_or(0, |it| it.as_millis() as u32);

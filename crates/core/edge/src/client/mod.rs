@@ -11,5 +11,6 @@ mod outgoing;
 mod revocation;
 mod signals;
 pub mod standby;
+pub mod table;
 pub mod unsaved;
 mod versions;

@@ -6,6 +6,7 @@ use crate::catch_up::pages::Pages;
 use crate::catch_up::snapshot_lookups::Lookup;
 use crate::catch_up::snapshots::{CacheStatus, Snapshots};
 use crate::client::conn::{Client, Conn, ConnState, Cursor, Lingerer, Role};
+use crate::feed::ring::PROMPT_WRITE_BYTES;
 use crate::feed::{Feed, FeedState};
 use crate::overload::scheduler::{Class, Work};
 use crate::sweep::{alive_after, silence_max};
@@ -21,9 +22,8 @@ use ironfield_protocol::{InputSeq, NodeId, PackedDigest, Time, TurnNumber, frame
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// The sizes at which a write of live turns and a bulk write stop growing. The bulk size is also
-/// the most that a driver holds for a client whose socket is full, give or take one message.
-pub const PROMPT_WRITE_BYTES: usize = 2048;
+/// The size at which a bulk write stops growing. It is also the most that a driver holds for a client
+/// whose socket is full, give or take one message.
 const BULK_WRITE_BYTES: usize = 48 * 1024;
 
 /// How long a joiner waits for room in the cache of snapshots. It then starts from the seed.
@@ -69,16 +69,17 @@ impl Edge {
         self.dismiss_if_too_old(now, id);
         let Some(conn) = self.conns.get_mut(id) else { return };
         let Some(client) = conn.client() else { return };
-        let Cursor::Welcome(start) = client.cursor else { return };
-        let feed = &self.feeds[client.feed];
+        let Cursor::Welcome(start) = client.stored_cursor else { return };
+        let feed = &mut self.feeds[client.feed];
         let head = feed.visible(client.role.urgency());
-        client.cursor = match start {
+        let cursor = match start {
             Start::Turn(turn) => Cursor::Turn(turn),
             Start::Snapshot { before } if before.min(head) == 0 => Cursor::Turn(0),
             Start::Snapshot { before } => {
                 Cursor::SnapshotHeader { before: before.min(head), since: now, fetched: 0 }
             }
         };
+        client.set_cursor(feed, cursor);
         if feed.ended && client.loaded.is_none() && matches!(start, Start::Turn(1..)) {
             client.loaded_due = now + LOADED_WITHIN;
         }
@@ -124,6 +125,7 @@ impl Edge {
             conn.state = ConnState::Lingering { since: now };
             self.lingering.insert(Lingerer { was_admitted: conn.was_admitted, since: now, id });
         }
+        self.settle(now, id);
         (!out.is_empty()).then_some(Task::Write { conn: id, is_last })
     }
 
@@ -138,27 +140,31 @@ impl Edge {
         }
         let feed = &mut self.feeds[client.feed];
         let seat = client.role.player().map(|player| player.seat);
-        if !matches!(client.cursor, Cursor::Welcome(_))
+        if let Some(seat) = seat {
+            feed.seats[seat].put_receipt(out);
+        }
+        if client.is_welcomed()
             && let Some(turn) =
                 client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn, seat))
         {
             frame::put(out, &ServerMessage::Withdrawn { turn });
         }
-        if let (Role::Player(player), Cursor::Turn(_)) = (&mut client.role, client.cursor)
+        if let (Role::Player(player), Cursor::Turn(_)) = (&mut client.role, client.stored_cursor)
             && let Some(turn) = player.departure
             && std::mem::take(&mut player.wants_departure)
         {
             frame::put(out, &ServerMessage::Departure { turn });
         }
         let (pages, snapshots, upstreams) = (&self.pages, &mut self.snapshots, &mut self.upstreams);
-        let (is_bulk, before) = (class.is_bulk(), client.cursor);
+        let (is_bulk, before) = (class.is_bulk(), client.cursor(feed));
         let stop =
             Writer { now, id, is_bulk, client, feed, pages, snapshots, upstreams, out }.run();
-        if client.cursor != before {
+        let after = client.cursor(feed);
+        if after != before {
             client.waiting_since = None;
         }
         if let (Role::Player(_), Cursor::Turn(from), Cursor::Turn(until)) =
-            (&client.role, before, client.cursor)
+            (&client.role, before, after)
         {
             self.counts.player_turns += u64::from(until - from);
         }
@@ -167,15 +173,18 @@ impl Edge {
         }
         if !out.is_empty() {
             conn.wrote_at = now;
+            if let Some(seat) = seat {
+                feed.seats[seat].wrote_at = now;
+            }
             if let Some(heard) = &mut client.advice_heard
-                && matches!(client.cursor, Cursor::Turn(_))
+                && matches!(after, Cursor::Turn(_))
                 && !matches!(stop, Stop::Over(..))
             {
                 self.advice.put_if_new(heard, out);
             }
         }
         match stop {
-            Stop::CaughtUp if matches!(client.cursor, Cursor::Welcome(_)) => {}
+            Stop::CaughtUp if !client.is_welcomed() => {}
             Stop::CaughtUp => client.catching_up_since = None,
             Stop::More => client.queue_catch_up(now, id, &mut self.scheduler),
             Stop::Waiting => _ = feed.waiters.insert(id),
@@ -207,7 +216,7 @@ impl Writer<'_> {
             *batching_since = None;
         }
         loop {
-            let step = match self.client.cursor {
+            let step = match self.client.cursor(self.feed) {
                 Cursor::Turn(next) => self.turns(next),
                 Cursor::Welcome(_) => Err(Stop::CaughtUp),
                 _ if !self.is_bulk => Err(Stop::More),
@@ -215,7 +224,7 @@ impl Writer<'_> {
                 Cursor::Chunk { turn, name, offset } => self.chunk(turn, name, offset),
             };
             match step {
-                Ok(cursor) => self.client.cursor = cursor,
+                Ok(cursor) => self.client.set_cursor(self.feed, cursor),
                 Err(stop) => return stop,
             }
         }
@@ -308,7 +317,7 @@ impl Writer<'_> {
                 Ok(Cursor::Chunk { turn: header.claim.turn, name, offset: 0 })
             }
             CacheStatus::MissingFrom(offset) => {
-                if let Cursor::SnapshotHeader { fetched, .. } = &mut self.client.cursor {
+                if let Cursor::SnapshotHeader { fetched, .. } = &mut self.client.stored_cursor {
                     *fetched = offset.max(*fetched);
                 }
                 Err(self.fetch(|feed| Fetch::Part { feed, name, offset }))

@@ -63,7 +63,7 @@ impl Edge {
             let confirmed = &feed.confirmed_generations;
             let known = std::mem::replace(&mut feed.pass_generations, confirmed.clone());
             let ahead = known.iter().filter(|&(seat, known)| *known > confirmed[seat]);
-            doubted.extend(ahead.filter_map(|(seat, _)| feed.players[seat]));
+            doubted.extend(ahead.filter_map(|(seat, _)| feed.player(seat)));
         }
         for conn in doubted {
             self.disconnect(now, conn, CloseReason::Unreachable, "a key has been retired");
@@ -78,7 +78,7 @@ impl Edge {
             return;
         }
         feed.pass_generations[seat] = generation;
-        for conn in [feed.players[seat], feed.standbys[seat]].into_iter().flatten() {
+        for conn in [feed.player(seat), feed.standbys.get(&seat).copied()].into_iter().flatten() {
             cov_mark::hit!(edge_closes_a_revoked_connection);
             self.disconnect(now, conn, REVOKED.0, REVOKED.1);
         }

@@ -1,7 +1,6 @@
 //! Carries signals between players and their room's leader, which knows who holds each seat. None is
 //! kept, so one that meets a failover is lost.
 
-use crate::client::conn::Cursor;
 use crate::feed::FeedKey;
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
@@ -37,7 +36,7 @@ impl Edge {
         for &(seat, serial) in to {
             if let Some((id, client)) = self.seated(key, seat, serial)
                 && client.speaks_version_2
-                && !matches!(client.cursor, Cursor::Welcome(_))
+                && client.is_welcomed()
                 && let Some(conn) = self.conns.get_mut(id)
                 && conn.notices.len() < UNWRITTEN_BYTES_MAX
             {

@@ -9,18 +9,18 @@
 
 use crate::client::conn::ConnState;
 use crate::client::leaving::Disconnect;
-use crate::client::outgoing::PROMPT_WRITE_BYTES;
 use crate::client::unsaved::Unsaved;
+use crate::feed::ring::PROMPT_WRITE_BYTES;
 use crate::feed::{FeedKey, FeedState};
 use crate::overload::capacity::{Claim, Kind};
 use crate::overload::debts::Account;
 use crate::overload::scheduler::{Class, Work};
-use crate::sweep::SWEEP;
+use crate::sweep::{PLAYER_SILENT_FOR_MAX, SWEEP};
 use crate::{ConnId, Edge, PassUse};
 use ironfield_protocol::client::{Action, ClientMessage, CloseReason, ServerMessage, Start};
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::upstream::ToHost;
-use ironfield_protocol::{MatchId, NodeId, PassGeneration, Seat, Time, TurnNumber};
+use ironfield_protocol::{CellId, MatchId, NodeId, PassGeneration, Seat, Time, TurnNumber};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -80,6 +80,12 @@ impl Standby {
     /// Whether its ticket is for a seat. A spectator's standby has a spectator's rate and priority.
     pub fn is_a_players(&self) -> bool {
         matches!(self.grant, Grant::Seat(_))
+    }
+
+    /// Until when it needs no visit, if it is idle and its match is in this edge's cell, `home`.
+    pub fn settled_until(&self, heard_at: Time, home: CellId) -> Option<Time> {
+        (self.active.is_none() && self.intent == Intent::Failover && self.match_id.cell() == home)
+            .then(|| self.check_at.min(heard_at + PLAYER_SILENT_FOR_MAX))
     }
 
     pub fn pass_use(&self) -> PassUse {
@@ -258,7 +264,7 @@ impl Edge {
         let is_new_feed = self.feeds.of_match(match_id).is_none();
         let feed = self.feed_for(now, match_id, start);
         self.check_generation(now, feed, seat, generation)?;
-        self.feeds[feed].standbys[seat] = Some(id);
+        self.feeds[feed].standbys.insert(seat, id);
         let active = Active {
             feed,
             seat,
@@ -380,7 +386,7 @@ impl Edge {
     /// Makes a standby idle again.
     pub(crate) fn leave_feed(&mut self, id: ConnId) {
         if let Some(active) = self.conns.standby(id).and_then(|standby| standby.active.take()) {
-            self.feeds[active.feed].standbys[active.seat] = None;
+            self.feeds[active.feed].standbys.remove(&active.seat);
         }
     }
 

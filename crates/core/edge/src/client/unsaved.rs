@@ -90,6 +90,11 @@ impl Unsaved {
         self.reports.len() >= WINDOW_REPORTS
     }
 
+    /// Whether its actions are held back or its player is left unread, which only the sweep ends.
+    pub fn needs_visits(&self) -> bool {
+        self.is_held() || self.is_full()
+    }
+
     pub fn has_burst(&self) -> bool {
         self.reports.len() > BURST_REPORTS
     }

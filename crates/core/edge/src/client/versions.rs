@@ -12,9 +12,7 @@ impl Edge {
     pub(crate) fn on_needs_version_2(&mut self, now: Time, key: FeedKey) {
         let feed = &mut self.feeds[key];
         if !std::mem::replace(&mut feed.needs_version_2, true) {
-            for id in
-                Vec::from_iter(feed.players.values().flatten().chain(feed.views.values()).copied())
-            {
+            for id in feed.clients() {
                 self.dismiss_if_too_old(now, id);
             }
         }

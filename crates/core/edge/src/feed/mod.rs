@@ -1,7 +1,12 @@
 //! A feed is an edge's subscription to one match, and holds all that the edge knows about that
 //! match. It outlives any one leader or upstream connection.
 
+pub mod fan_out;
 pub mod ring;
+mod seats;
+mod table;
+
+pub use table::{FeedKey, Feeds};
 
 use crate::ConnId;
 use crate::catch_up::snapshot_lookups::SnapshotLookups;
@@ -12,10 +17,10 @@ use ironfield_prefetch as prefetch;
 use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, Urgency};
-use ironfield_protocol::{CellId, GroupId, InputSeq, MatchId, MatchSpec, NodeId, PerSeat};
+use ironfield_protocol::{MatchId, MatchSpec, NodeId, PerSeat};
 use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber};
 use rustc_hash::FxHashMap;
-use slab::Slab;
+use seats::FeedSeat;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -95,7 +100,6 @@ pub struct Feed {
     /// How many turns of the spectator delay have been released since the match ended.
     lifted: TurnNumber,
     pub ring: Ring,
-    saved_inputs: PerSeat<Option<InputSeq>>,
     last_turn_at: Option<Time>,
     /// When the first new turn should come, by the word of the leader that opened the feed. It is
     /// `None` once that turn has come.
@@ -116,9 +120,11 @@ pub struct Feed {
     /// When the leader may next be told of a slow reader.
     pub next_slow_reader: Time,
 
-    pub players: PerSeat<Option<ConnId>>,
+    pub seats: PerSeat<FeedSeat>,
+    /// How many changes of the advice all of its settled players have heard of.
+    pub advice_heard: u32,
     /// The standbys that are active.
-    pub standbys: PerSeat<Option<ConnId>>,
+    pub standbys: BTreeMap<Seat, ConnId>,
     /// For each seat, the newest generation of passes that this edge has heard of. The seat's
     /// player and standby here, if it has them, have tickets of exactly that generation.
     pub pass_generations: PerSeat<PassGeneration>,
@@ -149,7 +155,6 @@ impl Feed {
             needs_version_2: false,
             lifted: 0,
             ring: Ring::default(),
-            saved_inputs: PerSeat::default(),
             last_turn_at: None,
             first_turn_due: None,
             relayed_at: None,
@@ -158,8 +163,9 @@ impl Feed {
             lateness: Duration::ZERO,
             held_since: None,
             next_slow_reader: Time::ZERO,
-            players: PerSeat::default(),
-            standbys: PerSeat::default(),
+            seats: PerSeat::default(),
+            advice_heard: 0,
+            standbys: BTreeMap::new(),
             pass_generations: Default::default(),
             confirmed_generations: Default::default(),
             views: FxHashMap::default(),
@@ -173,7 +179,7 @@ impl Feed {
     /// Starts to load the fields that a player's action reads.
     pub fn prefetch(&self) {
         prefetch::value(&self.state);
-        prefetch::value(&self.saved_inputs);
+        prefetch::value(&self.seats);
         prefetch::value(&self.pause_changes);
     }
 
@@ -184,13 +190,18 @@ impl Feed {
         }
     }
 
+    /// Whether it has a player or an active standby.
     pub fn has_players(&self) -> bool {
-        self.seated().next().is_some()
+        self.players().next().is_some() || !self.standbys.is_empty()
     }
 
-    /// The connections of its players, and then of their active standbys.
-    pub fn seated(&self) -> impl Iterator<Item = ConnId> {
-        self.players.values().chain(self.standbys.values()).flatten().copied()
+    pub fn players(&self) -> impl Iterator<Item = ConnId> {
+        self.seats.values().filter_map(FeedSeat::player)
+    }
+
+    /// The connections of its players and its spectators.
+    pub fn clients(&self) -> Vec<ConnId> {
+        self.players().chain(self.views.values().copied()).collect()
     }
 
     pub fn has_clients(&self) -> bool {
@@ -211,7 +222,7 @@ impl Feed {
     }
 
     pub fn player(&self, seat: Seat) -> Option<ConnId> {
-        self.players[seat]
+        self.seats[seat].player()
     }
 
     /// The time between turns. The usual one is assumed until the feed has been opened.
@@ -255,7 +266,7 @@ impl Feed {
         let was_cut_off = std::mem::take(&mut self.is_cut_off);
         if std::mem::replace(&mut self.hold, hold) != hold || was_cut_off {
             (self.head, self.ended, self.lifted, self.running) = (0, false, 0, false);
-            self.saved_inputs = PerSeat::default();
+            self.seats.values_mut().for_each(|seat| seat.saved_input = None);
             self.ring.restart_at(0);
         }
     }
@@ -286,7 +297,7 @@ impl Feed {
 
     /// Returns what the feed's turns have shown about which of a seat's actions are saved.
     pub fn seen(&self, seat: Seat) -> FeedProgress {
-        FeedProgress { input: self.saved_inputs[seat], pause_changes: self.pause_changes }
+        FeedProgress { input: self.seats[seat].saved_input, pause_changes: self.pause_changes }
     }
 
     /// Adds a turn from the leader, which must be the next one that the ring expects.
@@ -296,7 +307,7 @@ impl Feed {
         }
         for item in turn.items() {
             match item {
-                Item::Input(input) => self.saved_inputs[input.seat] = Some(input.seq),
+                Item::Input(input) => self.seats[input.seat].saved_input = Some(input.seq),
                 Item::Event(event @ (Event::Paused | Event::Resumed)) => {
                     self.pause_changes += 1;
                     self.running = event == Event::Resumed;
@@ -334,101 +345,5 @@ impl Feed {
     /// Whether a follower is relaying the match's turns on time.
     pub fn is_relayed(&self, now: Time) -> bool {
         self.relayed_at.is_some_and(|at| now - at <= self.period() + RELAY_JITTER_MAX)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct FeedKey(pub usize);
-
-/// All of the edge's feeds, which can be found by key, by match, or by the id that a host knows.
-#[derive(Default)]
-pub struct Feeds {
-    feeds: Slab<Feed>,
-    by_match: BTreeMap<MatchId, FeedKey>,
-    by_id: FxHashMap<FeedId, FeedKey>,
-    next_id: u64,
-}
-
-impl Feeds {
-    pub fn len(&self) -> usize {
-        self.feeds.len()
-    }
-
-    /// Returns a number that is greater than every key in use.
-    pub fn span(&self) -> usize {
-        self.feeds.capacity()
-    }
-
-    pub fn keys(&self) -> Vec<FeedKey> {
-        self.by_match.values().copied().collect()
-    }
-
-    pub fn contains(&self, key: FeedKey) -> bool {
-        self.feeds.contains(key.0)
-    }
-
-    pub fn of_match(&self, match_id: MatchId) -> Option<FeedKey> {
-        self.by_match.get(&match_id).copied()
-    }
-
-    pub fn of_id(&self, id: FeedId) -> Option<FeedKey> {
-        self.by_id.get(&id).copied()
-    }
-
-    pub fn of_group(&self, cell: CellId, group: GroupId) -> Vec<FeedKey> {
-        let matches = MatchId::new(cell, group, 0)..=MatchId::new(cell, group, u64::MAX);
-        self.by_match.range(matches).map(|(_, &key)| key).collect()
-    }
-
-    pub fn of_host(&self, host: NodeId) -> Vec<FeedKey> {
-        let is_fed = |feed: &Feed| feed.route().is_some_and(|route| route.host == host);
-        self.feeds.iter().filter(|(_, feed)| is_fed(feed)).map(|(key, _)| FeedKey(key)).collect()
-    }
-
-    pub fn insert(&mut self, feed: Feed) -> FeedKey {
-        let match_id = feed.match_id;
-        let key = FeedKey(self.feeds.insert(feed));
-        self.by_match.insert(match_id, key);
-        key
-    }
-
-    /// Removes a feed, which must have no route.
-    pub fn remove(&mut self, key: FeedKey) {
-        self.by_match.remove(&self.feeds.remove(key.0).match_id);
-    }
-
-    /// Gives the feed a new id at `host`. It must have no route.
-    pub fn route(&mut self, key: FeedKey, host: NodeId) -> Route {
-        self.next_id += 1;
-        let route = Route { host, id: FeedId(self.next_id) };
-        self.by_id.insert(route.id, key);
-        self[key].state = FeedState::Opening(route);
-        route
-    }
-
-    /// Puts the feed in `state` and returns the route that it had. Messages that still arrive by
-    /// that route are ignored.
-    pub fn unroute(&mut self, now: Time, key: FeedKey, state: FeedState) -> Option<Route> {
-        let feed = &mut self.feeds[key.0];
-        let route = feed.route();
-        if matches!(feed.state, FeedState::Open(_)) {
-            feed.state_since = now;
-        }
-        feed.state = state;
-        feed.snapshot_lookups = SnapshotLookups::default();
-        route.inspect(|route| _ = self.by_id.remove(&route.id))
-    }
-}
-
-impl std::ops::Index<FeedKey> for Feeds {
-    type Output = Feed;
-    fn index(&self, key: FeedKey) -> &Feed {
-        &self.feeds[key.0]
-    }
-}
-
-impl std::ops::IndexMut<FeedKey> for Feeds {
-    fn index_mut(&mut self, key: FeedKey) -> &mut Feed {
-        &mut self.feeds[key.0]
     }
 }

@@ -6,6 +6,9 @@ use ironfield_protocol::client::ServerMessage;
 use ironfield_protocol::{Link, TurnNumber, frame};
 use std::collections::VecDeque;
 
+/// The size at which a write of live turns stops growing.
+pub const PROMPT_WRITE_BYTES: usize = 2048;
+
 #[derive(Default)]
 pub struct Ring {
     first: TurnNumber,
@@ -84,6 +87,13 @@ impl Ring {
         }
         out.extend_from_slice(&self.frames[start..end]);
         next
+    }
+
+    /// The frames of all the turns from `from` on, if it has some, and one prompt write would take them all.
+    pub fn prompt_tail(&self, from: TurnNumber) -> Option<&[u8]> {
+        let start = *self.starts.get(from.checked_sub(self.first)? as usize)?;
+        let before_newest = (self.starts.back()? - start) as usize;
+        (before_newest < PROMPT_WRITE_BYTES).then(|| &self.frames[start as usize..])
     }
 
     fn start_of(&self, index: usize) -> usize {

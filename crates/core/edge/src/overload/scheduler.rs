@@ -5,13 +5,14 @@
 //! The second half goes first to work that is past its deadline: usually to the class with the
 //! tightest promise, and now and then to each overdue class in turn, so that none starves.
 //!
-//! A queued write names only a connection, and carries all that the client is owed when its time
+//! A queued write names only a room or a connection, and carries all that is owed when its time
 //! comes. A turn may wait a little longer than the usual period, so under pressure two turns share a
 //! packet and cost half as much. If the pressure lasts, `pairing` makes them do so.
 
+use crate::feed::FeedKey;
 use crate::{ConnId, Job};
 use ironfield_prefetch::GROUP;
-use ironfield_protocol::Time;
+use ironfield_protocol::{Seat, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -77,6 +78,8 @@ impl Class {
 pub enum Work {
     Read(ConnId),
     Write(ConnId),
+    /// Writing a room's new turns to its players, from this seat on.
+    FanOut(FeedKey, Seat),
     Close(ConnId),
     Job(Job),
 }
@@ -107,6 +110,14 @@ impl Queue {
         }
     }
 
+    fn push_front(&mut self, class: Class, work: Work, deadline: Time) {
+        if self.earliest.front().is_none_or(|&earliest| deadline <= earliest) {
+            self.earliest.push_front(deadline);
+        }
+        self.entries.push_front((class, work, deadline));
+        self.announced += 1;
+    }
+
     fn pop(&mut self) -> Option<(Class, Work, Time)> {
         let entry = self.entries.pop_front()?;
         self.announced = self.announced.saturating_sub(1);
@@ -122,7 +133,7 @@ pub struct TurnWrites {
     pub overdue: u64,
 }
 
-/// What one connection has queued.
+/// What one connection or feed has queued.
 #[derive(Clone, Copy, Default)]
 struct Queued {
     /// One bit for each kind of work in each class.
@@ -137,7 +148,10 @@ pub struct Scheduler {
     ignores_classes: bool,
     queues: [Queue; Class::ALL.len()],
     queued_by_conn: Vec<Queued>,
-    queued_jobs: u16,
+    queued_by_feed: Vec<Queued>,
+    queued_jobs: Queued,
+    /// The deadline of the work that was last given out.
+    pub latest_deadline: Time,
     slice_began: Option<Time>,
     /// How far into the slice the latest task began.
     latest_task_at: Duration,
@@ -164,43 +178,91 @@ impl Scheduler {
     /// A write of live turns that is queued again has the earlier of its two deadlines. It may have
     /// been queued for a notice, and will now carry a turn that has waited longer.
     pub fn push(&mut self, class: Class, work: Work, since: Time) {
-        let (queued, bit) = self.flag(class, work);
-        let is_new = *queued & bit == 0;
-        *queued |= bit;
-        let queue = &mut self.queues[if self.ignores_classes { 0 } else { class as usize }];
         let deadline = since + class.wait_max();
-        if is_new {
-            queue.push(class, work, deadline);
+        let (queued, bit) = self.flag(class, work);
+        let is_new = queued.bits & bit == 0;
+        queued.bits |= bit;
+        let is_live = matches!(
+            (class, work),
+            (Class::Turn | Class::Spectator, Work::Write(_) | Work::FanOut(..))
+        );
+        let is_earlier = is_live && (is_new || deadline < queued.turns_due);
+        if is_earlier {
+            queued.turns_due = deadline;
         }
-        if let (Class::Turn | Class::Spectator, Work::Write(conn)) = (class, work) {
-            let due = &mut self.queued_by_conn[conn.0].turns_due;
-            if is_new || deadline < *due {
-                *due = deadline;
-                queue.hasten(deadline);
-            }
+        if is_new {
+            self.queue(class).push(class, work, deadline);
+        } else if is_earlier {
+            self.queue(class).hasten(deadline);
         }
     }
 
     /// Returns the work to do now. `None` ends the time slice, and the next call begins another.
     pub fn pop(&mut self, now: Time) -> Option<(Class, Work)> {
         let began = *self.slice_began.get_or_insert(now - self.resumes_at);
-        let chosen = self.choose(now, now - began);
-        let Some((class, work, deadline)) = chosen.and_then(|it| self.queues[it as usize].pop())
-        else {
-            self.end_slice(now - began);
-            return None;
+        let (class, work) = loop {
+            let chosen = self.choose(now, now - began);
+            let Some((class, work, deadline)) =
+                chosen.and_then(|it| self.queues[it as usize].pop())
+            else {
+                self.end_slice(now - began);
+                return None;
+            };
+            if self.begin(class, work, deadline) {
+                break (class, work);
+            }
         };
         self.latest_task_at = now - began;
         self.is_latest_a_handshake = matches!((class, work), (Class::Resume, Work::Read(_)));
         self.handshakes += u32::from(self.is_latest_a_handshake);
         self.served_at[class as usize] = now;
-        let (queued, bit) = self.flag(class, work);
-        *queued &= !bit;
-        if class == Class::Turn {
-            self.turn_writes.all += 1;
-            self.turn_writes.overdue += u64::from(now > deadline);
+        if class == Class::Turn && !matches!(work, Work::FanOut(..)) {
+            self.count_turn_writes(now, 1);
         }
         Some((class, work))
+    }
+
+    /// Takes the next of the live turns' work too, if it is another room's fan-out.
+    pub fn pop_fan_out(&mut self) -> Option<(FeedKey, Seat)> {
+        let queue = self.queue(Class::Turn);
+        let &(_, Work::FanOut(feed, first), _) = queue.entries.front()? else { return None };
+        let (class, work, deadline) = queue.pop()?;
+        self.begin(class, work, deadline);
+        Some((feed, first))
+    }
+
+    /// Queues what a fan-out has left, which has had its wait, ahead of all other turns. It takes the
+    /// place of the same work further back. The room's next turn still waits behind the other rooms.
+    pub fn put_first(&mut self, work: Work, deadline: Time) {
+        let (queued, bit) = self.flag(Class::Turn, work);
+        queued.bits |= bit;
+        self.queue(Class::Turn).push_front(Class::Turn, work, deadline);
+    }
+
+    /// Whether a fan-out to all of the feed's seats is queued.
+    pub fn has_fan_out(&self, feed: FeedKey) -> bool {
+        self.queued_by_feed.get(feed.0).is_some_and(|queued| queued.bits & 1 != 0)
+    }
+
+    /// Counts the writes of live turns that the latest work has begun.
+    pub fn count_turn_writes(&mut self, now: Time, writes: usize) {
+        self.turn_writes.all += writes as u64;
+        if now > self.latest_deadline {
+            self.turn_writes.overdue += writes as u64;
+        }
+    }
+
+    /// Returns whether the work is still wanted. It is not if it was put first, and so has been done.
+    fn begin(&mut self, class: Class, work: Work, deadline: Time) -> bool {
+        self.latest_deadline = deadline;
+        let (queued, bit) = self.flag(class, work);
+        let is_wanted = queued.bits & bit != 0;
+        queued.bits &= !bit;
+        is_wanted
+    }
+
+    fn queue(&mut self, class: Class) -> &mut Queue {
+        &mut self.queues[if self.ignores_classes { 0 } else { class as usize }]
     }
 
     /// A thread that loses its core comes back to find its slice over. On a contended core that happens
@@ -256,18 +318,20 @@ impl Scheduler {
         waiting.next().map(|(class, _)| class)
     }
 
-    /// Returns the word, and the bit in it, that say whether this work is queued in this class.
-    fn flag(&mut self, class: Class, work: Work) -> (&mut u16, u16) {
-        let (conn, bit) = match work {
+    /// Returns the record, and the bit in it, that say whether this work is queued in this class.
+    fn flag(&mut self, class: Class, work: Work) -> (&mut Queued, u16) {
+        let by_conn = &mut self.queued_by_conn;
+        let (table, index, bit) = match work {
             Work::Job(job) => return (&mut self.queued_jobs, 1 << job as u8),
-            Work::Read(conn) => (conn, class as usize),
-            Work::Write(conn) => (conn, Class::ALL.len() + class as usize),
-            Work::Close(conn) => (conn, 2 * Class::ALL.len()),
+            Work::FanOut(feed, first) => (&mut self.queued_by_feed, feed.0, first.index().min(1)),
+            Work::Read(conn) => (by_conn, conn.0, class as usize),
+            Work::Write(conn) => (by_conn, conn.0, Class::ALL.len() + class as usize),
+            Work::Close(conn) => (by_conn, conn.0, 2 * Class::ALL.len()),
         };
-        if self.queued_by_conn.len() <= conn.0 {
-            self.queued_by_conn.resize(conn.0 + 1, Queued::default());
+        if table.len() <= index {
+            table.resize(index + 1, Queued::default());
         }
-        (&mut self.queued_by_conn[conn.0].bits, 1 << bit)
+        (&mut table[index], 1 << bit)
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::catch_up::fetch_queue::Fetch;
 use crate::catch_up::snapshots::Added;
 use crate::client::conn::{Client, Cursor, Player};
-use crate::feed::{Feed, FeedKey, FeedState, Route};
+use crate::feed::{FeedKey, FeedState, Route};
 use crate::overload::scheduler::{Class, Work};
 use crate::{ConnId, Edge};
 use ironfield_protocol::client::{CloseReason, SUPERSEDED, ServerMessage, TURNS_LOST};
@@ -11,6 +11,7 @@ use ironfield_protocol::frame::{self, Malformed};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedCloseReason, FeedId, ToEdge};
 use ironfield_protocol::{MatchSpec, NodeId, PackedDigest, Seat, Time, TurnNumber};
+use std::num::NonZero;
 use std::time::Duration;
 
 /// How long a feed waits before it tries again at a host that closed it. A host that was handing
@@ -71,6 +72,7 @@ impl Edge {
             ToEdge::SnapshotWithdrawn { feed, withdrawal } => {
                 if let Some(key) = self.feeds.of_id(feed) {
                     self.feeds[key].snapshot_lookups.withdraw(withdrawal);
+                    self.feeds[key].players().for_each(|id| self.conns.unsettle(id));
                 }
                 return Ok(());
             }
@@ -132,8 +134,8 @@ impl Edge {
             }
             ToEdge::Turn { bytes, .. } => self.on_turn(now, key, Turn::parse(bytes)?)?,
             ToEdge::Receipt { seat, conn, reports, departure, .. } => {
-                if let Some((id, _)) = self.seated(key, seat, conn) {
-                    self.on_receipt(now, id, reports, departure);
+                if let Some(id) = self.feeds[key].player(seat) {
+                    self.on_receipt(now, id, conn, reports, departure);
                 }
             }
             ToEdge::Attached { seat, conn, epoch, first_seq, .. } => {
@@ -250,8 +252,8 @@ impl Edge {
             FeedCloseReason::Overloaded => FeedState::Refused(CloseReason::Overloaded),
         };
         // A host that never opened the feed has ignored the requests for seats that followed.
-        if let Feed { state: FeedState::Opening(_), players, .. } = &self.feeds[key] {
-            for &conn in players.values().flatten() {
+        if matches!(self.feeds[key].state, FeedState::Opening(_)) {
+            for conn in self.feeds[key].players() {
                 if let Some(player) = self.conns.client(conn).and_then(|it| it.role.player()) {
                     player.has_claimed_seat = false;
                 }
@@ -274,37 +276,31 @@ impl Edge {
         Ok(())
     }
 
-    /// Queues a write for each client that should get the feed's newest turn at once.
-    pub(crate) fn pass_on_newest_turn(&mut self, now: Time, key: FeedKey) {
-        let (may_hold, feed) = (self.holds_for_a_pair(now, key), &mut self.feeds[key]);
-        let since = match feed.held_since.take() {
-            Some(since) => since,
-            None if may_hold => return feed.held_since = Some(now - feed.lateness),
-            None => now - feed.lateness,
+    fn on_receipt(
+        &mut self,
+        now: Time,
+        id: ConnId,
+        serial: u64,
+        reports: u64,
+        departure: Option<TurnNumber>,
+    ) {
+        let conn = self.conns.get_mut_quietly(id).expect("it holds a seat");
+        let was_unread = conn.awaits_receipt() && conn.is_readable;
+        let Some(client) = conn.client().filter(|client| client.claim.serial == serial) else {
+            return;
         };
-        for conn in feed.seated() {
-            self.scheduler.push(Class::Turn, Work::Write(conn), since);
-        }
-        // The sweep writes to a crowd of spectators, which spreads those writes out in time.
-        if feed.has_few_views() {
-            for &conn in feed.views.values() {
-                self.scheduler.push(Class::Spectator, Work::Write(conn), since);
-            }
-        }
-    }
-
-    fn on_receipt(&mut self, now: Time, id: ConnId, reports: u64, departure: Option<TurnNumber>) {
-        let conn = self.conns.get_mut(id).expect("it holds a seat");
-        let was_unread = conn.awaits_receipt();
-        let player = conn.client().and_then(|client| client.role.player());
-        let player = player.expect("only players are seated");
-        player.departure = player.departure.or(departure);
+        let player = client.role.player().expect("only players are seated");
         player.reports_saved += player.unsaved.take_receipt(reports) as u64;
-        // It goes with the next write, which is usually the turn that has just come.
-        if let Player { wants_receipts: true, reports_saved: reports, .. } = *player {
-            conn.notify(&ServerMessage::Receipt { reports });
+        player.departure = player.departure.or(departure);
+        if let Player { wants_receipts: true, seat, reports_saved, .. } = *player {
+            let seat = &mut self.feeds[client.feed].seats[seat];
+            seat.put_receipt(&mut conn.notices);
+            seat.receipt = NonZero::new(reports_saved);
         }
-        if was_unread && conn.is_readable {
+        if departure.is_some() || !conn.notices.is_empty() {
+            self.conns.unsettle(id);
+        }
+        if was_unread {
             self.readable(now, id);
         }
     }
@@ -315,7 +311,7 @@ impl Edge {
         let Some(conn) = self.conns.get_mut(id) else { return };
         // If the player has had no `Welcome` yet, the request was meant for the connection that it
         // displaced.
-        let welcomed = conn.client().filter(|client| !matches!(client.cursor, Cursor::Welcome(_)));
+        let welcomed = conn.client().filter(|client| client.is_welcomed());
         let Some(player) = welcomed.and_then(|client| client.role.player()) else { return };
         // The allowance is twice the limit, because LZ4 can make a game state longer than it was.
         player.upload_bytes = feed.spec.as_ref().map_or(0, |s| s.snapshot_bytes_max as usize * 2);
@@ -362,7 +358,11 @@ impl Edge {
     /// Disconnects the clients whose next turn is this lost one.
     fn dismiss_waiters_for(&mut self, now: Time, key: FeedKey, lost: TurnNumber) {
         for conn in self.feeds[key].waiters.clone() {
-            if self.conns.client(conn).is_some_and(|client| client.cursor == Cursor::Turn(lost)) {
+            if self
+                .conns
+                .client(conn)
+                .is_some_and(|client| client.cursor(&self.feeds[key]) == Cursor::Turn(lost))
+            {
                 let detail =
                     format!("{TURNS_LOST} turn {lost} is damaged or missing on every disk");
                 self.disconnect(now, conn, CloseReason::Unreachable, &detail);

@@ -5,5 +5,5 @@ pub mod cut_off;
 mod disbanded;
 mod incoming;
 pub mod routing;
-mod second_path;
+pub mod second_path;
 mod slow_path;

@@ -169,7 +169,7 @@ impl Edge {
         let route = self.feeds.route(key, host);
         let feed = &self.feeds[key];
         let from = if feed.spec.is_some() { Some(feed.ring.next()) } else { feed.first_wanted };
-        let (players, standbys) = (feed.players.clone(), feed.standbys.clone());
+        let (players, standbys) = (Vec::from_iter(feed.players()), feed.standbys.clone());
         let urgency = if feed.has_players() { Urgency::Player } else { Urgency::Spectator };
         let (turns, upstream) = (feed.head, self.upstream(route));
         upstream.send_now(&ToHost::Open { feed: route.id, match_id, from, urgency });
@@ -177,8 +177,8 @@ impl Edge {
             upstream.send_now(&ToHost::Had { needs, feed: route.id, turns });
         }
         self.counts.feeds_opened += 1;
-        players.values().flatten().for_each(|&conn| self.attach(now, conn));
-        standbys.values().flatten().for_each(|&conn| self.forward_again(conn));
+        players.into_iter().for_each(|conn| self.attach(now, conn));
+        standbys.into_values().for_each(|conn| self.forward_again(conn));
     }
 
     /// Asks the leader for a player's seat, and resends every action of the player that is not
@@ -190,6 +190,7 @@ impl Edge {
     pub(crate) fn attach(&mut self, now: Time, conn: ConnId) {
         let Some(client) = self.conns.client(conn) else { return };
         let feed = &self.feeds[client.feed];
+        let next_turn = client.cursor(feed).next_turn();
         let (Some(player), Some(route)) = (client.role.player(), feed.route()) else { return };
         if !player.has_claimed_seat && self.upstreams[&route.host].may_have_failed(now) {
             return;
@@ -202,7 +203,6 @@ impl Edge {
             self.upstreams.get_mut(&route.host).expect("a route ends with its upstream connection");
         let (seat, epoch) = (player.seat, player.epoch);
         let generation = feed.pass_generations[seat];
-        let next_turn = client.cursor.next_turn();
         let link = match player.came_with {
             Some((turn, Some(link))) if Some(turn) == next_turn => Some(link),
             _ => next_turn.and_then(|next| feed.ring.link_before(next)),

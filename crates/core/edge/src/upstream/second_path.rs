@@ -22,7 +22,7 @@ use std::time::Duration;
 /// How late a turn must be, and how long its leader must have been silent, before followers are
 /// asked for it. Even with a sweep and two round trips on top, the turn arrives well within the 250
 /// ms of P10 (keeps the rate).
-const ALARM_AFTER: Duration = Duration::from_millis(50);
+pub const ALARM_AFTER: Duration = Duration::from_millis(50);
 
 /// How late a turn may be and still be asked for. By then the stall has ended, or its clients have
 /// been disconnected: `RELAYED_FOR_MAX` counts from a ping, which may follow the stall by one

@@ -5,7 +5,6 @@
 //! asked to move only if most of the other edges have had no late ping, and only to those edges.
 
 use crate::client::alternatives::{MOVES_PER_SWEEP, OtherEdge, move_to};
-use crate::client::conn::Cursor;
 use crate::overload::scheduler::{Class, Work};
 use crate::upstream::connection::{PING_EVERY, SLOW_ROUND_TRIP};
 use crate::{ConnId, Edge};
@@ -89,7 +88,8 @@ impl Edge {
         let route = self.feeds[client.feed].route();
         let edges = route.and_then(|it| self.upstreams[&it.host].path.edges_to_move_to(now));
         // A move would begin a snapshot again.
-        if let (Some(edges), Cursor::Turn(_)) = (edges, client.cursor)
+        if let Some(edges) = edges
+            && client.is_at_turns()
             && client.asked_to_move_at.is_none_or(|at| now - at >= ASK_AGAIN_AFTER)
             && self.sweep.moves < MOVES_PER_SWEEP
         {

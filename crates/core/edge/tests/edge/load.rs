@@ -16,11 +16,18 @@ fn call(rig: &mut Rig, ip: IpAddr) -> usize {
 
 /// Takes tasks without letting time pass, and returns the clients that they were for.
 fn served(rig: &mut Rig, count: usize) -> Vec<usize> {
-    let client = |task| match task {
-        Task::Read(conn) | Task::Write { conn, .. } | Task::Close(conn) => conn.0,
-        Task::Job(job) => panic!("nobody asked for {job:?}"),
-    };
-    (0..count).map_while(|_| rig.edge.next_task(rig.now, &mut Vec::new())).map(client).collect()
+    let mut clients = Vec::new();
+    for _ in 0..count {
+        match rig.edge.next_task(rig.now, &mut Vec::new()) {
+            Some(Task::Read(conn) | Task::Write { conn, .. } | Task::Close(conn)) => {
+                clients.push(conn.0)
+            }
+            Some(Task::WriteEach) => clients.extend(rig.seat_writes().iter().map(|it| it.conn.0)),
+            Some(Task::Job(job)) => panic!("nobody asked for {job:?}"),
+            None => break,
+        }
+    }
+    clients
 }
 
 #[test]
@@ -165,6 +172,11 @@ fn clients_that_have_hung_up_are_read_after_the_turns_of_the_others() {
     assert_eq!(rig.clients[leaver].turns(), []);
 }
 
+/// An edge that needs a task for each player, so that a slice of one task leaves turns unwritten.
+fn slow_rig() -> Rig {
+    Rig::with(Settings { seats_per_task: 1, ..Settings::default() })
+}
+
 /// Has turns wait at the end of every time slice for over a period, as on a thread that is short of time.
 fn fall_behind(rig: &mut Rig) {
     for _ in 0..20 {
@@ -179,7 +191,7 @@ fn fall_behind(rig: &mut Rig) {
 
 #[test]
 fn a_thread_that_has_fallen_behind_writes_turns_in_pairs_for_a_while() {
-    let mut rig = Rig::new();
+    let mut rig = slow_rig();
     let players = [0, 1].map(|seat| rig.player(seat, 0));
     rig.wait_ms(50);
     fall_behind(&mut rig);
@@ -197,7 +209,7 @@ fn a_thread_that_has_fallen_behind_writes_turns_in_pairs_for_a_while() {
 
 #[test]
 fn a_thread_that_was_only_stopped_for_a_while_writes_no_pairs() {
-    let mut rig = Rig::new();
+    let mut rig = slow_rig();
     let players = [0, 1].map(|seat| rig.player(seat, 0));
     rig.wait_ms(50);
     for _ in 0..3 {
@@ -215,7 +227,7 @@ fn a_thread_that_was_only_stopped_for_a_while_writes_no_pairs() {
 
 #[test]
 fn a_turn_that_is_held_for_the_next_goes_in_time_if_none_comes() {
-    let mut rig = Rig::new();
+    let mut rig = slow_rig();
     let players = [0, 1].map(|seat| rig.player(seat, 0));
     rig.wait_ms(50);
     for _ in 0..2 {

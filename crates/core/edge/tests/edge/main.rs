@@ -2,6 +2,7 @@
 
 mod admission;
 mod failover;
+mod fan_out;
 mod garbage;
 mod hold;
 mod inputs;

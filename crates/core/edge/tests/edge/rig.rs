@@ -65,6 +65,8 @@ impl Host {
 pub struct Client {
     pub received: Vec<u8>,
     pub writes: Vec<Time>,
+    /// How many of those were part of a task for many players.
+    pub fanned_out: usize,
     /// When the edge asked for it to be read.
     pub reads: Vec<Time>,
     pub is_closed: bool,
@@ -273,11 +275,11 @@ impl Rig {
             while let Some(task) = self.edge.next_task(self.now, &mut out) {
                 match task {
                     Task::Read(conn) => self.clients[conn.0].reads.push(self.now),
-                    Task::Write { conn, .. } => {
-                        self.clients[conn.0].received.extend_from_slice(&out);
-                        self.clients[conn.0].writes.push(self.now);
-                        if self.fills_up.contains(&conn.0) && out.len() > 16_384 {
-                            self.edge.blocked(self.now, conn);
+                    Task::Write { conn, .. } => self.write(conn, &out),
+                    Task::WriteEach => {
+                        for write in self.seat_writes() {
+                            self.write(write.conn, &out[write.bytes]);
+                            self.clients[write.conn.0].fanned_out += 1;
                         }
                     }
                     Task::Close(conn) => self.clients[conn.0].is_closed = true,
@@ -293,6 +295,20 @@ impl Rig {
                     }
                 }
             }
+        }
+    }
+
+    pub fn seat_writes(&mut self) -> Vec<SeatWrite> {
+        let mut writes = Vec::new();
+        self.edge.take_seat_writes(&mut writes);
+        writes
+    }
+
+    fn write(&mut self, conn: ConnId, bytes: &[u8]) {
+        self.clients[conn.0].received.extend_from_slice(bytes);
+        self.clients[conn.0].writes.push(self.now);
+        if self.fills_up.contains(&conn.0) && bytes.len() > 16_384 {
+            self.edge.blocked(self.now, conn);
         }
     }
 
