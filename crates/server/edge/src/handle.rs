@@ -53,6 +53,7 @@ impl Shared {
 pub struct Handle {
     addresses: Addresses,
     client_limits: (usize, usize),
+    has_raw_sender: bool,
     shared: Vec<Arc<Shared>>,
     threads: Mutex<Vec<JoinHandle<()>>>,
     draining: AtomicBool,
@@ -72,6 +73,7 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
     let mut handle = Handle {
         addresses: config.listen,
         client_limits: config.client_limits(),
+        has_raw_sender: config.tuning.udp_sender != ironfield_server_net::UdpSender::Socket,
         shared: Vec::new(),
         threads: Mutex::default(),
         draining: AtomicBool::new(false),
@@ -103,6 +105,10 @@ impl Handle {
     /// The most players and spectators that it takes: in all, and with a socket of their own.
     pub fn client_limits(&self) -> (usize, usize) {
         self.client_limits
+    }
+
+    pub fn has_raw_sender(&self) -> bool {
+        self.has_raw_sender
     }
 
     pub fn threads(&self) -> usize {

@@ -1,6 +1,7 @@
 //! How much a node carries, and how much it can. Gossip takes this to the hosts of its cell,
 //! which decide from it whether the cell has room for more.
 
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{GroupId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -42,6 +43,9 @@ pub struct NodeLimits {
     pub edge_threads: u64,
     /// The cores that it may use, which it shares with the other nodes of its machine.
     pub cores: u64,
+    /// Whether it sends UDP as whole frames, which costs less.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub has_raw_sender: bool,
 }
 
 /// What a node spends on live matches. Processor time is in thousandths of a core.

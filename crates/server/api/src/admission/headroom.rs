@@ -1,6 +1,7 @@
 //! Works out how many seats a cell has the processor time and the packets for, from what its present ones cost.
 
 use super::capacity::Supply;
+use super::costs::Costs;
 use ironfield_server_membership::{Load, NodeLoad};
 use std::time::{Duration, Instant};
 
@@ -10,10 +11,8 @@ const STOP_AT_PERCENT: u64 = 80;
 /// Below this share, fixed costs hide what one more seat would cost, so no limit is drawn from them.
 const MEASURABLE_FROM_PERCENT: u64 = 25;
 
-/// What a seat's turn is taken to cost the edges and the replicas until its player has been measured,
-/// in microseconds. These suit players over TLS, who cost most in `docs/performance.md`.
-const ASSUMED_EDGE_US: u64 = 14;
-const ASSUMED_HOST_US: u64 = 2;
+/// A thousandth of a core is this much processor time in each second.
+const NS_PER_MILLICORE: u64 = 1_000_000;
 
 /// How long after a node's return the clients and groups have moved back to it.
 const SETTLES_WITHIN: Duration = Duration::from_secs(30);
@@ -26,8 +25,8 @@ struct Resource {
     usable: Option<u64>,
     /// The seats that account for `used`.
     seats: u64,
-    /// What a turn of a seat that has not been measured is charged, given what it costs the edges.
-    assumed_us: fn(u64) -> u64,
+    /// What a turn of a seat that has not been measured is charged.
+    charge: fn(Costs) -> u64,
 }
 
 /// How near a cell is to the first resource that it would run short of.
@@ -52,16 +51,17 @@ impl Headroom {
 
 /// The turns a second, summed over all seats, at which matches stop for the present, and what stops them.
 /// A match costs nothing that can be measured until its players have played for some seconds. So turns
-/// beyond those that are `measured` are charged a fixed cost, or what those cost the edges if that is more.
+/// beyond those that are `measured` are charged their transports' cost, or what those cost the edges if that is more.
 pub fn seat_turns_max(nodes: &[NodeLoad], measured: u64) -> Option<(u64, &'static str)> {
     let resources = Resource::all(nodes, 0);
     let [edges, ..] = &resources;
     let is_measurable = edges.used_percent() >= Some(MEASURABLE_FROM_PERCENT);
-    let edge_us = (1000 * edges.used).checked_div(measured).filter(|_| is_measurable);
-    let edge_us = edge_us.unwrap_or(0).max(ASSUMED_EDGE_US);
+    let edge = (NS_PER_MILLICORE * edges.used).checked_div(measured).filter(|_| is_measurable);
+    let assumed = Costs::of(nodes);
+    let costs = Costs { edge: edge.unwrap_or(0).max(assumed.edge), ..assumed };
     let limit = |it: &Resource| {
         let spare = (it.usable? * STOP_AT_PERCENT / 100).saturating_sub(it.used);
-        Some((measured + (1000 * spare).checked_div((it.assumed_us)(edge_us))?, it.name))
+        Some((measured + (NS_PER_MILLICORE * spare).checked_div((it.charge)(costs))?, it.name))
     };
     resources.iter().filter_map(limit).min()
 }
@@ -78,13 +78,14 @@ impl Resource {
         // The effort is some seconds old, and the seats have since grown as the players have.
         let seats = if players < players_now { seats * players / players_now } else { seats };
 
-        // A client costs about as much to take in as to serve for the 2 s of a failover, so a dead
-        // machine's clients count twice. An edge thread may be full meanwhile. A machine's cores may
-        // not, since they also run the log, the API and whatever the measurements leave out.
+        // A dead machine's clients must be taken in as well as served. An edge thread may be full
+        // meanwhile. A machine's cores may not, since they also run the log, the API and whatever the
+        // measurements leave out.
+        let reconnect = Costs::of(nodes).reconnect_percent();
         let threads = Supply::of(nodes, |limits| 1000 * limits.edge_threads);
-        let of_threads = threads
-            .usable()
-            .map(|usable| usable.min(threads.less_reconnects(usable * 100 / STOP_AT_PERCENT)));
+        let of_threads = threads.usable().map(|usable| {
+            usable.min(threads.less_reconnects(usable * 100 / STOP_AT_PERCENT, reconnect))
+        });
         let cores = Supply::shared(nodes, |limits| 1000 * limits.cores);
         [
             Resource {
@@ -92,28 +93,28 @@ impl Resource {
                 used: edge,
                 usable: of_threads,
                 seats: players,
-                assumed_us: |edge_us| edge_us,
+                charge: |costs| costs.edge,
             },
             Resource {
                 name: "network",
                 used: sum(nodes, |it| it.effort.link),
                 usable: Supply::of(nodes, |limits| 1000 * limits.edge_threads.min(1)).usable(),
                 seats: players,
-                assumed_us: |_| 0,
+                charge: |_| 0,
             },
             Resource {
                 name: "replica threads",
                 used: host,
                 usable: Supply::of(nodes, |limits| 1000 * limits.rooms.min(1)).usable(),
                 seats,
-                assumed_us: |_| ASSUMED_HOST_US,
+                charge: |costs| costs.host,
             },
             Resource {
                 name: "processors",
                 used: edge + host,
-                usable: cores.usable().map(|usable| threads.less_reconnects(usable)),
+                usable: cores.usable().map(|usable| threads.less_reconnects(usable, reconnect)),
                 seats,
-                assumed_us: |edge_us| edge_us + ASSUMED_HOST_US,
+                charge: |costs| costs.edge + costs.host,
             },
         ]
     }

@@ -12,6 +12,7 @@
 //! coordinator does not answer, a host decides alone. `journal/admission.md` has the reasoning.
 
 mod capacity;
+mod costs;
 mod effort;
 mod headroom;
 mod reservations;
@@ -203,6 +204,7 @@ impl Node {
                 clients: clients as u64,
                 socket_clients: socket_clients as u64,
                 rooms: self.host.as_ref().map_or(0, |host| host.rooms_max as u64),
+                has_raw_sender: self.edge.has_raw_sender(),
             },
             players: edge.players as u64,
             spectators: edge.spectators as u64,
