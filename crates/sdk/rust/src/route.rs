@@ -292,7 +292,7 @@ impl Route {
             let sample = now - conn.dialed;
             conn.expires = now + ANSWER_TIMEOUT + path_allowance(sample);
             let (is_answered, dialed) = (conn.is_answered, conn.dialed);
-            if self.is_joining_spectator() {
+            if self.is_spectator && self.silence.is_zero() {
                 self.next_dial = self.next_dial.max(dialed + FIRST_STAGGER);
             }
             self.measured(id, sample);
@@ -302,10 +302,6 @@ impl Route {
             // A frozen edge accepts connections too, so this counts only in an outage.
             self.hold_off(now, Duration::ZERO);
         }
-    }
-
-    fn is_joining_spectator(&self) -> bool {
-        self.is_spectator && self.silence.is_zero()
     }
 
     /// Begins no other attempt for `stagger`, or for longer in an outage.
@@ -672,10 +668,9 @@ impl Route {
         }
         let (node, id) = (edge.node, out.dial(edge));
         let mut attempt = Conn::new(now, id, node, start);
-        // A session's first attempt waits longer, in case the path is just slow. So does a joining
-        // spectator's first at each edge, and so do some others, once their edge has failed often.
-        let is_first = (self.silence.is_zero() && !self.has_tried_one)
-            || (self.is_joining_spectator() && self.edges[at].backoff == BACKOFF_MIN);
+        // A session's first attempt waits longer, in case the path is just slow. So do some others, once
+        // their edge has failed often.
+        let is_first = self.silence.is_zero() && !self.has_tried_one;
         if is_first || (self.edges[at].backoff == BACKOFF_MAX && self.rng.u8(..4) == 0) {
             attempt.expires = now + ANSWER_TIMEOUT;
         }

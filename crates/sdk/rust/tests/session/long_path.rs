@@ -69,13 +69,12 @@ fn a_slow_handshake_on_a_short_path_does_not_slow_the_next_failover() {
 }
 
 #[test]
-fn a_joining_spectator_soon_dials_other_edges_and_keeps_every_slow_attempt() {
+fn a_joining_spectator_soon_dials_other_edges_and_never_runs_out_of_edges_to_dial() {
     let mut rig = Rig::new(None);
     rig.wait(2000);
-    assert_eq!(Vec::from_iter(rig.conns.iter().map(|it| it.dialed_ms)), [0, 250, 500]);
-    assert!(rig.conns.iter().all(|it| it.open));
-    rig.welcome(1);
-    assert_eq!(Vec::from_iter(rig.conns.iter().map(|it| it.open)), [false, true, false]);
+    assert_eq!(Vec::from_iter(rig.conns.iter().map(|it| it.dialed_ms)), [0, 250, 500, 1150, 1400]);
+    rig.welcome(0);
+    assert!(rig.conns[0].open && rig.conns[1..].iter().all(|it| !it.open));
 }
 
 #[test]

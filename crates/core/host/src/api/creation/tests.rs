@@ -135,6 +135,18 @@ fn tries_with_one_home_share_a_slow_first_search() {
 }
 
 #[test]
+#[should_panic(expected = "every create asks every cell")]
+fn keys_that_named_their_cell_do_not_prolong_the_first_search() {
+    let mut cluster = Cluster::of(4);
+    for cell in cluster.list() {
+        let (key, candidate) = (Digest::of(b"named"), MatchId::new(cell, GroupId([0; 6]), 0));
+        cluster.answer(cell, &Call::Claim { key, request: key, candidate }).unwrap();
+    }
+    (0..100).for_each(|key| _ = cluster.create(key));
+    assert_eq!(cluster.key_searches, 4 * 3, "every create asks every cell");
+}
+
+#[test]
 fn a_key_outlives_its_home_if_its_match_is_elsewhere() {
     let mut cluster = Cluster::of(4);
     cluster.full.extend([CellId(0), CellId(1)]);
