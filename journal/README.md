@@ -121,7 +121,7 @@ before the first release.
 | [cpu](cpu.md) | Where the processor time goes, and the attempts to cut it. |
 | [cohorts](cohorts.md) | A host's groups close their turns together, to share syncs and wake-ups. |
 | [small-machines](small-machines.md) | Tuning for one-core machines. |
-| [thousand-machines.md](thousand-machines.md) | Slow first packets, and a procedure that fits 1,000 machines |
+| [thousand-machines](thousand-machines.md) | Slow first packets, and a procedure that fits 1,000 machines. |
 | [one-core-runs](one-core-runs.md) | The league on up to 100 one-core machines, which carried 35% of their share. |
 | [deployment](deployment.md) | The runbook's commands are run as written, under systemd and in a container. |
 | [build](build.md) | One quick build for trying Ironfield, and one for production. |

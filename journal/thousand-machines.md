@@ -9,3 +9,52 @@ Written before any machine was borrowed. One 32-core machine can run 200 hosts, 
 | 10, at a light load | Do the scripts work where commands, power cuts and the fetching of results are real? |
 | 100 | With every machine at its full share, do the promises and bounds hold through real faults, with today's recovery rules and with keyed creates that name no cell? How long does each step take, and how large are the records? |
 | 1,000 | Does one machine cost the same among 1,000 as among 100? Do joins and creates keep their bounds when first packets are really slow, and one match has 15,000 spectators? Does etcd bear 1,000 hosts that start together? Do ten failures at once stay apart? |
+
+## A spectator's slow first edge
+
+Among more than 256 of these machines, a first packet to a new peer can take seconds. A client gave its first edge 900 ms and each later one 250, so a spectator
+whose four edges abroad were slow reached a near one after 1.65 s. A spectator has no seat for a late `Hello` to take, so it now gives the first 250 ms too, unless it has connected.
+
+With 25 hosts in network namespaces, and first packets between cells held for up to 2 s each way, the join p99 fell from 1,779 to 1,296 ms. That is one run of each, side by side on four quiet
+cores each, and before the second mistake below was undone. As many spectators ended up abroad in both: 479. On cores that other work was filling, the old build had 3.5 and 22.7 s, and the new one 1.2, 6.8, 16.5 and 19.6.
+Where we looked, most of the long waits were for the API, so racing does nothing for full cores.
+
+- **Mistake: it broke the fallback to TLS,** which only a new dial after 900 ms began. Dials that are under way now add TLS themselves.
+- **Mistake: keeping every attempt for 4 s,** so that any slow path could still win. At three overloaded edges a spectator then had none left to dial, and took their slow answers
+  for a long path. The simulator found joins stuck for over 10 s in 2 of 650 seeds. Later attempts again get 900 ms.
+- **Not done in browsers.** They do not say when TCP has connected, so every spectator with a round trip over 80 ms would dial twice.
+- **Not done: a near edge second in the pass.** It would send nearly all of 15,000 spectators to five hosts.
+
+## The first keyed creates
+
+A key's home asks every other cell once before it takes its first key. It asked in series, and saved the answers only at the end. Among 200 cells at 300 ms a call, no try
+outlasts a caller's timeout, and all tries make the same calls. We found that by reading. A slow search now reports to the home every 500 ms, and each key asks in its own order.
+In the core's test, 500 tries among 50 cells made 4,969 calls instead of 24,500. Asking all cells at once would be quicker for one try, but 1,000 hosts would open 200,000 paths together.
+
+If cells already hold keys of creates that named them, the search goes on for an hour. That is [still open](../docs/known-issues.md), and the step `check` avoids it by coming first.
+
+## Rehearsals
+
+| Where | Load | Command p99, ms | Join p99, ms | Keyed creates' p99, ms | Promises |
+|---|---|---|---|---|---|
+| 10 hosts on eight quiet cores | Full | 113 | 122 | 1,896 | Held |
+| 200 hosts on cores that other work was filling | 1% | **131** | **2,202** | 7,760 | Held |
+| 10 virtual machines, with a debug build | 30% | 120 | 643 | 100 | Held |
+
+## The run on 100
+
+[docs/league.md](../docs/league.md) has the figures. Starting the machines took 90 s, copying the build and checking every cell 24 s, and fetching the results 9 s.
+
+At 0098ee34 the command p99 was 168 ms, so the run on 1,000 has to wait. The median machine was 45% busy: 17% for the host, 10% for the bots, and the rest for the tunnel, the kernel and the witness.
+The hypervisor stole up to 55% for tens of seconds, on some machines before the load began. It did so in pieces too short for the rule. Of 293,485 late turns, 212,095 came beside such a machine and
+80,665 from late bots. Only 479 came beside one that was full without being starved, and 246 have no explanation.
+
+`deploy/league/starve` steals in slices of about 10 ms from two machines of one cell. These cores are faster and have no tunnel, so it takes 70% to fill them. One run of each build gave these command p99s:
+
+| Build | 70% stolen | 45% stolen | The cell's other machines |
+|---|---|---|---|
+| d10dfc9b | 233 | 146 | 126 |
+| 0098ee34 | 312, and P10 broke | 153 | 128 to 130 |
+
+So the older build suffers too, though one run cannot show that the newer is no worse. At best, cheaper code would move a machine from the first column to the second, which is still over the bound.
+Nine bots in ten are tied to their machine's edge and share its cores, so no server could have hidden the loss from them.
