@@ -154,3 +154,55 @@ test("each occupant of a seat answers only for the hashes of its own turns", () 
     ],
   );
 });
+
+test("seats that change hands and suspensions give no cheat a better ruling", () => {
+  const lie = (turn: number) => ({ kind: "diverged", turn, hashes: [{ seat: 1, hash: 9n }] });
+  const [started, assigned] = [
+    { kind: "started", present: [0, 1] },
+    { kind: "assigned", seat: 1 },
+  ];
+  const occupants = [
+    { exit: "dropped", noShow: false },
+    { fromTurn: 3, exit: null },
+  ];
+  const rule = (items: object[], remarks: object = {}, listed = occupants, decidedBy = 99) => {
+    const all = [...items, { kind: "ended", hashes: [] }];
+    const turns = all.map((it, number) => ({ number, items: [it].flat() }));
+    const seats = [[], listed].map((occupants) => ({ outcome: null, occupants }));
+    const replay = { turns, result: { seats }, remarks: { reissuedAt: [], ...remarks } };
+    const game = { begin: () => [0], step: (world: number[]) => void world[0]!++, hash: () => 0n };
+    const outcomeOf = (world: number[]) => (world[0]! >= decidedBy ? Uint8Array.of(1) : null);
+    return adjudicate(game, replay as unknown as Replay, outcomeOf);
+  };
+  const backfill = [started, { kind: "left", seat: 0 }, { kind: "dropped", seat: 1 }, assigned];
+  const liars = (remarks: object) => {
+    const ruling = rule([...backfill, lie(2), lie(3)], remarks);
+    return [ruling.formerOccupants[0]!.dishonest, ruling.dishonest];
+  };
+  assert.deepEqual(
+    {
+      quitters: [rule(backfill).forfeits, rule(backfill).formerOccupants[0]!.forfeits],
+      reissued: liars({ reissuedAt: [{ seat: 1, turns: 4 }] }),
+      forged: liars({ snapshots: [{ turn: 1, hash: 9n, seats: [0, 1] }] }),
+      forked: rule([...backfill, started, lie(2)], {}, []).dishonest,
+      suspended: rule(
+        [
+          [
+            { kind: "ending", reason: "requested" },
+            { kind: "pause_asked", seats: [] },
+          ],
+        ],
+        {},
+        [],
+        1,
+      ).outcome,
+    },
+    {
+      quitters: [[0], false],
+      reissued: [true, []],
+      forged: [true, [0]],
+      forked: [],
+      suspended: null,
+    },
+  );
+});

@@ -59,9 +59,23 @@ pub struct SeatResult {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Remarks {
-    /// Each seat that was reissued, and how many turns the match had when it last was. The seat's
-    /// hashes of those turns may be an earlier player's.
+    /// For each occupant whose seat was reissued, that seat and how many turns the match had when it last
+    /// was. Its hashes of those turns, since the seat was assigned, may be another player's.
     pub reissued_at: Vec<(Seat, TurnNumber)>,
+    /// Once the match has ended, the snapshots that a player may have loaded on others' word alone.
+    #[serde(with = "crate::occupant::added")]
+    pub snapshots: Vec<WonSnapshot>,
+}
+
+/// A snapshot that has won its vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WonSnapshot {
+    /// It is the state after this turn.
+    pub turn: TurnNumber,
+    /// That state's hash.
+    pub hash: crate::StateHash,
+    /// The seats that gave that hash.
+    pub seats: crate::SeatSet,
 }
 
 /// Whether the seats of an ended match say the same. If several apply, the first one counts.

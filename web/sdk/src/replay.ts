@@ -6,6 +6,7 @@ import { equalBytes, Malformed, Reader } from "./postcard.js";
 import {
   readOccupancies,
   readRemarks,
+  readWonSnapshots,
   readResult,
   type MatchResult,
   type Remarks,
@@ -82,5 +83,6 @@ function open(file: Uint8Array): { body: Reader } & Pick<Replay, "result" | "rem
   const preamble = new Reader(from.fixed(len));
   const [result, remarks] = [readResult(preamble), readRemarks(preamble)];
   readOccupancies(preamble, result);
+  if (remarks && preamble.remaining > 0) remarks.snapshots = readWonSnapshots(preamble);
   return { result, ...(remarks && { remarks }), body: from };
 }

@@ -3,7 +3,14 @@
 import { equalBytes, Malformed, type Reader } from "./postcard.js";
 import type { Replay } from "./replay.js";
 import type { Game } from "./runner.js";
-import { hasEvent, isRequestedEnding, suspends, type SeatHash, type Turn } from "./turn.js";
+import {
+  hasEvent,
+  isRequestedEnding,
+  seatsOf,
+  suspends,
+  type SeatHash,
+  type Turn,
+} from "./turn.js";
 
 /** An entry's index is its tag in a replay. */
 const AGREEMENTS = ["disagreed", "no_show", "agreed", "unconfirmed"] as const;
@@ -63,15 +70,17 @@ export interface Occupant {
 /** What a referee needs to know about a match, and can see in neither its turns nor its result. */
 export interface Remarks {
   /**
-   * Each seat that was reissued, and how many turns the match had when it last was. The seat's hashes
-   * of those turns may be an earlier player's.
+   * For each occupant whose seat was reissued, that seat and how many turns the match had when it last
+   * was. Its hashes of those turns, since the seat was assigned, may be another player's.
    */
   reissuedAt: { seat: number; turns: number }[];
+  /** The snapshots that a player may have loaded on others' word alone, and the seats that gave their hash. */
+  snapshots?: { turn: number; hash: bigint; seats: number[] }[];
 }
 
 /**
- * What really happened in a match, and which seats said so. A silent seat is in neither list. The
- * lists of seats are about their last occupants.
+ * What really happened in a match, and which seats said so. A silent seat is in neither list, and nor
+ * is one that a false snapshot may have misled. The lists of seats are about their last occupants.
  */
 export interface Ruling {
   /** The true outcome, or `null` if the match ended before the game was decided. */
@@ -151,6 +160,15 @@ export function readOccupancies(from: Reader, result: MatchResult): void {
   });
 }
 
+/** Reads what follows the occupancies. */
+export function readWonSnapshots(from: Reader): NonNullable<Remarks["snapshots"]> {
+  return from.list(() => ({
+    turn: from.u32(),
+    hash: from.hash(),
+    seats: seatsOf([...from.bytes()]),
+  }));
+}
+
 /**
  * Plays `replay` from its seed, and compares what each seat said with what really happened.
  *
@@ -158,7 +176,8 @@ export function readOccupancies(from: Reader, result: MatchResult): void {
  * the game is undecided, and its first other answer is the true outcome. A seat's outcome is
  * judged at the turn at which it was given, so one that came true only later is false. The turns
  * after `ending` decide nothing, since nobody could play in them, but a seat that says what they led
- * to is no liar.
+ * to is no liar. Seats that have passed off a false snapshot are dishonest. Any other may have loaded
+ * it, so what it says of later turns is no lie.
  *
  * Take the replay from your own cluster, never from a player: anyone can write a valid replay.
  */
@@ -172,40 +191,48 @@ export function adjudicate<World>(
   if (!last || !hasEvent(last, "ended")) {
     throw new Error("the replay does not reach the end of the match");
   }
-  const [world, reported] = [game.begin(spec), reportedHashes(turns)];
+  const [world, reported] = [game.begin(spec), reportedHashes(turns, result, remarks)];
   const [spoke, lied] = [new Set<number>(), new Set<number>()];
-  const formerLiars = new Set<Occupant>();
+  const [mistaken, formerLiars] = [new Set<number>(), new Set<Occupant>()];
   let outcome: Uint8Array | null = null;
-  let decidedAt = Infinity;
+  let [decidedAt, forgedAt] = [Infinity, Infinity];
   for (const turn of turns) {
     game.step(world, turn);
     const answer: Uint8Array | null = outcome === null ? outcomeOf(world) : null;
     // The answer may be a view of memory that the game writes again.
     if (answer) [outcome, decidedAt] = [Uint8Array.from(answer), turn.number];
-    for (const { seat, hash } of reported.get(turn.number) ?? []) {
-      if (remarks?.reissuedAt.some((it) => it.seat === seat && turn.number < it.turns)) continue;
-      const occupants = result.seats[seat]?.occupants ?? [];
-      const former = occupants.find((_, at) => turn.number < (occupants[at + 1]?.fromTurn ?? 0));
-      if (former && hash !== game.hash(world)) formerLiars.add(former);
-      if (former) continue;
-      spoke.add(seat);
-      if (hash !== game.hash(world)) lied.add(seat);
+    const hashes = reported.get(turn.number);
+    if (!hashes) continue;
+    const truth = game.hash(world);
+    for (const { seat, hash } of hashes) {
+      const former = formerOccupant(result, seat, turn.number);
+      const isLie = hash !== truth && turn.number < forgedAt;
+      if (!former) (isLie ? lied : hash !== truth ? mistaken : spoke).add(seat);
+      else if (isLie) formerLiars.add(former);
+    }
+    if (remarks?.snapshots?.some((it) => it.turn === turn.number && it.hash !== truth)) {
+      forgedAt = Math.min(forgedAt, turn.number);
     }
   }
   for (const [seat, { outcome: said, turnsAtOutcome }] of result.seats.entries()) {
     if (said === null) continue;
     spoke.add(seat);
     const wasDecided = decidedAt < (turnsAtOutcome ?? 0);
-    if (outcome === null || !wasDecided || !equalBytes(said, outcome)) lied.add(seat);
+    if (outcome === null || !wasDecided || !equalBytes(said, outcome)) {
+      (forgedAt < (turnsAtOutcome ?? 0) ? mistaken : lied).add(seat);
+    }
   }
   const ending = turns.find((turn) => hasEvent(turn, "ending"));
-  if (ending && decidedAt > ending.number) outcome = null;
-  const seats = [...spoke].sort((a, b) => a - b);
-  const honest = seats.filter((it) => !lied.has(it));
-  const dishonest = seats.filter((it) => lied.has(it));
-  // Whoever is away from a suspended match may return to its fork.
   const isSuspended = turns.some(suspends);
-  const quit = outcome === null && !isSuspended ? quitters(turns, result) : [];
+  // A game may take any requested `ending` for its whistle, but a suspension's decides nothing.
+  if (ending && decidedAt > ending.number - Number(isSuspended)) outcome = null;
+  const honest = [...spoke]
+    .filter((it) => !lied.has(it) && !mistaken.has(it))
+    .sort((a, b) => a - b);
+  const dishonest = [...lied].sort((a, b) => a - b);
+  const [gone, lastToGo] = quitters(turns, result);
+  // Whoever is away from a suspended match may return to its fork.
+  const quit = outcome === null && !isSuspended ? gone : [];
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
     lied.has(seat) || (!removed && (noShow || quit.includes(seat))) ? [seat] : [],
   );
@@ -219,7 +246,8 @@ export function adjudicate<World>(
     occupants
       .filter(({ exit }) => exit !== null && exit !== "substituted")
       .map((it) => {
-        const isAbsent = it.exit !== "removed" && (it.noShow || outcome === null);
+        const hasQuit = outcome === null && !lastToGo.includes(it);
+        const isAbsent = it.exit !== "removed" && (it.noShow || hasQuit);
         const dishonest = formerLiars.has(it);
         return { seat, player: it.player, dishonest, forfeits: dishonest || isAbsent };
       }),
@@ -227,12 +255,21 @@ export function adjudicate<World>(
   return { outcome, honest, dishonest, forfeits, resumeFrom, formerOccupants };
 }
 
+/** The occupant who had the seat at `turn`, unless that is the last. */
+function formerOccupant(result: MatchResult, seat: number, turn: number): Occupant | undefined {
+  const occupants = result.seats[seat]?.occupants ?? [];
+  return occupants.find((_, at) => turn < (occupants[at + 1]?.fromTurn ?? 0));
+}
+
 /**
  * The seats that left, or were dropped and did not come back, while the match went on without them.
  * The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log cannot
  * come back, so the match that goes on from that log always goes on without it.
+ *
+ * The second list has the former occupants who were the last to go.
  */
-function quitters(turns: Turn[], result: MatchResult): number[] {
+function quitters(turns: Turn[], result: MatchResult): [number[], Occupant[]] {
+  const replaced = new Map<Occupant, number>();
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
   const [left, leftBeforeStart] = [new Set<number>(), new Set<number>()];
@@ -241,11 +278,17 @@ function quitters(turns: Turn[], result: MatchResult): number[] {
       if (item.kind === "started") {
         for (const seat of goneAt.keys()) if (left.has(seat)) leftBeforeStart.add(seat);
         [playing, goneAt] = [new Set(item.present), new Map()];
+        replaced.clear();
       } else if (item.kind === "ending") ending = number;
       else if (item.kind === "joined") {
         playing.add(item.seat);
         goneAt.delete(item.seat);
       } else if (item.kind === "assigned") {
+        const [former, gone] = [
+          formerOccupant(result, item.seat, number - 1),
+          goneAt.get(item.seat),
+        ];
+        if (former && gone !== undefined) replaced.set(former, gone);
         for (const seats of [goneAt, left, leftBeforeStart]) seats.delete(item.seat);
       } else if (item.kind === "left" || item.kind === "dropped") {
         if (playing.delete(item.seat)) goneAt.set(item.seat, number);
@@ -254,17 +297,28 @@ function quitters(turns: Turn[], result: MatchResult): number[] {
       }
     }
   }
-  const last = playing.size === 0 ? Math.max(...goneAt.values()) : ending;
+  const last = playing.size === 0 ? Math.max(...goneAt.values(), ...replaced.values()) : ending;
+  const lastToGo = [...replaced.keys()].filter(
+    (it) => playing.size === 0 && replaced.get(it) === last,
+  );
   // A drop may itself end the match, if the seats that stay have finished.
   const hasQuit = ([seat, turn]: [number, number]) =>
     turn < last || (playing.size > 0 && droppedAt.get(seat) === turn);
   // Only a log that named its players has said whom an official removed.
   const named = [...leftBeforeStart].filter((seat) => result.seats[seat]?.player != null);
-  return [...named, ...[...goneAt].filter(hasQuit).map(([seat]) => seat)];
+  return [[...named, ...[...goneAt].filter(hasQuit).map(([seat]) => seat)], lastToGo];
 }
 
-/** The hashes that the turns show for each turn: those of divergences, and the final ones. */
-function reportedHashes(turns: Turn[]): Map<number, SeatHash[]> {
+/**
+ * The hashes that a replay shows for each turn: those of divergences and snapshots, and the final ones.
+ * Those that may be of a player whom the result does not list are left out.
+ */
+function reportedHashes(
+  turns: Turn[],
+  result: MatchResult,
+  remarks?: Remarks,
+): Map<number, SeatHash[]> {
+  const assignments: { seat: number; turn: number }[] = [];
   const reported = new Map<number, SeatHash[]>();
   const add = (turn: number, hashes: SeatHash[]) =>
     reported.set(turn, [...(reported.get(turn) ?? []), ...hashes]);
@@ -273,10 +327,30 @@ function reportedHashes(turns: Turn[]): Map<number, SeatHash[]> {
     for (const item of items) {
       // What came before is a recorded log, which other players may have played.
       if (item.kind === "started") reported.clear();
+      else if (item.kind === "assigned") assignments.push({ seat: item.seat, turn: number });
       else if (item.kind === "diverged") add(item.turn, item.hashes);
       else if (item.kind === "ending") ending = number;
       else if (item.kind === "ended") add(ending, item.hashes);
     }
+  }
+  for (const { turn, hash, seats } of remarks?.snapshots ?? []) {
+    const hashes = seats.map((seat) => ({ seat, hash }));
+    add(turn, hashes);
+  }
+  const omit = (seat: number, from: number, to: number) => {
+    for (const [turn, hashes] of reported) {
+      if (turn < from || turn >= to) continue;
+      const others = hashes.filter((it) => it.seat !== seat);
+      reported.set(turn, others);
+    }
+  };
+  for (const { seat, turns } of remarks?.reissuedAt ?? []) {
+    const earlier = assignments.filter((it) => it.seat === seat && it.turn < turns);
+    omit(seat, earlier.at(-1)?.turn ?? 0, turns);
+  }
+  // A result lists no occupant who was replaced in a recorded log.
+  for (const { seat, turn } of assignments) {
+    if (!result.seats[seat]?.occupants.some((it) => it.fromTurn === turn)) omit(seat, 0, turn);
   }
   return reported;
 }

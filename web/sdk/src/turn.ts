@@ -163,7 +163,7 @@ function readEvent(from: Reader, readSeats = () => seatsOf([from.u8()])): MatchE
 }
 
 /** The seats of a set in which bit `n % 8` of byte `n / 8` stands for seat `n`. */
-function seatsOf(bytes: number[]): number[] {
+export function seatsOf(bytes: number[]): number[] {
   const seats = Array.from({ length: 8 * bytes.length }, (_, seat) => seat);
   return seats.filter((seat) => bytes[seat >> 3]! & (1 << (seat & 7)));
 }

@@ -45,8 +45,8 @@ pub(crate) enum Note {
     Joining(Needs<2>, Seat),
     /// The seat says that its game had played this many turns when it gave its outcome.
     OutcomeDated(Needs<2>, Seat, TurnNumber),
-    /// The backend has said to start now.
-    StartOrdered(Needs<2>),
+    /// The backend has said to start now, with this many turns' worth of `start_timeout_s` left.
+    StartOrdered(Needs<2>, TurnNumber),
     /// The next turn holds this. A player that it assigns in mid-match has `grace` turns to come.
     Announced { needs: Needs<2>, key: u64, announcement: Box<Announcement>, grace: TurnNumber },
     /// The reissue that follows gives the seat to another player.
@@ -55,6 +55,8 @@ pub(crate) enum Note {
     Suspending(Needs<2>),
     /// The bytes of this snapshot, whose turn has this link, are safe in the archive.
     SnapshotArchived(Needs<2>, Box<SnapshotClaim>, Link),
+    /// The removal that follows is of a player who has given an outcome and gone.
+    Vacated(Needs<2>, Seat),
 }
 
 /// A fact about a match's result, or about what its officials have done.

@@ -5,7 +5,7 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::limits::REPORT_DELAY_TURNS_MAX;
 use ironfield_protocol::turn::EndReason;
 use ironfield_protocol::{
-    Agreement, MatchResult, Outcome, Remarks, Seat, SeatResult, SeatSet, TurnNumber,
+    Agreement, MatchResult, Outcome, Remarks, Seat, SeatResult, SeatSet, TurnNumber, WonSnapshot,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -94,8 +94,18 @@ impl MatchState {
     }
 
     /// What a referee needs to know, and cannot see in the turns or the result.
-    pub fn remarks(&self) -> Remarks {
-        Remarks { reissued_at: self.results.reissued_at.clone().into_iter().collect() }
+    pub fn remarks(&self, seats: u8) -> Remarks {
+        let mut reissued_at = self.seating.former_reissues.clone();
+        reissued_at.extend(self.results.reissued_at.clone());
+        let has_vouched = |seat, won: &WonSnapshot| {
+            won.seats.contains(seat)
+                && !self.came_after(seat, won.turn)
+                && self.results.reissued_at.get(&seat) <= Some(&won.turn)
+        };
+        let occupied = SeatSet::all(seats) - self.seating.open;
+        let may_mislead = |won: &WonSnapshot| !occupied.iter().all(|seat| has_vouched(seat, won));
+        let wins = (self.phase == Phase::Ended).then(|| self.snapshot_votes.wins());
+        Remarks { reissued_at, snapshots: wins.into_iter().flatten().filter(may_mislead).collect() }
     }
 
     /// The seats whose player has had time to come and has never been in play, in a match that has started.
@@ -104,7 +114,12 @@ impl MatchState {
             return SeatSet::EMPTY;
         }
         let turns = self.ending.map_or(self.turns, |(last, _)| last);
-        SeatSet::all(seats) - self.played - self.seating.open - self.seating.due_after(turns)
+        // Whoever is ready first when the backend starts a match must not win it by ending it.
+        let is_cut_short = turns < self.seating.start_due
+            && matches!(self.ending, Some((_, EndReason::Finished)))
+            && self.seats_with_outcomes().is_empty();
+        let due = if is_cut_short { self.left } else { SeatSet::all(seats) };
+        due - self.played - self.seating.open - self.seating.due_after(turns)
     }
 
     /// The seats whose outcome counts, because they have been in play.
@@ -113,10 +128,10 @@ impl MatchState {
     }
 
     /// The seats whose outcome cannot rest on the turns after `Ending`, in which nobody could play. Nor
-    /// may it rest on an `Ending` that a player can bring about, which a game may take for its whistle.
+    /// may it rest on an `Ending` that a player or a suspension brings about, which a game may take for its whistle.
     fn seats_with_timely_outcomes(&self) -> SeatSet {
         let turns = match self.ending {
-            Some((last, EndReason::Requested)) => last + 1,
+            Some((last, EndReason::Requested)) if self.saves.suspended_at.is_none() => last + 1,
             Some((last, _)) => last,
             None => self.turns,
         };

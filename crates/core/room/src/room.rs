@@ -365,7 +365,7 @@ impl Room {
                 Some(ImposedPause::Disconnection(_)) => PauseCause::Disconnection,
             }),
             pause_orders: state.officials.pause_orders,
-            remarks: state.remarks(),
+            remarks: state.remarks(self.spec.seats),
             needs_version_2: self.spec.is_large() || self.has_announcements(),
         }
     }

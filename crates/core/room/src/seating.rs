@@ -8,7 +8,7 @@ use crate::announcements::{Announcement, Waiting};
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::upstream::Withdrawal;
-use ironfield_protocol::{Exit, Occupant, PassGeneration, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{Exit, Occupant, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -21,11 +21,17 @@ pub(crate) struct Seating {
     pub open: SeatSet,
     /// Whether the backend has said to start without waiting for anybody.
     pub is_start_ordered: bool,
-    /// The last assignment of each seat.
+    /// The turn at which `start_timeout_s` would then have run out.
+    pub start_due: TurnNumber,
+    /// The last assignment of each seat, if only in a recorded log.
     tenures: BTreeMap<Seat, Tenure>,
     /// The occupants of each seat that has changed hands. Only the `from_turn` of the last is kept up to date.
     occupants: BTreeMap<Seat, Vec<Occupant>>,
     substitutes: u32,
+    /// How a player had gone, whose seat was then removed so as to discard its outcome.
+    exits: BTreeMap<Seat, Exit>,
+    /// The last reissue of each former occupant.
+    pub former_reissues: Vec<(Seat, TurnNumber)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +55,13 @@ impl Seating {
         self.tenures.get(&seat).map_or(0, |it| it.from)
     }
 
+    /// Notes an `Assigned` in `turn`. One in a recorded log has had no note.
+    pub fn note_assigned(&mut self, seat: Seat, turn: TurnNumber) {
+        if self.held_from(seat) < turn {
+            self.tenures.insert(seat, Tenure { from: turn, due: None, earlier_input_bytes: 0 });
+        }
+    }
+
     pub fn earlier_input_bytes(&self, seat: Seat) -> u32 {
         self.tenures.get(&seat).map_or(0, |it| it.earlier_input_bytes)
     }
@@ -70,8 +83,7 @@ impl MatchState {
 
     /// Whether the seat was somebody else's at `turn`.
     pub fn came_after(&self, seat: Seat, turn: TurnNumber) -> bool {
-        self.officials.pass_generation(seat) > PassGeneration(0)
-            && turn < self.seating.held_from(seat)
+        turn < self.seating.held_from(seat)
     }
 
     /// Applies the note of an announcement. A player that it assigns in mid-match has `grace` turns to come.
@@ -84,17 +96,31 @@ impl MatchState {
         self.announcements.add(key, self.turns, Waiting { announcement, leaver });
     }
 
-    /// Hands the seat over at once, though a pause may hold back the turn that says so.
-    fn assign(&mut self, seat: Seat, player: Option<String>, key: u64, grace: TurnNumber) {
-        let exit = if self.officials.removed.contains(seat) {
+    /// How the player of a vacant seat has lost it.
+    fn exit(&self, seat: Seat) -> Exit {
+        if self.officials.removed.contains(seat) {
             Exit::Removed
         } else if (self.left | self.attendance.leaving).contains(seat) {
             Exit::Left
         } else {
             Exit::Dropped
-        };
+        }
+    }
+
+    /// Keeps the removal that follows from excusing a player who has gone already.
+    pub fn settle_exit(&mut self, seat: Seat) {
+        self.seating.exits.insert(seat, self.exit(seat));
+    }
+
+    /// Hands the seat over at once, though a pause may hold back the turn that says so.
+    fn assign(&mut self, seat: Seat, player: Option<String>, key: u64, grace: TurnNumber) {
+        let exit = self.seating.exits.remove(&seat).unwrap_or(self.exit(seat));
         self.list_next_occupant(seat, exit);
+        self.seating.former_reissues.extend(self.results.reissued_at.remove_entry(&seat));
         let has_started = self.phase != Phase::Waiting;
+        if !has_started {
+            self.waited_ms = 0;
+        }
         let tenure = Tenure {
             from: self.turns,
             due: has_started.then_some(self.turns.saturating_add(grace)),

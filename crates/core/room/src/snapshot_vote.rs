@@ -14,7 +14,7 @@ use crate::withdrawals::{Backing, Standing, Win, Withdrawals};
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Since;
 use ironfield_protocol::upstream::Withdrawal;
-use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber};
+use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber, WonSnapshot};
 use serde::{Deserialize, Serialize};
 
 /// How many votes are kept beyond the spectator delay, for a joiner that must fall back to an older
@@ -174,6 +174,17 @@ impl SnapshotVotes {
         let recent = self.get(claim.turn).map(|vote| &vote.hashes);
         let hashes = recent.or(self.withdrawals.win_of(claim).map(|win| &win.hashes));
         hashes.map_or(SeatSet::EMPTY, |it| it.reporters() - it.holders(claim.hash))
+    }
+
+    /// The snapshots that have won, as far as they are remembered, even if they were withdrawn since.
+    pub fn wins(&self) -> impl Iterator<Item = WonSnapshot> {
+        let old = self.withdrawals.old_wins().map(|it| (it.turn, it.hash, &it.hashes));
+        let recent = self.iter().filter_map(|it| Some((it.turn, it.winner()?.0.hash, &it.hashes)));
+        old.chain(recent).map(|(turn, hash, all)| WonSnapshot {
+            turn,
+            hash,
+            seats: all.holders(hash),
+        })
     }
 
     /// Takes over a win of the match that this one was forked from. It supersedes the recorded log's votes so far.

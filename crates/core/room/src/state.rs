@@ -181,7 +181,11 @@ impl MatchState {
                     given.date(played);
                 }
             }
-            Note::StartOrdered(_) => self.seating.is_start_ordered = true,
+            Note::StartOrdered(_, time_left) => {
+                self.seating.is_start_ordered = true;
+                self.seating.start_due = self.turns.saturating_add(time_left);
+            }
+            Note::Vacated(_, seat) => self.settle_exit(seat),
             Note::Announced { key, announcement, grace, .. } => {
                 self.announce(key, *announcement, grace)
             }
@@ -222,7 +226,10 @@ impl MatchState {
                 snapshot_votes.bar(seat);
                 results.players.extend(player.map(|id| (seat, id)));
                 results.outcomes.remove(&seat);
-                results.reissued_at.insert(seat, self.turns);
+                // At the very turn of an assignment it would pass for the former occupant's.
+                if self.turns == 0 || self.seating.held_from(seat) < self.turns {
+                    results.reissued_at.insert(seat, self.turns);
+                }
                 self.logins.remove(&seat);
             }
         }
@@ -298,6 +305,7 @@ impl MatchState {
             Event::Ended { .. } => self.phase = Phase::Ended,
             Event::Assigned { seat, .. } => {
                 self.clear_seat(seat);
+                self.seating.note_assigned(seat, self.turns);
                 self.announcements.note_in_turn();
             }
             Event::BackendInput { .. } => self.announcements.note_in_turn(),

@@ -89,6 +89,10 @@ impl Withdrawals {
         }
     }
 
+    pub fn old_wins(&self) -> impl Iterator<Item = &Win> {
+        self.old_wins.iter()
+    }
+
     pub fn win_of(&self, claim: SnapshotClaim) -> Option<&Win> {
         let at = self.old_wins.binary_search_by_key(&claim.turn, |win| win.turn).ok()?;
         Some(&self.old_wins[at]).filter(|win| win.hash == claim.hash)

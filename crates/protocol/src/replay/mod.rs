@@ -15,8 +15,9 @@ pub mod stream;
 
 use crate::frame::{self, Malformed};
 use crate::limits::TURN_BYTES_MAX;
+use crate::signal::Recipients;
 use crate::turn::Turn;
-use crate::{Link, MatchId, MatchResult, MatchSpec, Remarks, SpecError, TurnNumber};
+use crate::{Link, MatchId, MatchResult, MatchSpec, Remarks, SpecError, TurnNumber, WonSnapshot};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 
@@ -270,11 +271,16 @@ struct Preamble {
 
 impl Preamble {
     fn new(codec: Codec, result: Option<(&MatchResult, &Remarks)>) -> Preamble {
-        let encode = |(result, remarks): (&MatchResult, _)| {
+        let encode = |(result, remarks): (&MatchResult, &Remarks)| {
             let (mut bytes, occupancies) = (Vec::new(), result.occupancies());
             frame::put_value(&mut bytes, &(result, remarks));
-            if !occupancies.is_empty() {
+            if !occupancies.is_empty() || !remarks.snapshots.is_empty() {
                 frame::put_value(&mut bytes, &occupancies);
+            }
+            if !remarks.snapshots.is_empty() {
+                let all =
+                    remarks.snapshots.iter().map(|it| (it.turn, it.hash, Recipients(it.seats)));
+                frame::put_value(&mut bytes, &Vec::from_iter(all));
             }
             bytes
         };
@@ -317,11 +323,14 @@ impl Preamble {
     }
 }
 
-/// The remarks and the occupancies may be absent. Bytes that follow them are ignored, so that a later version can add more.
+/// All but the result may be absent. Bytes that follow the snapshots are ignored, so that a later version can add more.
 fn parse_result(mut bytes: &[u8]) -> Result<(MatchResult, Remarks), ReplayError> {
     let mut result: MatchResult = frame::take_value(&mut bytes).map_err(|_| ReplayError::Result)?;
-    let remarks = take_if_present(&mut bytes)?;
+    let mut remarks: Remarks = take_if_present(&mut bytes)?;
     result.set_occupancies(take_if_present(&mut bytes)?).ok_or(ReplayError::Result)?;
+    let snapshots: Vec<_> = take_if_present(&mut bytes)?;
+    let won = |(turn, hash, Recipients(seats))| WonSnapshot { turn, hash, seats };
+    remarks.snapshots = snapshots.into_iter().map(won).collect();
     Ok((result, remarks))
 }
 

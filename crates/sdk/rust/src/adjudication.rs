@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// What really happened in a match, and which seats said so.
 ///
-/// A seat of which the replay shows no outcome and no hash is in neither set. The sets are about each
-/// seat's last occupant.
+/// A seat of which the replay shows no outcome and no hash is in neither set, and nor is one that a false
+/// snapshot may have misled. The sets are about each seat's last occupant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ruling {
     /// The true outcome, or `None` if the match ended before the game was decided.
@@ -64,7 +64,8 @@ pub enum AdjudicationError {
 /// while the game is undecided. Its first answer other than `None` is the true outcome. A seat's
 /// outcome is judged at the turn at which it was given, so one that came true only later is false.
 /// The turns after `Ending` decide nothing, since nobody could play in them, but a seat that says
-/// what they led to is no liar.
+/// what they led to is no liar. Seats that have passed off a false snapshot are dishonest. Any other may
+/// have loaded it, so what it says of later turns is no lie.
 ///
 /// Take the replay from your own cluster, never from a player: anyone can write a valid replay.
 pub fn adjudicate<G: Game>(
@@ -77,7 +78,8 @@ pub fn adjudicate<G: Game>(
     }
     let reported = reported_hashes(replay);
     let mut world = G::begin(&replay.header().spec);
-    let (mut decided, mut spoke, mut dishonest) = (None, SeatSet::EMPTY, SeatSet::EMPTY);
+    let (mut decided, mut forged_at) = (None, None);
+    let (mut spoke, mut mistaken, mut dishonest) = (SeatSet::EMPTY, SeatSet::EMPTY, SeatSet::EMPTY);
     let mut former_liars = BTreeSet::new();
     for turn in replay.turns() {
         world.step(&turn);
@@ -85,24 +87,29 @@ pub fn adjudicate<G: Game>(
         if let Some(hashes) = reported.get(&turn.number()) {
             let truth = world.hash();
             for &(seat, hash) in hashes {
-                if let Some(at) = former_occupant(result, seat, turn.number()) {
-                    former_liars.extend((hash != truth).then_some((seat, at)));
-                    continue;
+                let is_lie = hash != truth && forged_at.is_none();
+                match former_occupant(result, seat, turn.number()) {
+                    Some(at) => former_liars.extend(is_lie.then_some((seat, at))),
+                    None if is_lie => dishonest.insert(seat),
+                    None if hash != truth => mistaken.insert(seat),
+                    None => spoke.insert(seat),
                 }
-                spoke.insert(seat);
-                if hash != truth {
-                    dishonest.insert(seat);
-                }
+            }
+            let mut snapshots = replay.remarks().snapshots.iter();
+            if snapshots.any(|it| it.turn == turn.number() && it.hash != truth) {
+                forged_at.get_or_insert(turn.number());
             }
         }
     }
     let reason = |event| if let Event::Ending { reason } = event { Some(reason) } else { None };
     let ending = replay.turns().find_map(|it| Some((it.number(), it.events().find_map(reason)?)));
-    let in_play = decided.clone().filter(|&(turn, _)| ending.is_none_or(|(last, _)| turn <= last));
-    // Whoever is away from a suspended match may return to its fork.
     let is_suspended = replay.turns().any(|turn| turn.suspends());
-    let quitters =
-        if in_play.is_none() && !is_suspended { quitters(replay, result) } else { SeatSet::EMPTY };
+    // A game may take any requested `Ending` for its whistle, but a suspension's decides nothing.
+    let turns_of_play = ending.map_or(TurnNumber::MAX, |(last, _)| last + u32::from(!is_suspended));
+    let in_play = decided.clone().filter(|&(turn, _)| turn < turns_of_play);
+    let (quitters, last_to_go) = quitters(replay, result);
+    // Whoever is away from a suspended match may return to its fork.
+    let quitters = if in_play.is_none() && !is_suspended { quitters } else { SeatSet::EMPTY };
     let (mut absent, mut contenders, mut former_occupants) = (SeatSet::EMPTY, 0, Vec::new());
     for (seat, said) in (0..).map(Seat).zip(&result.seats) {
         if let Some(given) = &said.outcome {
@@ -111,7 +118,8 @@ pub fn adjudicate<G: Game>(
                 outcome == given && Some(*turn) < said.turns_at_outcome
             };
             if !decided.as_ref().is_some_and(is_true) {
-                dishonest.insert(seat);
+                let may_be_misled = forged_at.is_some() && forged_at < said.turns_at_outcome;
+                if may_be_misled { &mut mistaken } else { &mut dishonest }.insert(seat);
             }
         }
         if !said.removed && (said.no_show || quitters.contains(seat)) {
@@ -122,7 +130,8 @@ pub fn adjudicate<G: Game>(
         for (at, occupant) in said.occupants.iter().enumerate() {
             let Some(exit) = occupant.exit.filter(|&it| it != Exit::Substituted) else { continue };
             let (player, dishonest) = (occupant.player.clone(), former_liars.contains(&(seat, at)));
-            let is_absent = exit != Exit::Removed && (occupant.no_show || in_play.is_none());
+            let has_quit = in_play.is_none() && !last_to_go.contains(&(seat, at));
+            let is_absent = exit != Exit::Removed && (occupant.no_show || has_quit);
             former_occupants.push(FormerOccupant {
                 seat,
                 player,
@@ -139,7 +148,7 @@ pub fn adjudicate<G: Game>(
         .map(|(last, _)| last);
     Ok(Ruling {
         outcome,
-        honest: spoke - dishonest,
+        honest: spoke - mistaken - dishonest,
         dishonest,
         forfeits: dishonest | absent,
         resume_from,
@@ -156,7 +165,10 @@ fn former_occupant(result: &MatchResult, seat: Seat, turn: TurnNumber) -> Option
 /// The seats that left, or were dropped and did not come back, while the match went on without
 /// them. The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log
 /// cannot come back, so the match that goes on from that log always goes on without it.
-fn quitters(replay: &Replay, result: &MatchResult) -> SeatSet {
+///
+/// The second set has the former occupants who were the last to go.
+fn quitters(replay: &Replay, result: &MatchResult) -> (SeatSet, BTreeSet<(Seat, usize)>) {
+    let mut replaced = Vec::new();
     let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
     let (mut left, mut left_before_start) = (SeatSet::EMPTY, SeatSet::EMPTY);
     for turn in replay.turns() {
@@ -168,13 +180,15 @@ fn quitters(replay: &Replay, result: &MatchResult) -> SeatSet {
                 Event::Started { present } => {
                     let gone: SeatSet = std::mem::take(&mut gone_at).into_keys().collect();
                     (playing, left_before_start) = (present, left_before_start | (gone & left));
+                    replaced.clear();
                 }
                 Event::Joined { seat } => {
                     playing.insert(seat);
                     gone_at.remove(&seat);
                 }
                 Event::Assigned { seat, .. } => {
-                    gone_at.remove(&seat);
+                    let former = former_occupant(result, seat, turn.number().saturating_sub(1));
+                    replaced.extend(gone_at.remove(&seat).map(|(gone, _)| (gone, seat, former)));
                     left.remove(seat);
                     left_before_start.remove(seat);
                 }
@@ -187,7 +201,9 @@ fn quitters(replay: &Replay, result: &MatchResult) -> SeatSet {
             }
         }
     }
-    let last = gone_at.values().map(|&(turn, _)| turn).max();
+    let last = gone_at.values().map(|it| it.0).chain(replaced.iter().map(|it| it.0)).max();
+    replaced.retain(|&(gone, ..)| playing.is_empty() && Some(gone) == last);
+    let last_to_go = replaced.into_iter().filter_map(|(_, seat, at)| Some((seat, at?))).collect();
     // A drop may itself end the match, if the seats that stay have finished.
     let has_quit = |(turn, was_dropped)| match playing.is_empty() {
         true => Some(turn) < last,
@@ -197,18 +213,20 @@ fn quitters(replay: &Replay, result: &MatchResult) -> SeatSet {
     // Only a log that named its players has said whom an official removed.
     let is_named =
         |seat: &Seat| result.seats.get(seat.index()).is_some_and(|it| it.player.is_some());
-    left_before_start.iter().filter(is_named).chain(gone_at.into_keys()).collect()
+    (left_before_start.iter().filter(is_named).chain(gone_at.into_keys()).collect(), last_to_go)
 }
 
-/// The hashes that a replay shows for each turn: those of its divergences, and the final ones. Those
-/// that may be a seat's earlier player's are left out.
+/// The hashes that a replay shows for each turn: those of its divergences and snapshots, and the final
+/// ones. Those that may be of a player whom the result does not list are left out.
 fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, StateHash)>> {
     let (mut reported, mut ending) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    let mut assignments = BTreeSet::new();
     for turn in replay.turns() {
         for event in turn.events() {
             match event {
                 // What came before is a recorded log, which other players may have played.
                 Event::Started { .. } => reported.clear(),
+                Event::Assigned { seat, .. } => _ = assignments.insert((seat, turn.number())),
                 Event::Diverged(found) => {
                     reported.entry(found.turn).or_default().extend(found.hashes);
                 }
@@ -218,8 +236,21 @@ fn reported_hashes(replay: &Replay) -> BTreeMap<TurnNumber, Vec<(Seat, StateHash
             }
         }
     }
-    for &(seat, turns) in &replay.remarks().reissued_at {
-        reported.range_mut(..turns).for_each(|(_, hashes)| hashes.retain(|it| it.0 != seat));
+    for won in &replay.remarks().snapshots {
+        reported.entry(won.turn).or_default().extend(won.seats.iter().map(|seat| (seat, won.hash)));
+    }
+    let reissues = replay.remarks().reissued_at.iter().map(|&(seat, turns)| {
+        let assigned = assignments.range((seat, 0)..(seat, turns)).next_back();
+        (seat, assigned.map_or(0, |it| it.1)..turns)
+    });
+    // A result lists no occupant who was replaced in a recorded log.
+    let is_listed = |seat: Seat, turn| {
+        let said = replay.result().and_then(|it| it.seats.get(seat.index()));
+        said.is_some_and(|it| it.occupants.iter().any(|it| it.from_turn == Some(turn)))
+    };
+    let recorded = assignments.iter().filter(|&&(seat, turn)| !is_listed(seat, turn));
+    for (seat, turns) in reissues.chain(recorded.map(|&(seat, turn)| (seat, 0..turn))) {
+        reported.range_mut(turns).for_each(|(_, hashes)| hashes.retain(|it| it.0 != seat));
     }
     reported
 }

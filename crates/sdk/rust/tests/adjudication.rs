@@ -156,7 +156,7 @@ fn a_substitute_answers_only_for_the_hashes_of_its_own_turns() {
     let events = played(8, &[Event::SnapshotDue, Event::Diverged(lie)], &[8, 8]);
     for (turns, dishonest) in [(1, 0b01), (2, 0)] {
         let mut replay = replay(events.clone(), [Some(5), Some(5)]);
-        replay.set_remarks(Remarks { reissued_at: vec![(Seat(0), turns)] });
+        replay.set_remarks(Remarks { reissued_at: vec![(Seat(0), turns)], snapshots: vec![] });
         assert_eq!(rule(&replay).unwrap().forfeits, SeatSet::from_bits(dishonest));
     }
 }
@@ -241,4 +241,75 @@ fn a_suspended_match_is_resumed_and_who_was_away_has_not_quit() {
     ];
     let ruling = rule(&replay_of_turns(turns, [None; 2])).unwrap();
     assert_eq!((ruling.forfeits, ruling.resume_from), (SeatSet::EMPTY, Some(2)));
+}
+
+/// Says that seat 1 was assigned in turn `from_turn`, after this exit.
+fn handed_over(mut replay: Replay, exit: Exit, from_turn: u32) -> Replay {
+    let mut result = replay.result().unwrap().clone();
+    result.seats[1].occupants = vec![
+        Occupant { exit: Some(exit), ..Occupant::default() },
+        Occupant { from_turn: Some(from_turn), ..Occupant::default() },
+    ];
+    replay.set_result(Some(result));
+    replay
+}
+
+fn lie(seat: Seat, turn: u32) -> Event {
+    Event::Diverged(Divergence { turn, minority: SeatSet::EMPTY, hashes: vec![(seat, 666.into())] })
+}
+
+#[test]
+fn a_reissue_excuses_only_the_occupant_whose_pass_it_revoked() {
+    let (seat, idle) = (Seat(1), || Event::SnapshotDue);
+    let assigned = Event::Assigned { seat, data: vec![] };
+    let events = [idle(), lie(seat, 0), Event::Left { seat }, assigned, lie(seat, 3)];
+    for (reissues, liars) in
+        [(&[4][..], (true, false)), (&[3], (false, true)), (&[1, 4], (false, false))]
+    {
+        let mut replay = handed_over(replay(played(8, &events, &[]), [None; 2]), Exit::Left, 3);
+        replay.set_remarks(Remarks {
+            reissued_at: reissues.iter().map(|&at| (seat, at)).collect(),
+            snapshots: vec![],
+        });
+        let ruling = rule(&replay).unwrap();
+        assert_eq!((ruling.former_occupants[0].dishonest, ruling.dishonest.contains(seat)), liars);
+    }
+}
+
+#[test]
+fn a_backfill_that_never_comes_does_not_change_who_quit_first() {
+    let events = [
+        Event::Started { present: SeatSet::all(2) },
+        Event::Left { seat: Seat(0) },
+        Event::Dropped { seat: Seat(1) },
+        Event::Left { seat: Seat(1) },
+        Event::Assigned { seat: Seat(1), data: vec![] },
+    ];
+    let replay = handed_over(replay(played(8, &events, &[]), [None; 2]), Exit::Dropped, 4);
+    let ruling = adjudicate(&replay, |_: &Clock| None).unwrap();
+    assert_eq!((ruling.forfeits, ruling.former_occupants[0].forfeits), (SeatSet::all(1), false));
+}
+
+#[test]
+fn a_forks_player_does_not_answer_for_whoever_had_its_seat_earlier_in_the_parent() {
+    let (seat, started) = (Seat(1), || Event::Started { present: SeatSet::all(2) });
+    let assigned = Event::Assigned { seat, data: vec![] };
+    for (about, is_liar) in [(1, false), (2, true)] {
+        let events =
+            [started(), Event::Left { seat }, assigned.clone(), started(), lie(seat, about)];
+        let ruling = rule(&replay(played(8, &events, &[]), [None; 2])).unwrap();
+        assert_eq!(ruling.dishonest.contains(seat), is_liar);
+    }
+}
+
+#[test]
+fn the_ending_of_a_suspension_decides_no_game() {
+    let mut turns = vec![vec![]; 4];
+    turns.push(vec![Event::Ending { reason: EndReason::Requested }, Event::SUSPENSION_MARK]);
+    turns.push(vec![Event::Ended { hashes: vec![] }]);
+    let ruling = rule(&replay_of_turns(turns, [Some(5); 2])).unwrap();
+    assert_eq!(
+        (ruling.outcome, ruling.forfeits, ruling.resume_from),
+        (None, SeatSet::EMPTY, Some(4))
+    );
 }

@@ -28,6 +28,8 @@ pub struct Recorded {
     pub last_piece: Bytes,
     /// The seats that an official had removed by then, if the replay has a result to say so.
     pub removed: SeatSet,
+    /// The seats that have left in those turns.
+    pub left: SeatSet,
     /// The number of each seat's last input in those turns.
     pub last_inputs: LastInputs,
 }
@@ -92,6 +94,7 @@ impl Recorded {
             turns: count,
             last_piece: last.turns,
             removed,
+            left: pieces.left,
             last_inputs: std::mem::take(&mut pieces.last_inputs),
         });
         let is_named = result.seats.iter().all(|seat| seat.open || seat.player.is_some());

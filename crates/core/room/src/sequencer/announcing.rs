@@ -77,7 +77,7 @@ impl Sequencer {
         if let Some(seat) = announcement.seat() {
             self.unseat(now, seat);
             self.uploads.forgive(seat);
-            self.lifecycle.expect_newcomer(now, seat);
+            self.lifecycle.expect_newcomer(now, seat, &self.record.state);
         }
     }
 }

@@ -254,7 +254,10 @@ impl Lifecycle {
     }
 
     /// Begins to wait for the player to whom a seat has just been assigned.
-    pub fn expect_newcomer(&mut self, now: Time, seat: Seat) {
+    pub fn expect_newcomer(&mut self, now: Time, seat: Seat, state: &MatchState) {
+        if state.phase == Phase::Waiting {
+            self.since = now;
+        }
         let Attendance { seen, connected, leaving, .. } = &mut self.attendance;
         for seats in [seen, connected, leaving, &mut self.cut_off] {
             seats.remove(seat);

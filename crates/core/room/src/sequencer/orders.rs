@@ -37,6 +37,10 @@ impl Sequencer {
                 self.record.league_note(LeagueNote::PauseOrdered { limit_s: None });
             }
             Order::Remove(seat, _) => {
+                let state = &self.record.state;
+                if (state.vacant() & state.seats_with_outcomes()).contains(seat) {
+                    self.record.note_since_2(|needs| Note::Vacated(needs, seat));
+                }
                 self.unseat(now, seat);
                 self.lifecycle.attendance_mut().leaving.insert(seat);
                 self.record.league_note(LeagueNote::Removed(seat));
@@ -51,7 +55,11 @@ impl Sequencer {
                 }
                 self.record.league_note(LeagueNote::Reissued { seat, generation, player, token });
             }
-            Order::Start(needs) => self.record.note(Note::StartOrdered(needs)),
+            Order::Start(needs) => {
+                let left_s =
+                    self.spec.start_timeout_s.saturating_sub(self.record.state.waited_ms / 1000);
+                self.record.note(Note::StartOrdered(needs, left_s * u32::from(self.spec.turn_hz)));
+            }
             Order::Announce { needs, key, ref announcement, .. } => {
                 self.announce(now, needs, key, announcement)
             }

@@ -6,7 +6,7 @@ use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::turn::{EndReason, Event, Turn};
-use ironfield_protocol::{Digest, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{Agreement, Digest, MatchSpec, PassGeneration, Seat, SeatSet, TurnNumber};
 use std::sync::LazyLock;
 
 /// A state of 1.5 MB that does not compress, and its packed form.
@@ -304,4 +304,15 @@ fn players_who_all_quit_in_an_officials_pause_come_back_to_a_snapshot() {
     table.run(100);
     table.find_snapshot(TurnNumber::MAX);
     assert_eq!(table.found, [Some(600)]);
+}
+
+#[test]
+fn a_game_that_takes_a_suspension_for_its_whistle_gets_no_agreed_result() {
+    let mut table = with_snapshot(2, &SMALL[0]);
+    suspend(&mut table).unwrap();
+    vouch(&mut table, 0..2, &SMALL[0]);
+    upload_until(&mut table, &SMALL[1], |_, _| 2000, |it| it.room.phase() == Phase::Ending);
+    (0..2).for_each(|seat| table.finish_with(seat, b"seat 0 is ahead"));
+    table.run(30);
+    assert_eq!(table.room.result().agreement, Some(Agreement::Unconfirmed));
 }

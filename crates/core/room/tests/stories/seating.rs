@@ -2,12 +2,12 @@
 
 use crate::table::{TRUE, Table, claim, seats, spec};
 use ironfield_core_room::{Announcement, Order, OrderError, Room, UploadPolicy, Vacancy};
-use ironfield_protocol::api::{Phase, Presence};
+use ironfield_protocol::api::{ArchivedSnapshot, Phase, Presence};
 use ironfield_protocol::client::Action;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::limits::TURN_BYTES_MAX;
 use ironfield_protocol::registration::{Policy, Registration};
-use ironfield_protocol::turn::{EndReason, Event};
+use ironfield_protocol::turn::{EndReason, Event, Turn};
 use ironfield_protocol::{Agreement, Exit, MatchSpec, PassGeneration, Seat, TurnNumber};
 
 const STRICT: Policy =
@@ -391,4 +391,114 @@ fn a_newcomer_is_asked_to_upload_though_its_forerunner_sent_wrong_bytes() {
         assign(&mut table, 1, "cat").unwrap();
         come(&mut table, 1);
     }
+}
+
+#[test]
+fn a_quitter_is_not_excused_by_the_removal_that_its_outcome_forces() {
+    for (has_outcome, exit) in [(true, Exit::Left), (false, Exit::Removed)] {
+        let mut table = playing(&["ann", "bob", "cat"]);
+        has_outcome.then(|| table.say_outcome(2, b"junk"));
+        leave(&mut table, 2);
+        remove(&mut table, 2);
+        table.fail_over();
+        assign(&mut table, 2, "dan").unwrap();
+        remove(&mut table, 2);
+        assign(&mut table, 2, "eve").unwrap();
+        let exits = table.room.result().seats.remove(2).occupants.into_iter().map(|it| it.exit);
+        assert_eq!(Vec::from_iter(exits), [Some(exit), Some(Exit::Removed), None]);
+    }
+}
+
+#[test]
+fn a_player_who_leaves_the_lobby_at_the_last_moment_makes_no_no_show_of_the_next() {
+    for (comes_after, phase) in [(590, Phase::Playing), (650, Phase::Ended)] {
+        let mut table = lobby(&["ann", "bob", "cat"]);
+        come(&mut table, 0);
+        (1..3).for_each(|seat| _ = table.sequencer.attach(table.now, Seat(seat)));
+        table.run(595);
+        leave(&mut table, 2);
+        assign(&mut table, 2, "dan").unwrap();
+        come(&mut table, 1);
+        table.run(comes_after);
+        come(&mut table, 2);
+        table.run(1);
+        assert_eq!(table.room.phase(), phase);
+    }
+}
+
+#[test]
+fn a_match_that_is_started_now_and_left_at_once_makes_no_no_show_of_a_player_who_had_time_left() {
+    for (ticks, is_no_show) in [(1, false), (480, false), (520, true)] {
+        let mut table = lobby(&["ann", "bob"]);
+        come(&mut table, 0);
+        table.run(100);
+        table.order(Order::Start(needs())).unwrap();
+        table.run(ticks);
+        leave(&mut table, 0);
+        table.run(50);
+        assert_eq!(table.room.result().seats[1].no_show, is_no_show, "after {ticks} ticks");
+    }
+}
+
+#[test]
+fn a_referee_is_told_of_each_occupants_last_reissue() {
+    let mut table = playing(&["ann", "bob"]);
+    let reissue = |table: &mut Table| {
+        let generation = PassGeneration(table.room.pass_generation(Seat(1)).0 + 1);
+        table.order(Order::Reissue { seat: Seat(1), generation, player: None, token: 1 }).unwrap();
+        table.room.status().remarks.reissued_at.iter().map(|it| it.1).collect::<Vec<_>>()
+    };
+    assert_eq!(reissue(&mut table), [100]);
+    table.run(10);
+    remove(&mut table, 1);
+    assign(&mut table, 1, "cat").unwrap();
+    // This one covers no turn, and would pass for the former occupant's.
+    assert_eq!(reissue(&mut table), [100]);
+    table.run(10);
+    assert_eq!(reissue(&mut table), [100, 120]);
+}
+
+#[test]
+fn a_newcomers_late_lie_is_flagged_though_its_forerunner_used_up_the_seats_late_reports() {
+    let mut table = playing(&["ann", "bob"]);
+    table.run(900);
+    for lie in 0..6000 {
+        table.report(1, lie * 397 % 900, lie.into());
+        table.run(u32::from(lie % 50 == 0));
+    }
+    leave(&mut table, 1);
+    assign(&mut table, 1, "cat").unwrap();
+    let first = table.room.turns().next_multiple_of(10);
+    table.run(400);
+    table.join(1);
+    table.report(1, first, 666);
+    table.run(40);
+    assert!(table.flagged().contains(&first));
+}
+
+#[test]
+fn a_fork_does_not_take_a_newcomer_for_the_backer_whose_seat_it_has() {
+    let mut parent = playing(&["ann", "bob"]);
+    parent.run_through(600);
+    leave(&mut parent, 1);
+    assign(&mut parent, 1, "cat").unwrap();
+    parent.run(1);
+    let mut room = Room::new(spec(2), true);
+    parent.turns.iter().for_each(|turn| room.preload(turn).unwrap());
+    room.inherit(ArchivedSnapshot {
+        claim: claim(600, TRUE, b"state"),
+        link: Turn::parse(&parent.turns[600]).unwrap().link(),
+        backers: seats(&[0, 1]),
+        against: seats(&[]),
+        dissenters: seats(&[]),
+    });
+    room.finish_loading();
+    let mut table = Table::around(room, UploadPolicy::OnDemand);
+    table.join(1);
+    table.report(1, 600, 666);
+    table.run(1);
+    assert_eq!(table.withdrawn, [0; 0]);
+    remove(&mut table, 0);
+    let told = table.sequencer.withdrawn_snapshots().map(|it| (it.turn, it.backers));
+    assert_eq!(Vec::from_iter(told), [(600, seats(&[]))]);
 }

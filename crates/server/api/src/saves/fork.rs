@@ -32,10 +32,13 @@ impl Node {
 
         let Resumed { mut log, players, .. } = self.turns_of(&parent, request.turns).await?;
         let fetched = log.as_ref().map_or(0, Recorded::turns);
-        let mut wanted = new_match(&request.settings(&parent, &players)?, &log)?;
+        let settings = request.settings(&parent, &players)?;
+        let mut wanted = new_match(&settings, &log)?;
         wanted.key = key.map(|key| (Digest::of(key), request.fingerprint(id)));
         (wanted.recorded, wanted.registration.parent) =
             (true, Some(Relative { id, turns: fetched }));
+        let gone = log.as_ref().map_or(SeatSet::EMPTY, |it| it.left | it.removed);
+        check_newcomers(&players, &settings.players, gone)?;
         let open = wanted.registration.open_seats();
         let mut fork = self.run_creation(wanted).await?;
         let turns = fork.parent.map_or(fetched, |it| it.turns);
@@ -105,6 +108,16 @@ impl Node {
         }
         Ok(None)
     }
+}
+
+/// Refuses a new player for a seat that is `gone`. It could only watch, and would be taken for the quitter.
+fn check_newcomers(old: &[Option<String>], new: &[Option<String>], gone: SeatSet) -> Result<()> {
+    let is_replaced = |seat: &Seat| matches!((old.get(seat.index()), new.get(seat.index())), (Some(old), Some(new @ Some(_))) if old != new);
+    gone.iter().find(is_replaced).map_or(Ok(()), |seat| {
+        Err(Error::bad_request(format_args!(
+            "`players` cannot fill seat {seat}, whose player has left: assign that seat in the fork"
+        )))
+    })
 }
 
 fn player(status: &MatchStatus, seat: Seat) -> Option<&str> {

@@ -10,6 +10,7 @@ mod archive_faults;
 mod archive_place;
 mod bad_buckets;
 mod cells;
+mod cheats;
 mod defaults;
 mod feed_gaps;
 mod fixture;

@@ -56,7 +56,7 @@ impl Game {
 }
 
 /// Retries as a backend should.
-fn post(api: &Api, id: MatchId, verb: &str, key: Option<&str>, body: Value) -> Answer {
+pub fn post(api: &Api, id: MatchId, verb: &str, key: Option<&str>, body: Value) -> Answer {
     let line = format!("POST /v1/matches/{id}/{verb}");
     until(&line, || api.try_send(&line, key, body.to_string().into()).filter(|it| it.status != 503))
 }
@@ -261,7 +261,7 @@ fn snapshots_and_the_notes_of_forks_expire_with_the_replays() {
 }
 
 #[track_caller]
-fn assert_refused(answer: Answer, status: u16, words: &str) {
+pub fn assert_refused(answer: Answer, status: u16, words: &str) {
     let text = String::from_utf8_lossy(&answer.body);
     assert!(answer.status == status && text.contains(words), "{}: {text}", answer.status);
 }
