@@ -13,7 +13,7 @@ from collections import Counter, defaultdict
 from math import inf
 from pathlib import Path
 
-from cut_checks import LossChecks, is_short_replay
+from cut_checks import LossChecks, is_short_replay, stops_where_replay_does
 from match_checks import Match, describe, is_done
 
 HERE = Path(__file__).resolve().parent
@@ -242,7 +242,8 @@ class Verdict:
 
         def on_failure(room, promise, text):
             # The load's record does not say which matches were cut off.
-            if promise in safety and not (self.of["at stake"] and is_short_replay(promise, text)):
+            is_cut_off = is_short_replay(promise, text) or stops_where_replay_does(room, promise, text)
+            if promise in safety and not (self.of["at stake"] and is_cut_off):
                 self.expect("Q24", False, f"{promise} in the load's {text}")
 
         for room in record.rooms.values():

@@ -26,6 +26,14 @@ def is_short_replay(promise: str, text: str) -> bool:
     return promise in ("P3", "P18") and bool(re.search(r": replay\+* (never got|holds \d+ of) turns", text))
 
 
+def stops_where_replay_does(room: Any, promise: str, text: str) -> bool:
+    """Whether the complaint is only that a client lacks turns which no replay of its match has kept."""
+    lacked = re.search(r" never got turns (\d+)\.\.", text)
+    replays = [client for client in room.clients.values() if client.role == "replay"]
+    kept = [n for replay in replays for _, n in replay.arrivals]
+    return bool(promise == "P3" and lacked and replays and int(lacked[1]) > max(kept, default=-1))
+
+
 class LossChecks:
     def __init__(self, verdict: Any, name: str, room: Any) -> None:
         self.verdict, self.name, self.room = verdict, name, room

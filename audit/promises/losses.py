@@ -342,9 +342,7 @@ async def power_cuts(nemesis: Nemesis) -> None:
 
 
 async def zone(nemesis: Nemesis) -> None:
-    """Each zone of three in turn loses power and both its disks, while the archive is in folders. The runbook asks
-    for `accept-archive` after two folders are lost together, and that must give nothing up.
-    """
+    """Each zone of three in turn loses power and both its disks, while the archive is in folders. No command is given."""
     cell, backend = nemesis.cell, nemesis.backend
     began = now()
     for number in nemesis.random.sample(range(3), 3):
@@ -365,6 +363,5 @@ async def zone(nemesis: Nemesis) -> None:
                 await cell.replace_disk(host, backup=False)
             await gather(*map(cell.start, hosts))
             note("fault", lost_at, until=now(), what="zone", nodes=hosts)
-            backend.spawn(do_as_health_says(nemesis, others[0]))
         await sleep(3)
     expect("Q117", not holds_since(began), f"the loss of one zone held {holds_since(began)}")

@@ -459,14 +459,13 @@ class Match:
                 got["outcome"] in ([said[0]["outcome"]] if said else []) + [None] * (not must),
                 f"seat {seat} said {[line['outcome'] for line in said]}, and the result has {got['outcome']}",
             )
-            players = (
-                ["sub"]
-                if any(o["op"] == "reissue" for o in self.revocations) and seat == 0
-                else [None if self.preloaded else f"p{seat}"]
-            )
+            # A reissue that got a 503 or no answer may have been saved. The seat's generation then says so.
+            codes = {call["code"] for call in self.tries("reissue") if call["seat"] == seat}
+            is_reissued = 200 in codes or codes & {None, 503} and got["pass_generation"] > 0
+            player = "sub" if is_reissued else None if self.preloaded else f"p{seat}"
             self.expect(
                 "Q15",
-                got["player"] in players and (got["removed"] or got["no_show"] == (seat not in ever)),
+                got["player"] == player and (got["removed"] or got["no_show"] == (seat not in ever)),
                 f"seat {seat} is {got}",
             )
         outcomes = {seat: got["outcome"] for seat, got in enumerate(result["seats"]) if got["outcome"] and seat in ever}

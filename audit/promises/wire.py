@@ -167,14 +167,14 @@ def read_result(file):
     """The result in a plain replay of version 2, in the API's words."""
     if file[:10] != b"IFREPLAY\2\0" or blake3(file[:-32]).digest() != file[-32:]:
         raise ValueError("bad magic or checksum")
-    reader = Reader(file[14:])
+    reader = Reader(file[14 : 14 + int.from_bytes(file[10:14], "little")])
 
     def option(read):
         return read() if reader.u8() else None
 
     result = dict(agreement=option(lambda: ("disagreed", "no_show", "agreed", "unconfirmed")[reader.u8()]))
     result |= {f"{name}_unix_s": option(reader.varint) for name in ("created", "started", "ended")}
-    return result | {
+    result |= {
         "seats": [
             dict(
                 player=option(lambda: reader.sized().decode()),
@@ -184,10 +184,27 @@ def read_result(file):
                 removed=bool(reader.u8()),
                 pass_generation=reader.varint(),
                 turns_at_outcome=option(reader.varint),
+                open=False,
+                occupants=[],
             )
             for _ in range(reader.varint())
         ]
     }
+    for _remark in range(reader.left() and reader.varint()):
+        reader.u8(), reader.varint()
+    for _ in range(reader.left() and reader.varint()):
+        seat = result["seats"][reader.u8()]
+        seat["open"] = bool(reader.u8())
+        seat["occupants"] = [
+            dict(
+                player=option(lambda: reader.sized().decode()),
+                from_turn=option(reader.varint),
+                exit=option(lambda: ("left", "dropped", "removed", "substituted")[reader.u8()]),
+                no_show=bool(reader.u8()),
+            )
+            for _ in range(reader.varint())
+        ]
+    return result
 
 
 def invent_replay(spec, count):
