@@ -108,6 +108,7 @@ impl Keys {
     /// Forgets the keys that have had their hour. Call it at each step of the group's age.
     pub fn expire(&mut self, now_s: u32) {
         self.claims.retain(|_, claim| now_s - *claim.made_by_s.get_or_insert(now_s) <= KEY_LIFE_S);
+        self.earlier.expire(now_s);
     }
 
     /// Moves the recent claims into a tablet, if there are that many.
@@ -183,5 +184,20 @@ mod tests {
         assert!(!keys.is_empty());
         keys.expire(61 + KEY_LIFE_S);
         assert!(keys.is_empty());
+    }
+
+    #[test]
+    fn keys_that_have_had_their_hour_in_a_tablet_make_room_for_others() {
+        let (mut keys, id) = (Keys::default(), MatchId::new(CellId(0), GroupId([0; 6]), 1));
+        let claim = |keys: &mut Keys, number: usize, now_s| {
+            let key = Digest::of(&number.to_le_bytes());
+            keys.claim(key, key, id, now_s)
+        };
+        (0..KEYS_MAX).for_each(|number| _ = claim(&mut keys, number, 0));
+        keys.make_tablet(1, 0);
+        keys.expire(KEY_LIFE_S);
+        assert_eq!(claim(&mut keys, KEYS_MAX, KEY_LIFE_S), Err(Refusal::Full));
+        keys.expire(KEY_LIFE_S + 1);
+        assert_eq!(claim(&mut keys, KEYS_MAX, KEY_LIFE_S + 1), Ok(Reply::Id(id)));
     }
 }
