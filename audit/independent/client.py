@@ -176,6 +176,10 @@ class Client:
 
     def on_bye(self, link, why, detail):
         link.close()
+        if why == "Ended" and detail.startswith("cut off: ") and self.room.sound_turns is not None:
+            kept = int(detail.split()[2].rstrip(",.;"))
+            self.expect("a cut-off comes after the turns that it kept", self.next >= kept, f"{self.next}: {detail}")
+            return self.leave(early=True)
         if why == "Displaced" and not any(other.open for other in self.tries):
             # Each Hello that got no Welcome explains one.
             self.unwelcomed = min(self.unwelcomed, STRAYS_MAX) - 1

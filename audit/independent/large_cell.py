@@ -7,6 +7,7 @@ import probes
 from cluster import HOSTS
 from faults import live
 from record import expect
+from seals import Stakes
 
 
 async def run(faults):
@@ -38,20 +39,26 @@ async def power_returns_unevenly(faults):
 
 
 async def two_hosts_lost(faults, keeps_its_disk):
-    """The hosts die a moment apart, so each group's survivor has every delivered turn, and none may be lost."""
+    """The hosts die a moment apart, so each group's survivor has every delivered turn. Their groups are sealed."""
     cluster = faults.cluster
     await faults.survey()
     target = faults.random.choice(live())
     lost, asked = [target.leader, target.followers[0]], target.followers[1]
     rest = [host for host in HOSTS if host not in lost]
+    stakes = Stakes(cluster, lost)
+    groups = (await cluster.whole())["groups"]
+    takes_keys = any(set(lost) <= set(group["replicas"]) for group in groups if not group["rooms"])
     async with faults.fault("two hosts accepted as lost", lost, majority=False):
         async with faults.second_fault("accept-loss", lost):
-            for host in lost:
-                await cluster.kill(host)
-                await sleep(2)
+            await cluster.kill(lost[0])
+            await sleep(1)
+            await stakes.note_sound_turns()
+            await cluster.kill(lost[1])
+            await sleep(2)
             for host in lost:
                 status, answer = await cluster.ask(asked, "POST", f"/v1/nodes/{host}/accept-loss", timeout=30)
                 expect("a right request gets no final error", status == 200, f"accept-loss: {status} {answer}")
+            await stakes.seal(asked, takes_keys)
         async with faults.second_fault("a power cut of the rest", rest):
             await cluster.switch("power_loss", *rest)
             await cluster.kill(*rest)
@@ -66,6 +73,7 @@ async def two_hosts_lost(faults, keeps_its_disk):
         for host in lost:
             await cluster.insist("DELETE", f"/v1/nodes/{host}/give-up")
     expect("health passes again by itself", await cluster.healthy(), "two hosts accepted as lost")
+    await stakes.play_again()
 
 
 async def retire_hosts(faults):

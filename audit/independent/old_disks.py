@@ -13,6 +13,7 @@ import probes
 from cluster import HOSTS
 from faults import live, stuck_matches
 from record import expect, now
+from seals import Stakes
 
 STANDS_STILL = re.compile(r"Group (\w+) stands still: part of its log may be damaged or gone on every disk that saved "
                           r"it\. Bring back a disk that has it, or run `ironfield admin accept-damage \1`")
@@ -127,6 +128,8 @@ async def two_old_disks(faults):
     cluster = faults.cluster
     await faults.survey()
     a, *old = faults.random.sample(HOSTS, 3)
+    stakes = Stakes(cluster, old)
+    roomless = {group["id"] for group in (await cluster.whole())["groups"] if not group["rooms"]}
     async with faults.fault("two old disks at once", HOSTS, majority=False):
         await cluster.kill(*old)
         for host in old:
@@ -137,6 +140,7 @@ async def two_old_disks(faults):
         await cluster.kill(old[1])
         stuck = await stuck_matches()
         expect("matches go on beside a host that stays out", not stuck, f"two old disks at once: {stuck}")
+        await stakes.note_sound_turns()
         await cluster.kill(a, old[0])
         async with faults.outage(live()):
             for host in old:
@@ -147,9 +151,9 @@ async def two_old_disks(faults):
             await try_every_start(cluster, *old)
             cluster.start(a)
             await expect_a_stop(cluster, a)
-        for group in STANDS_STILL.findall((await cluster.health(a))[1]):
-            await cluster.order(a, "accept-damage", group)
+        await stakes.seal(a, takes_keys=not roomless.isdisjoint(STANDS_STILL.findall((await cluster.health(a))[1])))
     expect("health passes after the runbook's order", await cluster.healthy(), "two old disks at once")
+    await stakes.play_again()
 
 
 async def expect_a_stop(cluster, host):

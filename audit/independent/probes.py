@@ -105,18 +105,19 @@ async def no_spare_match(cluster, room):
 async def afterwards(cluster):
     """Every match has ended, and every host has lost power since."""
     for room in rooms.values():
-        await asyncio.gather(room.create(), no_spare_match(cluster, room))
+        await asyncio.gather(*[room.create()] if room.keeps_its_key else [], no_spare_match(cluster, room))
         for copy in [room.first_replay, *await asyncio.gather(*map(room.fetch_replay, HOSTS))]:
             room.judge_replay(*copy)
         room.check_delay()
         state = (await room.call("GET")).get("room", {})
+        phase = "ended" if room.sound_turns is None else "cut_off"
         expect("an ended match's status agrees with its replay",
-               (state.get("phase"), state.get("turns")) == ("ended", len(room.turns or [])), f"{room.name}: {state}")
-    owed = {("result", room.id) for room in rooms.values()}
+               (state.get("phase"), state.get("turns")) == (phase, len(room.turns or [])), f"{room.name}: {state}")
+    owed = {("result" if room.sound_turns is None else "cut_off", room.id) for room in rooms.values()}
     owed |= {("divergence", room.id) for room in rooms.values() if "Diverged" in room.events}
     heard, cursor, deadline = set(), "", now() + 30_000
     while owed - heard and now() < deadline:
-        _, page = await cluster.insist("GET", f"/v1/feed?cell=0&cursor={quote(cursor)}", timeout=10)
+        _, page = await cluster.insist("GET", f"/v1/feed?cell=0&cut_off=true&cursor={quote(cursor)}", timeout=10)
         heard |= {(e["kind"], e.get("match_id") or e["status"]["id"]) for e in page["events"]}
         cursor = page["cursor"]
         await asyncio.sleep(0 if page["events"] else 0.5)

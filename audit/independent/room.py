@@ -23,6 +23,8 @@ class Room:
         self.clients, self.highest_seq, self.first_sent, self.closed_after = [], {}, {}, {}
         self.touched = set()  # hosts that it has had a replica or a connection on, since the last look
         self.id, self.ended_at, self.top, self.events, self.turns = None, inf, -1, set(), None
+        self.sound_turns = None  # If it is to be cut off, how many turns it must keep.
+        self.keeps_its_key, self.seen = True, {}
 
     async def request(self):
         """The path and the body that create this match."""
@@ -83,7 +85,7 @@ class Room:
 
     def saw(self, turn, events):
         if turn.n > self.top:
-            self.top = turn.n
+            self.top, self.seen[turn.n] = turn.n, turn
             self.events |= events.keys()
             self.closed_after[turn.n] = max((self.first_sent.get(i[:2], 0) for i in turn.inputs), default=0)
 
@@ -121,7 +123,7 @@ class Room:
             if status != 200:
                 raise ValueError(f"{status} {file}")
             if self.turns is None:
-                match, spec, turns = wire.read_replay(file)
+                match, spec, turns = wire.read_replay(file, self.sound_turns)
                 if (match, spec) != (self.id, self.spec):
                     raise ValueError(f"it is of {match}, {spec}")
                 self.turns, self.file = turns, file
@@ -132,9 +134,11 @@ class Room:
         expect("a replay is whole and the same everywhere", problem is None, f"{self.name}: {problem}")
 
     def play_replay(self, spec):
+        """The last turns that a cut-off may lack are added as they were first seen, so every other check applies."""
+        unkept = [] if self.sound_turns is None else [self.seen[n] for n in range(len(self.turns), self.top + 1)]
         who, state = {"room": self.name, "c": "replay"}, wire.begin(spec)
         write("join", role="replay", **who)
-        for turn in self.turns:
+        for turn in self.turns + unkept:
             inputs = [[seat, seq, wire.digest(payload)] for seat, seq, payload in turn.inputs]
             write("turn", n=turn.n, digest=wire.digest(turn.raw), inputs=inputs, **who)
             state = wire.step(state, turn)

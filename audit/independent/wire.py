@@ -131,8 +131,8 @@ def digest(data):
     return blake3(data).hexdigest(8)
 
 
-def read_replay(file):
-    """A plain replay's id, settings and turns. Raises ValueError unless it is whole."""
+def read_replay(file, sound_turns=None):
+    """A plain replay's id, settings and turns. Raises ValueError unless it is whole, or has the `sound_turns`."""
     if file[:10] != b"IFREPLAY\1\0" or blake3(file[:-32]).digest() != file[-32:]:
         raise ValueError("bad magic or checksum")
     (header, *frames), rest = split_frames(file[10:-32])
@@ -143,7 +143,8 @@ def read_replay(file):
         previous = link(previous, turn.raw[:-8])
         if turn.n != n or previous != turn.raw[-8:]:
             raise ValueError(f"the chain breaks at turn {n}")
-    if rest or not turns or "Ended" not in dict(turns[-1].events):
+    is_enough = turns and "Ended" in dict(turns[-1].events) if sound_turns is None else len(turns) >= sound_turns
+    if rest or not is_enough:
         raise ValueError(f"it stops short, after {len(turns)} turns")
     return match, spec, turns
 
