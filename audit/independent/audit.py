@@ -73,7 +73,8 @@ async def visitors(chance):
             room = rooms[name]
             prying = name == "delayed" and chance.random() < 0.5  # It asks for the players' turn.
             visitor = room.watch(first=room.top) if prying else room.watch(snapshot=True)
-            loop.call_later(12, visitor.leave, True)
+            if visitor:
+                loop.call_later(12, visitor.leave, True)
 
 
 def start_load(cluster, matches):

@@ -156,7 +156,7 @@ class Client:
         self.link, self.tries, self.moving, self.deaf = link, [], False, False
         if self.seq is None:
             self.seq = first_seq
-            if self.seat is not None:
+            if self.seat is not None and not self.room.is_cut_off():
                 self.expect("first_seq is clear of an earlier process's inputs",
                             first_seq > self.room.highest_seq.get(self.seat, -1), f"it is {first_seq}")
         if self.state is None and self.next == 0 and (self.playing or self.head == 0):
@@ -176,7 +176,7 @@ class Client:
 
     def on_bye(self, link, why, detail):
         link.close()
-        if why == "Ended" and detail.startswith("cut off: ") and self.room.sound_turns is not None:
+        if why == "Ended" and detail.startswith("cut off: ") and self.room.is_cut_off():
             kept = int(detail.split()[2].rstrip(",.;"))
             self.expect("a cut-off comes after the turns that it kept", self.next >= kept, f"{self.next}: {detail}")
             return self.leave(early=True)

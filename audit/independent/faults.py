@@ -36,11 +36,22 @@ def longest_gap(since, until):
 
 
 async def stuck_matches():
-    """The matches that get no new turns within 30 s."""
-    deadline, tops = now() + 30_000, {room: room.top for room in live()}
-    while (stuck := [r.name for r in tops if r.top <= tops[r] + 1 and r in live()]) and now() < deadline:
-        await sleep(0.05)
-    return stuck
+    """The matches that get no new turns within 30 s. One that is held for a seat which stays away has 30 s more."""
+    began, tops = now(), {room: room.top for room in live()}
+
+    async def is_stuck(room):
+        is_held = False
+        while (stuck := room.top <= tops[room] + 1 and room in live()) and now() < began + 30_000 * (1 + is_held):
+            if not is_held and now() > began + 3000 and any(player.gone for player in room.players):
+                status, answer = await room.cluster.ask(next(room.cluster.rota), "GET", f"/v1/matches/{room.id}")
+                is_held = status == 200 and answer["held"]
+            await sleep(0.05)
+        if is_held:
+            write("pause", began, room=room.name)
+            write("resume", room=room.name)
+        return stuck
+
+    return [room.name for room, stuck in zip(tops, await gather(*map(is_stuck, tops))) if stuck]
 
 
 class Faults:

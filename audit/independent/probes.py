@@ -41,7 +41,7 @@ async def refusals(cluster, room):
         changed = ticket[:at] + ("B" if ticket[at] == "A" else "A") + ticket[at + 1:]
         await refused("a changed ticket is refused", wire.hello(changed, 0, 0), "BadTicket")
     await refused("a changed ticket is refused", wire.hello(cluster.key, 0, 0), "BadTicket")
-    await refused("bad bytes get a Bye", wire.hello(ticket, 0, 0, version=2), "BadVersion")
+    await refused("bad bytes get a Bye", wire.hello(ticket, 0, 0, version=3), "BadVersion")
     for nonsense in (wire.PING, b"\xff" * 9, wire.varint(513), wire.hello(ticket, 2, 0)):
         await refused("bad bytes get a Bye", nonsense, "Malformed")
     for act in (wire.action(wire.INPUT, b"\x7f\1x"), wire.action(wire.REPORT, bytes(9))):
@@ -110,10 +110,10 @@ async def afterwards(cluster):
             room.judge_replay(*copy)
         room.check_delay()
         state = (await room.call("GET")).get("room", {})
-        phase = "ended" if room.sound_turns is None else "cut_off"
+        phase = "cut_off" if room.is_cut_off() else "ended"
         expect("an ended match's status agrees with its replay",
                (state.get("phase"), state.get("turns")) == (phase, len(room.turns or [])), f"{room.name}: {state}")
-    owed = {("result" if room.sound_turns is None else "cut_off", room.id) for room in rooms.values()}
+    owed = {("cut_off" if room.is_cut_off() else "result", room.id) for room in rooms.values()}
     owed |= {("divergence", room.id) for room in rooms.values() if "Diverged" in room.events}
     heard, cursor, deadline = set(), "", now() + 30_000
     while owed - heard and now() < deadline:

@@ -76,9 +76,13 @@ class Room:
         view["edges"].sort(key=lambda edge: edge["node"] != at)
         return kind(self, view, **how, **({"slow": True} if self.spec["spectator_delay_turns"] else {}))
 
+    def is_cut_off(self):
+        return self.sound_turns is not None and self.ended_at < inf
+
     def restart(self, seat):
-        self.players[seat].leave(early=True)
-        self.players[seat] = Client(self, self.passes[seat], snapshot=True)
+        if not self.is_cut_off():
+            self.players[seat].leave(early=True)
+            self.players[seat] = Client(self, self.passes[seat], snapshot=True)
 
     def seat_was_shared(self, client):
         return client.seat is not None and sum(c.seat == client.seat for c in self.clients) > 1
@@ -135,7 +139,7 @@ class Room:
 
     def play_replay(self, spec):
         """The last turns that a cut-off may lack are added as they were first seen, so every other check applies."""
-        unkept = [] if self.sound_turns is None else [self.seen[n] for n in range(len(self.turns), self.top + 1)]
+        unkept = [self.seen[n] for n in range(len(self.turns), self.top + 1) if self.is_cut_off()]
         who, state = {"room": self.name, "c": "replay"}, wire.begin(spec)
         write("join", role="replay", **who)
         for turn in self.turns + unkept:

@@ -30,7 +30,7 @@ class Stakes:
         for room in self.rooms:
             room.ended_at = now()
             write("end", room=room.name)
-        deadline, sealed = now() + 30_000, set()
+        deadline, sealed = now() + 30_000, set[str]()
         while now() < deadline:
             named = set(re.findall(r"Group (\w+) stands still", (await self.cluster.health(host))[1]))
             for group in named - sealed:

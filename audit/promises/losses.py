@@ -342,7 +342,7 @@ async def power_cuts(nemesis: Nemesis) -> None:
 
 
 async def zone(nemesis: Nemesis) -> None:
-    """Each zone of three in turn loses power and both its disks, while the archive is in folders. No command is given."""
+    """Each zone of three in turn loses power and both its disks, with the archive in folders. No command is given."""
     cell, backend = nemesis.cell, nemesis.backend
     began = now()
     for number in nemesis.random.sample(range(3), 3):
