@@ -2,8 +2,10 @@
 //! thread's other work empties them.
 //!
 //! ```text
-//! cargo run --release -p ironfield-transport-udp --example turn_cost [PLAYERS]
+//! cargo run --release -p ironfield-transport-udp --example turn_cost [PLAYERS [queued]]
 //! ```
+//!
+//! With `queued`, packets wait in the queue of senders, as duplicates do and all do under a limit.
 
 #[path = "../tests/support/mod.rs"]
 mod support;
@@ -22,12 +24,15 @@ fn main() {
     let (mut clients, mut handles, mut up) =
         (Vec::new(), Vec::new(), Vec::<(Ends, Vec<u8>)>::new());
     let (mut sending, mut receiving, mut ballast) = (Vec::new(), Vec::new(), vec![0u8; 64 << 20]);
+    let is_queued = std::env::args().nth(2).is_some();
     let mut down = Batch::default();
     while sending.len() < TURNS {
         clients.resize_with(count.min(clients.len() + 500), || client(now));
+        let (queued, direct) = handles.split_at(if is_queued { handles.len() } else { 0 });
+        queued.iter().for_each(|&handle| _ = server.write(handle, &[0; TURN_LEN]));
         ballast.iter_mut().step_by(64).for_each(|it| *it = std::hint::black_box(*it ^ 1));
         let began = Instant::now();
-        let writes = handles.iter().map(|&handle| (handle, &[0; TURN_LEN][..]));
+        let writes = direct.iter().map(|&handle| (handle, &[0; TURN_LEN][..]));
         let mut flush = |batch: &mut Batch| {
             for packet in &batch.packets {
                 down.bytes.extend(&batch.bytes[packet.place.clone()]);
@@ -36,9 +41,10 @@ fn main() {
             batch.clear();
         };
         server.send_each(now, writes, &mut batch, &mut flush, |_, _| {});
+        while server.transmit_into(now, true, &mut batch) {
+            flush(&mut batch);
+        }
         let took = began.elapsed();
-        while server.transmit_into(now, true, &mut batch) {}
-        flush(&mut batch);
         for packet in &down.packets {
             clients[usize::from(packet.to.client.port())]
                 .receive(now, &down.bytes[packet.place.clone()]);

@@ -367,6 +367,7 @@ impl Server {
         let is_reply_due =
             self.packets_since_reply >= PACKETS_PER_REPLY && !self.replies.is_empty();
         while let Some(slot) = self.senders.pop_front_if(|_| !is_reply_due) {
+            self.prefetch_senders();
             if let Some(to) = self.transmit_for(now, slot, out) {
                 return Some(to);
             }

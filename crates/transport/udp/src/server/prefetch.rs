@@ -78,6 +78,15 @@ impl Server {
         }
     }
 
+    /// Starts to load the connections that are nearing the front of the queue. A timer or the limit has left them cold.
+    pub(super) fn prefetch_senders(&self) {
+        for (place, depth) in [(2 * LOOK_AHEAD, Depth::Child), (LOOK_AHEAD, Depth::Grandchild)] {
+            if let Some(&slot) = self.senders.get(place) {
+                self.prefetch_for_sending(Handle(slot), depth);
+            }
+        }
+    }
+
     /// Starts to load what a [`write`](Self::write) will need. The depth counts from the owner's
     /// entry that holds `handle`.
     #[inline]
