@@ -1,6 +1,8 @@
 //! One thread's client sockets. This module tells the edge what they have ready, and moves bytes
 //! when the edge says so. It makes no decision about whom to serve first, or whom to turn away.
 
+mod live;
+
 use crate::Config;
 use crate::client_stream::{ClientStream, READ_BYTES, Received, Scratch};
 use crate::config::Share;
@@ -61,6 +63,7 @@ impl Client {
 pub struct Clients {
     registry: Registry,
     slots: Slab<Slot>,
+    live: live::Live,
     unsent: Unsent,
     scratch: Scratch,
     passes: PassShares,
@@ -82,6 +85,7 @@ impl Clients {
             // The table has its full size from the start, because growing it would delay turns just
             // as a crowd arrives.
             slots: Slab::with_capacity(share.edge.clients_max),
+            live: live::Live::default(),
             unsent: Unsent::new(share.unsent_bytes_max),
             scratch: Scratch::new(udp),
             passes: PassShares::new(passes),
@@ -168,6 +172,7 @@ impl Clients {
             }) => ironfield_core_edge::SocketKind::Dedicated,
             _ => ironfield_core_edge::SocketKind::Shared,
         };
+        self.live.note(ConnId(self.slots.vacant_key()), &slot);
         let id = ConnId(self.slots.insert(slot));
         if let Some(victim) = edge.accept(now, arrived, id, source, socket) {
             if let Slot::Open(client @ Client { is_closing: false, .. }) = &mut self.slots[victim.0]
@@ -190,12 +195,8 @@ impl Clients {
 
     /// Does for UDP what `accept` and `ready` do for TCP. Returns whether packets were left unread.
     pub fn receive_datagrams(&mut self, now: Time, edge: &mut Edge) -> bool {
-        let prefetch_owner = |id: ConnId| {
-            edge.prefetch(Upcoming::Read(id), Depth::Entry);
-            self.slots.get(id.0).into_iter().for_each(prefetch::value);
-        };
         let udp = self.scratch.udp.as_mut();
-        let has_unread = udp.is_some_and(|udp| udp.receive(now, prefetch_owner));
+        let has_unread = udp.is_some_and(|udp| udp.receive(now, live::Intake { now, edge }));
         while let Some(caller) = self.udp().and_then(|udp| udp.server.next_caller()) {
             let source = Source { ip: caller.ends.client.ip(), is_verified: caller.is_verified };
             let id = self.add(now, now, Slot::Calling(caller), source, edge);

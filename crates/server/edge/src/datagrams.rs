@@ -24,18 +24,6 @@ pub trait Sink {
     fn offer(&mut self, owner: ConnId, bytes: &[u8]) -> bool;
 }
 
-impl<F: Fn(ConnId)> Sink for F {
-    fn prefetch(&self, owner: ConnId, depth: Depth) {
-        if depth == Depth::Entry {
-            self(owner);
-        }
-    }
-
-    fn offer(&mut self, _: ConnId, _: &[u8]) -> bool {
-        false
-    }
-}
-
 pub struct Datagrams {
     pub server: Server,
     socket: UdpSocket,
@@ -129,7 +117,6 @@ impl Datagrams {
 
     /// Writes to each of these connections, and calls `short` with whatever one has no room for. The last packets wait
     /// for [`send_prompt`](Self::send_prompt).
-    #[allow(dead_code)]
     pub fn send_each<'a>(
         &mut self,
         now: Time,

@@ -264,17 +264,7 @@ impl Worker {
                     }
                 }
                 Some(Task::WriteEach) => {
-                    let mut writes = Vec::new();
-                    self.edge.take_seat_writes(&mut writes);
-                    for write in writes {
-                        self.clients.write(
-                            now,
-                            write.conn,
-                            &self.out[write.bytes],
-                            false,
-                            &mut self.edge,
-                        );
-                    }
+                    self.clients.write_each(now, &self.out, &mut self.edge);
                     self.send_datagrams(now);
                 }
                 Some(Task::Close(conn)) => self.clients.close(conn),

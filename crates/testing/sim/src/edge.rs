@@ -277,7 +277,7 @@ impl EdgeDriver {
                     let mut writes = Vec::new();
                     self.core.take_seat_writes(&mut writes);
                     for write in writes {
-                        self.write(write.conn, self.buffer[write.bytes].to_vec(), false, world);
+                        self.write_turns(write.conn, self.buffer[write.bytes].to_vec(), world);
                     }
                 }
                 Task::Close(conn) => self.close(conn, world),

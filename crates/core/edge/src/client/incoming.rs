@@ -1,6 +1,6 @@
 //! Handles the messages that clients send.
 
-use crate::client::conn::{Client, ConnState, Role};
+use crate::client::conn::{Client, Conn, ConnState, Role};
 use crate::client::greeting::Greeting;
 use crate::client::leaving::Disconnect;
 use crate::client::standby::Intent;
@@ -20,7 +20,24 @@ use ironfield_protocol::{InputSeq, Link, Time, frame};
 /// bytes.
 const HELLO_FRAME_MAX: usize = 512;
 
+/// The most bytes that are taken without a task.
+const OFFER_BYTES_MAX: usize = 256;
+
 impl Edge {
+    /// Takes bytes that the driver has in hand already, if they are cheaper to handle than to schedule: they
+    /// are few, and from a settled player that has sent little. If it returns false, the driver keeps
+    /// them and calls [`Edge::readable`].
+    pub fn offer(&mut self, now: Time, id: ConnId, bytes: &[u8]) -> bool {
+        let is_modest = |conn: &Conn| conn.is_a_player() && conn.meter.is_nearly_paid(now);
+        let is_taken = bytes.len() <= OFFER_BYTES_MAX
+            && self.conns.is_settled(id)
+            && self.conns.get(id).is_some_and(is_modest);
+        if is_taken {
+            self.receive(now, id, bytes.len(), bytes);
+        }
+        is_taken
+    }
+
     /// Takes the next bytes of a client's stream, which may be cut anywhere. `raw_len` is how many
     /// bytes were read from the socket to get them, before TLS and WebSocket were taken off. All
     /// their frames are handled before anything is written, so a `Loaded` that comes with its `Hello` is in time.

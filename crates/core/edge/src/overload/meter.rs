@@ -15,6 +15,9 @@ use std::time::Duration;
 /// How far ahead of its rate a connection may get.
 const BURST: Duration = Duration::from_secs(1);
 
+/// A player that is no further ahead than this has sent a few dozen messages at once at most.
+const NEARLY_PAID: Duration = Duration::from_millis(5);
+
 /// Processor time is charged this many times over, so a connection gets at most 2% of a thread.
 const TIME_MULTIPLIER: u32 = 50;
 
@@ -69,6 +72,10 @@ impl Meter {
 
     pub fn is_paid(&self, now: Time) -> bool {
         self.paid_until <= now
+    }
+
+    pub fn is_nearly_paid(&self, now: Time) -> bool {
+        self.is_paid(now + NEARLY_PAID)
     }
 
     /// Takes back the charge for bytes that the edge had asked a player for.

@@ -132,3 +132,19 @@ fn a_new_leader_is_told_how_far_the_fan_out_has_brought_a_player() {
     let is_attach = |it: &ToHost| matches!(it, ToHost::Attach { next_turn: Some(2), .. });
     assert_eq!(rig.hosts[1].count(is_attach), 1);
 }
+
+#[test]
+fn a_player_that_floods_is_soon_read_only_through_the_scheduler() {
+    let (mut rig, [flooder, other]) = settled(Settings::default());
+    let stranger = rig.connect();
+    let mut offer = |client, seq| {
+        let mut bytes = Vec::new();
+        frame::put(&mut bytes, &ClientMessage::Act(input(seq)));
+        rig.edge.offer(rig.now, ConnId(client), &bytes)
+    };
+    let taken = (1..200).take_while(|&seq| offer(flooder, seq)).count();
+    assert!((10..30).contains(&taken), "{taken}");
+    assert!(offer(other, 1) && !offer(stranger, 1));
+    rig.wait_ms(10);
+    assert_eq!(rig.hosts[0].actions().len(), taken + 1);
+}

@@ -10,7 +10,7 @@ use crate::net::MachineState;
 use crate::sim::World;
 use ironfield_core_edge::{ConnId, Job, SocketKind, Source};
 use ironfield_protocol::Time;
-use ironfield_transport_udp::{Caller, Ends, Event, Handle, Server, ServerConfig};
+use ironfield_transport_udp::{Batch, Caller, Ends, Event, Handle, Server, ServerConfig};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -82,7 +82,8 @@ impl EdgeDriver {
         while self.now < now + RECEIVE_BATCH
             && let Some((from, bytes)) = self.udp.arrived.pop_front()
         {
-            self.udp.server.receive(now, SocketAddr::from(from), &bytes);
+            let offer = |owner, bytes: &[u8]| self.core.offer(now, ConnId(owner as usize), bytes);
+            self.udp.server.receive_and_offer(now, SocketAddr::from(from).into(), &bytes, offer);
             self.charge(world.scenario.load.costs.read, world);
         }
         while let Some(caller) = self.udp.server.next_caller() {
@@ -97,6 +98,7 @@ impl EdgeDriver {
                 let ip = self.udp.server.address(handle).ip();
                 let client =
                     UdpClient { handle, unsent: Vec::new(), is_closing: false, is_blocked: false };
+                self.udp.server.set_owner(handle, self.clients.vacant_key() as u32);
                 self.udp.owners.insert(handle, ConnId(self.clients.vacant_key()));
                 let source = Source { ip, is_verified: true };
                 self.accept(self.now, Client::Udp(client), source, SocketKind::Shared, world);
@@ -131,6 +133,19 @@ impl EdgeDriver {
         if self.udp.server.closed(handle).is_some() {
             self.close(conn, world);
         }
+    }
+
+    /// Performs one write of a fan-out. Over UDP its packets are sealed at once.
+    pub(super) fn write_turns(&mut self, conn: ConnId, bytes: Vec<u8>, world: &mut World) {
+        let Client::Udp(UdpClient { handle, .. }) = self.clients[conn.0] else {
+            return self.write(conn, bytes, false, world);
+        };
+        let mut batch = Batch::default();
+        let taken = self.udp.server.send(self.now, handle, &bytes, &mut batch);
+        for packet in batch.packets {
+            self.send(packet.to, batch.bytes[packet.place].to_vec(), world);
+        }
+        self.write(conn, bytes[taken..].to_vec(), false, world);
     }
 
     /// Hands the transport as much as it takes of `bytes` and of what it did not take before.
