@@ -8,7 +8,7 @@ use crate::redundancy::{PathHistory, Supply};
 use crate::sender::{Plan, Sender};
 use crate::wire::{
     Body, CONGESTED, Form, LAST, LOSSY, OVERHEAD_MAX, PACKET_MAX, RANGE_LEN_MAX, SHORT_AHEAD_MAX,
-    StreamHeader, URGENT,
+    StreamHeader, URGENT, WIDE,
 };
 use ironfield_protocol::{Time, frame};
 use std::ops::Range;
@@ -41,6 +41,11 @@ const HURRIED_PACKETS: u32 = 2;
 /// the server allocate all of it, for anybody who can finish a handshake.
 const STRANGER_BYTES_MAX: usize = 2048;
 
+/// A server's window once it has read [`WIDE_AFTER`] bytes. That allows an upload 1 MB/s at a round trip of
+/// 250 ms. A window takes memory only while bytes wait in it.
+const WIDE_WINDOW: usize = 256 << 10;
+const WIDE_AFTER: u64 = 16 << 10;
+
 /// Which end of a connection a channel is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -51,7 +56,7 @@ pub enum Side {
 }
 
 impl Side {
-    /// How many unread bytes this end accepts. A client's window fits its socket's default buffer,
+    /// How many unread bytes this end accepts at first. A client's window fits its socket's default buffer,
     /// and allows 1.2 MB/s at a round trip of 80 ms. A server's holds two chunks of a snapshot.
     fn window(self) -> usize {
         if self == Side::Client { 96 << 10 } else { 32 << 10 }
@@ -272,6 +277,9 @@ impl Channel {
         losses: &mut Losses,
     ) -> Result<(), Closed> {
         self.path.on_report(header.flags & LOSSY != 0);
+        if self.side == Side::Client && header.flags & WIDE != 0 {
+            self.sender.widen(WIDE_WINDOW);
+        }
         self.sender.acknowledged(now, &header.ack)?;
         match self.side {
             Side::Server => {
@@ -402,13 +410,22 @@ impl Channel {
         }
     }
 
+    /// Widens a server's window if enough has been read, and returns whether it is wide.
+    fn widen_if_due(&mut self) -> bool {
+        let is_due = self.receiver.read() >= WIDE_AFTER;
+        if is_due {
+            self.receiver.widen(WIDE_WINDOW);
+        }
+        is_due
+    }
+
     /// Builds the body for `plan`. It leaves out the flags and the acknowledgement if they would
     /// tell the other end nothing new.
     fn body(&mut self, now: Time, number: u32, plan: &Plan) -> (Body, Form) {
         let flag = |flag, is_set| if is_set { flag } else { 0 };
         let of_this_side = match self.side {
             Side::Client => self.losses.flags(),
-            Side::Server => flag(CONGESTED, self.is_congested()),
+            Side::Server => flag(CONGESTED, self.is_congested()) | flag(WIDE, self.widen_if_due()),
         };
         let lasting = of_this_side | flag(LOSSY, self.path.has_missed_a_packet(now));
         let flags = lasting | flag(URGENT, plan.urgent) | flag(LAST, self.closed.is_some());

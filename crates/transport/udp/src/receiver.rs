@@ -1,4 +1,4 @@
-//! The receiving half of a stream. It puts bytes back in order, within a window of fixed size.
+//! The receiving half of a stream. It puts bytes back in order, within a window.
 
 use crate::Closed;
 use crate::wire::Ack;
@@ -12,7 +12,9 @@ pub const BUFFER_KEPT: usize = 1024;
 
 /// The bytes that have arrived and have not yet been read.
 pub struct Receiver {
-    window: usize,
+    window: u32,
+    /// How much is read before the sender is told. It stays as it began, for senders that never use a wider window.
+    announced_every: u32,
     /// The stream from offset `read` on starts at `bytes[start]`. Gaps hold zeros.
     bytes: Vec<u8>,
     start: usize,
@@ -28,7 +30,26 @@ pub struct Receiver {
 impl Receiver {
     pub fn new(window: usize) -> Receiver {
         let (bytes, ranges) = (Vec::new(), Vec::new());
-        Receiver { window, bytes, start: 0, read: 0, through: 0, ranges, announced: 0 }
+        let (window, announced_every) = (window as u32, window as u32 / 4);
+        Receiver {
+            window,
+            announced_every,
+            bytes,
+            start: 0,
+            read: 0,
+            through: 0,
+            ranges,
+            announced: 0,
+        }
+    }
+
+    /// How many bytes of the stream have been read.
+    pub fn read(&self) -> u64 {
+        self.read
+    }
+
+    pub fn widen(&mut self, window: usize) {
+        self.window = window as u32;
     }
 
     pub fn has_gap(&self) -> bool {
@@ -39,7 +60,7 @@ impl Receiver {
     /// Data that ends more than `kept_max` bytes after those read is dropped, and will be sent again.
     pub fn insert(&mut self, offset: u64, data: &[u8], kept_max: usize) -> Result<(), Closed> {
         let end = offset.saturating_add(data.len() as u64);
-        if end > self.read + self.window as u64 {
+        if end > self.read + u64::from(self.window) {
             return Err(Closed::Violation);
         }
         let from = offset.max(self.through);
@@ -102,7 +123,7 @@ impl Receiver {
 
     /// Whether enough has been read that a sender who is waiting for room should be told.
     pub fn has_new_room(&self) -> bool {
-        self.read - self.announced >= self.window as u64 / 4
+        self.read - self.announced >= u64::from(self.announced_every)
     }
 
     pub fn range_count(&self) -> usize {

@@ -36,7 +36,7 @@ const PROBE_INTERVAL_MAX_NS: u64 = 2_000_000_000;
 const PROBES_TO_COLLAPSE: u32 = 3;
 
 /// The most packets in flight. Each acknowledgement is compared with them all, so this bounds the
-/// work that one can cause. The larger of the two windows is 85 full packets.
+/// work that one can cause. A client's window is 85 full packets. A wider one allows a packet for each KiB.
 const FLIGHTS_MAX: usize = 128;
 
 /// A player at 60 turns a second has up to this many in flight.
@@ -160,6 +160,11 @@ impl Sender {
 
     pub fn room(&self) -> usize {
         self.capacity - self.buffer.len()
+    }
+
+    /// Notes that the other end's window has grown to `capacity`.
+    pub fn widen(&mut self, capacity: usize) {
+        self.capacity = capacity;
     }
 
     pub fn has_written(&self) -> bool {
@@ -419,7 +424,8 @@ impl Sender {
     /// Takes the next bytes that the congestion window allows, lost ones before new ones. The flag
     /// is true if they are a retransmission.
     fn next_bytes(&mut self, room: u64) -> Option<(Range<u64>, bool)> {
-        if self.in_flight >= self.window.bytes || self.flights.len() >= FLIGHTS_MAX {
+        let flights_max = FLIGHTS_MAX.max(self.capacity >> 10);
+        if self.in_flight >= self.window.bytes || self.flights.len() >= flights_max {
             return None;
         }
         if let Some(mut bytes) = self.lost.pop_front() {

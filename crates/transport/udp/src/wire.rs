@@ -180,6 +180,8 @@ pub const LOSSY: u8 = 1 << 1;
 pub const LAST: u8 = 1 << 2;
 /// A flag by which a server says that it is congested, so that lateness is no cause for alarm.
 pub const CONGESTED: u8 = 1 << 3;
+/// A flag by which a server says that its window has widened. A client's flags use this bit otherwise.
+pub const WIDE: u8 = 1 << 4;
 /// A client's flags, from this bit up, are the low bits of how many packets it has missed.
 pub const MISSED_SHIFT: u32 = 4;
 

@@ -134,6 +134,32 @@ fn bulk_data_fills_a_slow_path_without_flooding_it() {
 }
 
 #[test]
+fn an_upload_on_a_long_path_outgrows_the_first_window() {
+    // At 32 KiB for each round trip this would take 15 s.
+    let mut wire =
+        connected(Path { round_trip: ms(250), per_packet: ms(1) / 10, ..Path::default() }, 1);
+    let bytes = wire.noise(2_000_000);
+    (wire.edge.unsent, wire.player.unsent) = (b"welcome".to_vec(), bytes.clone());
+    assert!(wire.until(ms(3500), |wire| wire.edge.received.len() == bytes.len()));
+    assert!(wire.edge.received == bytes);
+}
+
+#[test]
+fn a_server_that_stops_reading_holds_more_only_for_a_client_that_it_has_read_much_from() {
+    for (read, window) in [(8 << 10, 32 << 10), (100 << 10, 256 << 10)] {
+        let mut wire = connected(Path::internet(0.05), 1);
+        (wire.edge.unsent, wire.player.unsent) = (b"welcome".to_vec(), vec![0; read]);
+        assert!(wire.until(ms(10_000), |wire| wire.edge.received.len() == read));
+        (wire.player.unsent, wire.edge.deaf) = (vec![0; 1 << 20], true);
+        wire.wait(ms(30_000));
+        // The client's own buffer takes a second window.
+        assert_eq!(wire.player.unsent.len(), (1 << 20) - 2 * window);
+        wire.edge.deaf = false;
+        assert!(wire.until(ms(60_000), |wire| wire.edge.received.len() == read + (1 << 20)));
+    }
+}
+
+#[test]
 fn bulk_data_crosses_a_path_that_drops_large_packets_and_they_are_used_again_once_it_heals() {
     for packet_max in [548, 800, 1072] {
         let path = Path { packet_max: Some(packet_max), ..Path::internet(0.0) };
