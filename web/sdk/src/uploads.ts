@@ -21,8 +21,13 @@ const CHUNK_BYTES = 8 * 1024;
 const CHUNK_EVERY_MS_MAX = 125;
 /** The largest window, in chunks. It allows 3 MB/s at a round trip of 80 ms. */
 const WINDOW_MAX = 32;
-/** The most queueing delay that an upload may add to an input. */
+/** The most queueing delay that an upload may add to an input, apart from `PACED_CHUNKS`. */
 const QUEUE_MS_MAX = 15;
+/**
+ * A TCP that paces, as BBR does, spreads the window over a round trip however fast the link is. So
+ * a pong may also be late by the share of this many chunks, up to half a round trip.
+ */
+const PACED_CHUNKS = 2;
 const REQUESTS_MAX = 8;
 
 /** The token of the ping that follows a chunk. Pongs arrive in order, so one token does for all. */
@@ -75,7 +80,8 @@ export class Uploads {
   answered(now: number, roundTripMs: number, jitterMs: number): void {
     const sent = this.inFlight.shift();
     if (sent === undefined) return;
-    const change = now - sent <= roundTripMs + 2 * jitterMs + QUEUE_MS_MAX ? 1 : -1;
+    const pacedMs = (roundTripMs * PACED_CHUNKS) / Math.max(this.window, 2 * PACED_CHUNKS);
+    const change = now - sent <= roundTripMs + 2 * jitterMs + pacedMs + QUEUE_MS_MAX ? 1 : -1;
     const least = 1 + Math.floor(roundTripMs / CHUNK_EVERY_MS_MAX);
     this.window = Math.min(Math.max(this.window + change, least), WINDOW_MAX);
   }

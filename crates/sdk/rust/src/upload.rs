@@ -18,8 +18,11 @@ const CHUNK_BYTES: usize = 8 * 1024;
 const CHUNK_EVERY_MAX: Duration = Duration::from_millis(125);
 /// The largest window, in chunks. It allows 3 MB/s at a round trip of 80 ms.
 const WINDOW_MAX: usize = 32;
-/// The most queueing delay that an upload may add to an input.
+/// The most queueing delay that an upload may add to an input, apart from `PACED_CHUNKS`.
 const QUEUE_MAX: Duration = Duration::from_millis(15);
+/// A TCP that paces, as BBR does, spreads the window over a round trip however fast the link is. So a `Pong` may
+/// also be late by the share of this many chunks, up to half a round trip.
+const PACED_CHUNKS: u32 = 2;
 /// A game that polls once a frame sees a `Pong` up to this long after it came, which is no sign of a queue.
 const UNSEEN_MAX: Duration = Duration::from_millis(17);
 const REQUESTS_MAX: usize = 8;
@@ -61,7 +64,8 @@ impl Uploads {
         let Some(sent) = self.in_flight.pop_front() else { return };
         let before = self.polled[usize::from(self.polled[1] < now)];
         let unseen = UNSEEN_MAX.min(now - before);
-        let window = if now - sent <= round_trip + 2 * jitter + unseen + QUEUE_MAX {
+        let paced = round_trip * PACED_CHUNKS / (self.window as u32).max(2 * PACED_CHUNKS);
+        let window = if now - sent <= round_trip + 2 * jitter + unseen + paced + QUEUE_MAX {
             self.window + 1
         } else {
             self.window.saturating_sub(1)
@@ -111,5 +115,31 @@ impl Uploads {
         out.trace(now, || Trace::Uploaded { turn, digest: Digest::of(&bytes) });
         self.transfer =
             Some(Transfer { turn, packed: lz4_flex::block::compress(&bytes), offset: 0 });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(250);
+
+    /// The window after many `Pong`s, each of which is later than a round trip by `wait` of the window.
+    fn settled_window(wait: fn(u32) -> Duration) -> usize {
+        let mut uploads = Uploads { window: 1, ..Uploads::default() };
+        for _ in 0..100 {
+            uploads.in_flight.push_back(Time::ZERO);
+            let now = Time::ZERO + ROUND_TRIP + wait(uploads.window as u32);
+            uploads.answered(now, ROUND_TRIP, Duration::ZERO);
+        }
+        uploads.window
+    }
+
+    #[test]
+    fn the_window_grows_behind_a_sender_that_paces_and_not_behind_a_queue() {
+        assert_eq!(settled_window(|window| ROUND_TRIP / window), WINDOW_MAX);
+        // An uplink of 2 Mbit/s is full with eight chunks.
+        let queued = |window: u32| (Duration::from_millis(33) * window).saturating_sub(ROUND_TRIP);
+        assert!((8..=11).contains(&settled_window(queued)));
     }
 }
