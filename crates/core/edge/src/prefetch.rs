@@ -4,8 +4,8 @@ use crate::client::conn::{Client, Conn, ConnState, Role};
 use crate::overload::scheduler::Work;
 use crate::{ConnId, Edge};
 use ironfield_prefetch::{self as prefetch, Depth, GROUP};
-use ironfield_protocol::NodeId;
 use ironfield_protocol::upstream::ToEdge;
+use ironfield_protocol::{NodeId, frame};
 
 /// A task that will probably be given out soon.
 #[derive(Clone, Copy)]
@@ -38,18 +38,33 @@ impl Edge {
         });
     }
 
-    /// Prefetches the feeds of the turns among these frames, which `host` has sent.
+    /// Prefetches for the turns and receipts among these frames, which `host` has sent.
     pub fn prefetch_for_frames(&self, host: NodeId, bodies: &[&[u8]; GROUP]) {
         let Some(upstream) = self.upstreams.get(&host) else { return };
-        let ids = bodies.map(|body| match upstream.format.decode(body) {
-            Ok(ToEdge::Turn { feed, .. }) => Some(feed),
+        let subject = |body| match frame::decode(body) {
+            Ok(ToEdge::Turn { feed, .. }) => Some((feed, None)),
+            Ok(ToEdge::Receipt { feed, seat, .. }) => Some((feed, Some(seat))),
             _ => None,
-        });
-        let keys = ids.map(|id| self.feeds.of_id(id?));
-        prefetch::group(keys.into_iter().flatten(), |key, depth| match depth {
-            Depth::Entry => prefetch::value(&self.feeds[key]),
-            Depth::Child => self.feeds[key].ring.prefetch(),
-            Depth::Grandchild => {}
+        };
+        let subjects = upstream.format.scope(|| bodies.map(subject));
+        let subjects =
+            subjects.map(|it| it.and_then(|(id, seat)| Some((self.feeds.of_id(id)?, seat))));
+        let subjects = subjects.iter().flatten();
+        subjects.clone().for_each(|&(key, _)| prefetch::value(&self.feeds[key]));
+        prefetch::group(subjects, |&(key, seat), depth| match (seat, depth) {
+            (None, Depth::Entry) => {
+                self.feeds[key].ring.prefetch();
+                self.scheduler.prefetch_for_fan_out(key);
+            }
+            (None, Depth::Child) => {
+                self.feeds[key].players().for_each(|id| self.conns.prefetch_settled(id))
+            }
+            (None, Depth::Grandchild) => {}
+            (Some(seat), _) => {
+                if let Some(id) = self.feeds[key].player(seat) {
+                    self.prefetch(Upcoming::Read(id), depth);
+                }
+            }
         });
     }
 
@@ -57,6 +72,7 @@ impl Edge {
     pub fn prefetch(&self, task: Upcoming, depth: Depth) {
         let Some(entry) = self.conns.entry(task.conn()) else { return };
         if depth == Depth::Entry {
+            self.conns.prefetch_settled(task.conn());
             return prefetch::value(entry);
         }
         // A write usually follows the arrival of its turn, which has just loaded the feed.
@@ -66,8 +82,8 @@ impl Edge {
         {
             if depth == Depth::Child {
                 prefetch::value(&**player);
-                self.feeds[*feed].prefetch();
             } else {
+                self.feeds[*feed].prefetch(player.seat);
                 player.unsaved.prefetch();
             }
         }

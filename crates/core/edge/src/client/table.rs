@@ -3,6 +3,7 @@
 use crate::ConnId;
 use crate::client::conn::{Client, Conn, ConnState};
 use crate::client::standby::Standby;
+use ironfield_prefetch as prefetch;
 use ironfield_protocol::Time;
 
 /// All of the edge's connections, indexed by [`ConnId`].
@@ -67,6 +68,10 @@ impl Conns {
 
     pub fn is_settled(&self, id: ConnId) -> bool {
         self.settled_until_s.get(id.0).is_some_and(|&until| until > 0)
+    }
+
+    pub fn prefetch_settled(&self, id: ConnId) {
+        prefetch::value(&self.settled_until_s[id.0]);
     }
 
     /// The first of these ids whose connection is not settled beyond `now`.

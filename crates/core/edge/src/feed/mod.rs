@@ -177,9 +177,9 @@ impl Feed {
     }
 
     /// Starts to load the fields that a player's action reads.
-    pub fn prefetch(&self) {
+    pub fn prefetch(&self, seat: Seat) {
         prefetch::value(&self.state);
-        prefetch::value(&self.seats);
+        prefetch::value(&self.seats[seat]);
         prefetch::value(&self.pause_changes);
     }
 

@@ -11,7 +11,7 @@
 
 use crate::feed::FeedKey;
 use crate::{ConnId, Job};
-use ironfield_prefetch::GROUP;
+use ironfield_prefetch::{self as prefetch, GROUP};
 use ironfield_protocol::{Seat, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -122,6 +122,11 @@ impl Queue {
         let entry = self.entries.pop_front()?;
         self.announced = self.announced.saturating_sub(1);
         self.earliest.pop_front_if(|&mut earliest| earliest == entry.2);
+        if self.entries.is_empty() {
+            // This takes both back to the start of their buffers, which is the part that is in the cache.
+            self.entries.clear();
+            self.earliest.clear();
+        }
         Some(entry)
     }
 }
@@ -237,6 +242,10 @@ impl Scheduler {
         let (queued, bit) = self.flag(Class::Turn, work);
         queued.bits |= bit;
         self.queue(Class::Turn).push_front(Class::Turn, work, deadline);
+    }
+
+    pub fn prefetch_for_fan_out(&self, feed: FeedKey) {
+        self.queued_by_feed.get(feed.0).into_iter().for_each(prefetch::value);
     }
 
     /// Whether a fan-out to all of the feed's seats is queued.
