@@ -210,9 +210,8 @@ impl Supply {
     }
 
     /// The part of `amount` that steady work may take, if the largest machine's or zone's share of that
-    /// work must fit a second time, at `percent` of its cost.
-    pub fn less_reconnects(&self, amount: u64, percent: u64) -> u64 {
-        let with_reconnects = self.total + self.kept_back * percent / 100;
-        (amount * self.total).checked_div(with_reconnects).unwrap_or(amount)
+    /// work must fit a second time.
+    pub fn less_reconnects(&self, amount: u64) -> u64 {
+        (amount * self.total).checked_div(self.total + self.kept_back).unwrap_or(amount)
     }
 }

@@ -2,25 +2,20 @@
 
 use ironfield_server_membership::{Load, NodeLoad};
 
-/// Processor time, in nanoseconds.
+/// The processor time of one seat's turn at the edges and at the replicas, in nanoseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Costs {
-    /// One seat's turn, at the edges and at the replicas.
     pub edge: u64,
     pub host: u64,
-    pub handshake: u64,
 }
 
 /// Over TLS or WebSocket.
-pub const STREAM: Costs = Costs { edge: 11_000, host: 2000, handshake: 250_000 };
-pub const UDP: Costs = Costs { edge: 7000, host: 2000, handshake: 150_000 };
-pub const RAW_UDP: Costs = Costs { edge: 4000, ..UDP };
+pub const STREAM: Costs = Costs { edge: 14_000, host: 2000 };
+pub const UDP: Costs = Costs { edge: 12_000, ..STREAM };
+pub const RAW_UDP: Costs = Costs { edge: 9000, ..STREAM };
 
 /// A few UDP clients say little of the crowd to come, so this many more are counted as using streams.
 const PRESUMED_STREAM_CLIENTS: u64 = 100;
-
-/// The turns that a player is sent in the 2 s of a failover, at the usual rate.
-const FAILOVER_TURNS: u64 = 20;
 
 impl Costs {
     /// Those to come are taken to choose their transports as those who are connected did.
@@ -36,16 +31,6 @@ impl Costs {
             let total = on_streams * cost(STREAM) + on_udp * cost(udp);
             total.checked_div(on_streams + on_udp).unwrap_or(cost(udp))
         };
-        Costs {
-            edge: mix(|it| it.edge),
-            host: mix(|it| it.host),
-            handshake: mix(|it| it.handshake),
-        }
-    }
-
-    /// What taking a client in costs, in percent of serving it for a failover. It is never put below 100, since
-    /// the client must also be sent the turns that it missed.
-    pub fn reconnect_percent(self) -> u64 {
-        (100 * self.handshake / (FAILOVER_TURNS * (self.edge + self.host))).max(100)
+        Costs { edge: mix(|it| it.edge), host: mix(|it| it.host) }
     }
 }

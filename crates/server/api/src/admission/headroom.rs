@@ -78,14 +78,13 @@ impl Resource {
         // The effort is some seconds old, and the seats have since grown as the players have.
         let seats = if players < players_now { seats * players / players_now } else { seats };
 
-        // A dead machine's clients must be taken in as well as served. An edge thread may be full
-        // meanwhile. A machine's cores may not, since they also run the log, the API and whatever the
-        // measurements leave out.
-        let reconnect = Costs::of(nodes).reconnect_percent();
+        // A client costs about as much to take in as to serve for the 2 s of a failover, so a dead
+        // machine's clients count twice. An edge thread may be full meanwhile. A machine's cores may
+        // not, since they also run the log, the API and whatever the measurements leave out.
         let threads = Supply::of(nodes, |limits| 1000 * limits.edge_threads);
-        let of_threads = threads.usable().map(|usable| {
-            usable.min(threads.less_reconnects(usable * 100 / STOP_AT_PERCENT, reconnect))
-        });
+        let of_threads = threads
+            .usable()
+            .map(|usable| usable.min(threads.less_reconnects(usable * 100 / STOP_AT_PERCENT)));
         let cores = Supply::shared(nodes, |limits| 1000 * limits.cores);
         [
             Resource {
@@ -112,7 +111,7 @@ impl Resource {
             Resource {
                 name: "processors",
                 used: edge + host,
-                usable: cores.usable().map(|usable| threads.less_reconnects(usable, reconnect)),
+                usable: cores.usable().map(|usable| threads.less_reconnects(usable)),
                 seats,
                 charge: |costs| costs.edge + costs.host,
             },

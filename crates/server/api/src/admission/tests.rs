@@ -320,8 +320,8 @@ fn percent_of_two_cores(seats: u64, hz: u64, edge_us: u64) -> u64 {
 #[test]
 fn three_small_hosts_keep_two_fifths_of_their_cores_for_a_failover_however_they_are_filled() {
     let ways =
-        [(10, 0, 10, 12), (57, 0, 10, 12), (57, 0, 10, 36), (1000, 0, 10, 10), (57, 60, 10, 10)];
-    let other_rates = [(57, 60, 60, 10), (1000, 0, 2, 10), (1000, 0, 20, 10), (1000, 0, 60, 10)];
+        [(10, 0, 10, 12), (57, 0, 10, 12), (57, 0, 10, 36), (1000, 0, 10, 13), (57, 60, 10, 13)];
+    let other_rates = [(57, 60, 60, 10), (1000, 0, 2, 10), (1000, 0, 20, 13), (1000, 0, 60, 10)];
     for way @ (per_s, come_after_s, hz, edge_us) in ways.into_iter().chain(other_rates) {
         let mut nodes = with_cores(cell(3, 0), 1, 1);
         for limits in nodes.iter_mut().map(|node| &mut load(node).limits) {
@@ -348,17 +348,16 @@ fn newcomers_are_charged_for_the_transports_that_the_cells_clients_use() {
 }
 
 #[test]
-fn cheaper_turns_fill_a_cell_further_and_still_leave_time_for_a_dead_hosts_handshakes() {
+fn a_udp_cell_takes_as_many_seats_at_once_as_their_cost_allows() {
     for costs in [UDP, RAW_UDP] {
         let mut nodes = with_cores(cell(3, 0), 1, 1);
         for limits in nodes.iter_mut().map(|node| &mut load(node).limits) {
             (limits.clients, limits.socket_clients) = (200_000, 0);
             limits.has_raw_sender = costs == RAW_UDP;
         }
-        let seats = fill(nodes, 1000, 0, 10, costs.edge / 1000);
-        let handshakes = 100 * seats / 3 * costs.handshake / (2 * 2_000_000_000);
-        let used = percent_of_two_cores(seats, 10, costs.edge / 1000) + handshakes;
-        assert!((75..=85).contains(&used), "{used}% used in a failover, at {costs:?}");
+        let (never, edge_us) = (300, costs.edge / 1000);
+        let used = percent_of_two_cores(fill(nodes, 1000, never, 10, edge_us), 10, edge_us);
+        assert!((57..=62).contains(&used), "{used}% would be used, at {costs:?}");
     }
 }
 
@@ -395,7 +394,7 @@ fn new_matches_are_charged_by_their_own_rate_and_by_what_costly_players_have_cos
             (Reservations::default(), Demand::Match { seats: 5, turn_hz });
         (0..matches).all(|_| reservations.reserve(now, &capacity, demand, RequestId(0)).is_ok())
     };
-    assert!(fits(30, 880, 60) && !fits(30, 890, 60) && fits(30, 6000, 2));
+    assert!(fits(30, 690, 60) && !fits(30, 700, 60) && fits(30, 6000, 2));
     assert!(fits(400, 30, 60) && !fits(400, 31, 60));
 }
 
