@@ -104,3 +104,20 @@ limited thread stood for its whole node. And a low limit from before a fault wen
 
 A later review found that this [still admitted too much](bugs/cell-admits-more-than-it-can-fail-over.md). A cell now also keeps time for a dead machine's
 handshakes, and charges a fixed cost for the seats that it has not measured.
+
+## A cost for each transport
+
+Once the raw sender made UDP cheaper, one assumed cost no longer suited every cell. Nodes now say whether they have it, and new seats are charged in the proportions in which
+connected clients use streams and UDP. Asking only the deciding node's own settings would need no gossip, but is wrong in a cell whose nodes differ.
+
+| µs for a seat's turn at the edge | Measured behind veth, on a quiet machine | Charged |
+|---|---|---|
+| TLS or WebSocket | 14 to 15, and 17 on a core that takes its interrupts | 14 |
+| UDP | 11.6 | 12 |
+| UDP with the raw sender | 6.7 | 9, which leaves room for interrupts and for `AF_PACKET` |
+
+**A wrong guess.** We first charged 11, 7 and 4, the costs that the new data path was expected to have. Three one-core hosts then took all of the 1,431 TLS matches that they were offered, which
+was their whole capacity, with nothing left for a failover. A cell that fills in 24 s is decided by the assumed cost, and not by the measured one. At those costs handshakes would also have needed a reserve of their own.
+At the true ones they do not, so that code is gone again.
+
+`--admit-all` turns admission off, so that `scripts/compare` can find the capacity. Its row `admitted` then shows where admission stops.

@@ -97,7 +97,7 @@ Over UDP, a few spectators still see a gap of 0.4 to 0.8 s in some runs, while c
 served in the lowest class. In the one history that we studied, though, whole edge threads seemed to stall.
 
 Two thirds of the bots' time is the kernel's TCP. We estimate that a record layer of our own would save another 9% on each side, and did not build it.
-[performance.md](../docs/performance.md#at-peak-load) has the runs.
+[performance.md](past-measurements.md#at-peak-load) has the runs.
 
 ## Lossy TCP
 

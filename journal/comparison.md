@@ -1,0 +1,25 @@
+# Comparing two builds
+
+**Problem.** Three rounds of tuning had gained nothing that could be shown. Each figure came from another script, machine or build of the bots, and none counted interrupts.
+
+`scripts/compare` runs both builds in turn, against the new build's bots, and swaps their order in each round. Runs share the machine, on separate cores.
+
+| Question | Choice | Why not the alternative |
+|---|---|---|
+| How is capacity found? | A fresh run at each load, bisected to 8% | Not built: one run with a rising load would always have standbys' handshakes in it |
+| How does an old build get past admission? | One line of its source is changed as it is built | Idle gateways would raise the limit with no change, but cost the hosts heartbeats |
+| What is a crowded match? | One with many spectators | d10dfc9b has at most eight seats |
+| How are interrupts counted? | As the time for which a core is not idle | A thread's own time has only those that happen to interrupt it |
+
+## What spoilt the first comparisons
+
+- **Bots shared a core with their packets' interrupts,** and ran 20 to 50 ms late at p99, which counted against the server. In pinned runs those cores now run no bots, and the lag is mostly 4 to 9 ms.
+- **The bots ran out of ports** above 2,800 matches over UDP. The raw sender seemed to collapse with its cores 54% busy.
+- **One core took all the interrupts of 80,000 connections,** and p99 was 1.5 s with either build. That cause is our guess. There is now a core for each 10,000 bots.
+- **A refused match makes a server look cheap,** since the time is divided by the matches that were asked for. Such a run counts violations, and its figure is marked.
+- **Other work on other cores moves a result by more than most changes do.** One pair of runs showed 90 µs before a gain and 104 after it. On a busy machine,
+  compare a profile's samples outside the kernel with those inside, if the kernel's work has not changed.
+
+## What capacity means
+
+The bound on latency ends the search, and not the core. At capacity, cores were 46 to 61% busy with either build, probably because a cohort's turns leave in one burst whose end is late.
