@@ -18,6 +18,9 @@ enum Step {
     Deliver { end: bool, place: u8, edits: Vec<Edit> },
 }
 
+/// The most packets that the client and the server send at once, and the most bytes that each holds.
+const LIMITS: [(u32, usize); 2] = [(328, 96 << 10), (200, 256 << 10)];
+
 libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     let mut now = Time::ZERO;
     let mut ends =
@@ -40,14 +43,15 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             }
             Step::Deliver { .. } => {}
         }
-        for ((end, sent), number) in ends.iter_mut().zip(&mut sent).zip(&mut numbers) {
+        let each = ends.iter_mut().zip(&mut sent).zip(&mut numbers).zip(LIMITS);
+        for (((end, sent), number), (packets_max, window)) in each {
             let (mut plain, first) = (Vec::new(), *number);
             while end.transmit(now, *number, &mut plain).is_some() {
-                assert!(plain.len() + 13 + 16 <= PACKET_MAX && *number - first < 200);
+                assert!(plain.len() + 13 + 16 <= PACKET_MAX && *number - first < packets_max);
                 sent.push((*number, plain.clone()));
                 *number += 1;
             }
-            assert!(end.deadline() > now && end.readable().len() <= 96 << 10);
+            assert!(end.deadline() > now && end.readable().len() <= window);
         }
     }
 });
