@@ -46,7 +46,7 @@ Seconds from a restart to the player's `Restore`, over emulated uplinks, one run
 | 12 MB, 20 Mbit/s, 30 ms | 16.6 | 6.1 |
 
 We blamed the Rust SDK's low rate on `Pong`s that wait for the next frame, and it now allows 17 ms for that. We did not measure that change alone. A trace then showed the real limit: every
-fifth chunk takes two round trips, because the datagram transport lets a client have 32 KiB in flight. That is part of its released protocol, and was left. Why TypeScript is as slow at 250 ms is not known.
+fifth chunk takes two round trips, because the datagram transport lets a client have 32 KiB in flight. That, and TypeScript at 250 ms, [were mended later](upload-rate.md).
 
 ## The start
 

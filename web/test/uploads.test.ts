@@ -9,7 +9,7 @@ import { Uploads } from "../sdk/src/uploads.js";
 const ROUND_TRIP_MS = 250;
 
 /** The chunks in flight after many pongs, each of which is `waitMs` later than a round trip. */
-function settledWindow(waitMs: (window: number) => number): number {
+function windowReached(waitMs: (window: number) => number): number {
   const uploads = new Uploads();
   const spec = { spectatorDelayTurns: 0, snapshotEveryTurns: 300 } as MatchSpec;
   uploads.keep(300, randomBytes(2 << 20), spec);
@@ -23,9 +23,9 @@ function settledWindow(waitMs: (window: number) => number): number {
 }
 
 test("an upload's window grows behind a sender that paces, and not behind a queue", () => {
-  const paced = settledWindow((window) => ROUND_TRIP_MS / window);
-  assert.equal(paced, 32);
+  const paced = windowReached((window) => ROUND_TRIP_MS / window);
+  assert.ok(paced > 12, `${paced}`);
   // An uplink of 2 Mbit/s is full with eight chunks.
-  const queued = settledWindow((window) => Math.max(33 * window - ROUND_TRIP_MS, 0));
+  const queued = windowReached((window) => Math.max(33 * window - ROUND_TRIP_MS, 0));
   assert.ok(queued >= 8 && queued <= 11, `${queued}`);
 });

@@ -21,11 +21,12 @@ const CHUNK_BYTES = 8 * 1024;
 const CHUNK_EVERY_MS_MAX = 125;
 /** The largest window, in chunks. It allows 3 MB/s at a round trip of 80 ms. */
 const WINDOW_MAX = 32;
-/** The most queueing delay that an upload may add to an input, apart from `PACED_CHUNKS`. */
+/** The most queueing delay that an upload may add to an input while its window doubles. */
 const QUEUE_MS_MAX = 15;
 /**
  * A TCP that paces, as BBR does, spreads the window over a round trip however fast the link is. So
- * a pong may also be late by the share of this many chunks, up to half a round trip.
+ * while pongs are late by no more than this many chunks' share of it, the window still grows by one
+ * chunk in each round trip.
  */
 const PACED_CHUNKS = 2;
 const REQUESTS_MAX = 8;
@@ -80,14 +81,15 @@ export class Uploads {
   answered(now: number, roundTripMs: number, jitterMs: number): void {
     const sent = this.inFlight.shift();
     if (sent === undefined) return;
-    const pacedMs = (roundTripMs * PACED_CHUNKS) / Math.max(this.window, 2 * PACED_CHUNKS);
-    const change = now - sent <= roundTripMs + 2 * jitterMs + pacedMs + QUEUE_MS_MAX ? 1 : -1;
+    const pacedMs = roundTripMs * Math.min(PACED_CHUNKS / this.window, 0.5);
+    const lateMs = now - sent - (roundTripMs + 2 * jitterMs + QUEUE_MS_MAX);
+    const change = lateMs <= 0 ? 1 : lateMs <= pacedMs ? 1 / this.window : -1;
     const least = 1 + Math.floor(roundTripMs / CHUNK_EVERY_MS_MAX);
     this.window = Math.min(Math.max(this.window + change, least), WINDOW_MAX);
   }
 
   flush(now: number, send: Send): void {
-    while (this.inFlight.length < this.window && (this.transfer || this.requests.length > 0)) {
+    while (this.inFlight.length + 1 <= this.window && (this.transfer || this.requests.length > 0)) {
       if (!this.transfer) {
         this.begin(this.requests.shift()!, send);
         continue;

@@ -17,12 +17,12 @@ const CHUNK_BYTES: usize = 8 * 1024;
 /// The longest mean time between chunks, however slow the `Pong`s. A room requires 32 KiB a second.
 const CHUNK_EVERY_MAX: Duration = Duration::from_millis(125);
 /// The largest window, in chunks. It allows 3 MB/s at a round trip of 80 ms.
-const WINDOW_MAX: usize = 32;
-/// The most queueing delay that an upload may add to an input, apart from `PACED_CHUNKS`.
+const WINDOW_MAX: f32 = 32.0;
+/// The most queueing delay that an upload may add to an input while its window doubles.
 const QUEUE_MAX: Duration = Duration::from_millis(15);
-/// A TCP that paces, as BBR does, spreads the window over a round trip however fast the link is. So a `Pong` may
-/// also be late by the share of this many chunks, up to half a round trip.
-const PACED_CHUNKS: u32 = 2;
+/// A TCP that paces, as BBR does, spreads the window over a round trip however fast the link is. So while `Pong`s
+/// are late by no more than this many chunks' share of it, the window still grows by one chunk in each round trip.
+const PACED_CHUNKS: f32 = 2.0;
 /// A game that polls once a frame sees a `Pong` up to this long after it came, which is no sign of a queue.
 const UNSEEN_MAX: Duration = Duration::from_millis(17);
 const REQUESTS_MAX: usize = 8;
@@ -45,7 +45,7 @@ pub(crate) struct Uploads {
     transfer: Option<Transfer>,
     /// The time at which each unacknowledged chunk was sent.
     in_flight: VecDeque<Time>,
-    window: usize,
+    window: f32,
     /// The last two times at which the session was run.
     polled: [Time; 2],
 }
@@ -64,21 +64,24 @@ impl Uploads {
         let Some(sent) = self.in_flight.pop_front() else { return };
         let before = self.polled[usize::from(self.polled[1] < now)];
         let unseen = UNSEEN_MAX.min(now - before);
-        let paced = round_trip * PACED_CHUNKS / (self.window as u32).max(2 * PACED_CHUNKS);
-        let window = if now - sent <= round_trip + 2 * jitter + unseen + paced + QUEUE_MAX {
-            self.window + 1
+        let lateness = (now - sent).saturating_sub(round_trip + 2 * jitter + unseen + QUEUE_MAX);
+        let window = self.window.max(1.0);
+        let change = if lateness.is_zero() {
+            1.0
+        } else if lateness <= round_trip.mul_f32((PACED_CHUNKS / window).min(0.5)) {
+            1.0 / window
         } else {
-            self.window.saturating_sub(1)
+            -1.0
         };
-        let least = 1 + round_trip.div_duration_f32(CHUNK_EVERY_MAX) as usize;
-        self.window = window.max(least).min(WINDOW_MAX);
+        let least = 1.0 + round_trip.div_duration_f32(CHUNK_EVERY_MAX).floor();
+        self.window = (self.window + change).max(least).min(WINDOW_MAX);
     }
 
     pub fn flush(&mut self, now: Time, conn: ConnId, saved_states: &SavedStates, out: &mut Output) {
         if self.polled[1] < now {
             self.polled = [self.polled[1], now];
         }
-        while self.in_flight.len() < self.window.max(1) {
+        while self.in_flight.len() < self.window.max(1.0) as usize {
             let Some(Transfer { turn, packed, offset }) = &mut self.transfer else {
                 let Some(turn) = self.requests.pop_front() else { return };
                 self.begin(now, conn, turn, saved_states, out);
@@ -125,21 +128,21 @@ mod tests {
     const ROUND_TRIP: Duration = Duration::from_millis(250);
 
     /// The window after many `Pong`s, each of which is later than a round trip by `wait` of the window.
-    fn settled_window(wait: fn(u32) -> Duration) -> usize {
-        let mut uploads = Uploads { window: 1, ..Uploads::default() };
+    fn window_reached(wait: fn(u32) -> Duration) -> usize {
+        let mut uploads = Uploads { window: 1.0, ..Uploads::default() };
         for _ in 0..100 {
             uploads.in_flight.push_back(Time::ZERO);
             let now = Time::ZERO + ROUND_TRIP + wait(uploads.window as u32);
             uploads.answered(now, ROUND_TRIP, Duration::ZERO);
         }
-        uploads.window
+        uploads.window as usize
     }
 
     #[test]
     fn the_window_grows_behind_a_sender_that_paces_and_not_behind_a_queue() {
-        assert_eq!(settled_window(|window| ROUND_TRIP / window), WINDOW_MAX);
+        assert!(window_reached(|window| ROUND_TRIP / window) > 12);
         // An uplink of 2 Mbit/s is full with eight chunks.
         let queued = |window: u32| (Duration::from_millis(33) * window).saturating_sub(ROUND_TRIP);
-        assert!((8..=11).contains(&settled_window(queued)));
+        assert!((8..=11).contains(&window_reached(queued)));
     }
 }
