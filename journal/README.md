@@ -83,6 +83,8 @@ before the first release.
 | [past-measurements](past-measurements.md) | Costs, latency, memory and bursts before the data path was rebuilt. |
 | [tls-records](tls-records.md) | Why TLS records and WebSocket frames are handled without their libraries' buffers. |
 | [prefetching](prefetching.md) | A server loads the memory of sixteen connections at once, since it mostly waits for memory. |
+| [lean-datagrams](lean-datagrams.md) | A turn is sealed in its batch with a kept key, and large turns share acknowledgements. |
+| [raw-sender](raw-sender.md) | An edge may send whole frames through `AF_PACKET` or `AF_XDP`, by routes that it asks the kernel for. |
 | [cold-clients](cold-clients.md) | A client leaves idle sockets alone, and bots are loaded into the cache in groups. |
 | [certificates](certificates.md) | A client says which authority it trusts, so a public certificate locks nobody out. |
 | [client-failover](client-failover.md) | A client acts on silence, and dials other edges in parallel. |
