@@ -3,7 +3,7 @@
 
 use crate::Closed;
 use crate::loss::{LossCounter, Losses};
-use crate::receiver::Receiver;
+use crate::receiver::{BUFFER_KEPT, Receiver};
 use crate::redundancy::{PathHistory, Supply};
 use crate::sender::{Plan, Sender};
 use crate::wire::{
@@ -185,7 +185,8 @@ impl Channel {
 
     /// Discards the first `len` readable bytes. Returns whether the other end is to be told at once.
     pub fn consume(&mut self, len: usize) -> bool {
-        self.receiver.consume(len);
+        // A server seldom needs the buffer after the hello, since bytes are taken from their packets.
+        self.receiver.consume(len, if self.side == Side::Client { BUFFER_KEPT } else { 0 });
         if self.receiver.has_new_room() {
             self.ack_at = Time::ZERO;
         }

@@ -109,14 +109,15 @@ impl Receiver {
         &self.bytes[self.start..][..(self.through - self.read) as usize]
     }
 
-    pub fn consume(&mut self, len: usize) {
+    /// If that empties the buffer, it keeps room for at most `kept` bytes.
+    pub fn consume(&mut self, len: usize, kept: usize) {
         let len = len.min(self.readable().len());
         self.start += len;
         self.read += len as u64;
         if self.start * 2 >= self.bytes.len() {
             self.bytes.drain(..std::mem::take(&mut self.start));
             if self.bytes.is_empty() {
-                self.bytes.shrink_to(BUFFER_KEPT);
+                self.bytes.shrink_to(kept);
             }
         }
     }

@@ -154,10 +154,10 @@ impl Server {
         Ok(Server {
             tokens: Tokens::new(secret, config.node)?,
             hints: hints(&config.secrets),
+            connections: Table::new(config.connections_max),
             config,
             callers: Unauthenticated::default(),
             half_open: HalfOpenConnections::default(),
-            connections: Table::default(),
             slots: FxHashMap::default(),
             events: VecDeque::new(),
             senders: VecDeque::new(),

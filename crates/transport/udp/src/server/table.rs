@@ -4,13 +4,20 @@
 use super::Connection;
 use std::ops::{Index, IndexMut};
 
-#[derive(Default)]
+/// Room that is never used is never resident, but it does take addresses.
+const RESERVED_MAX: usize = 1 << 16;
+
 pub(super) struct Table {
     slots: Vec<Option<Connection>>,
     vacant: Vec<usize>,
 }
 
 impl Table {
+    /// Growing would copy every connection just as a crowd arrives, and leave the old copies resident.
+    pub fn new(len_max: usize) -> Table {
+        Table { slots: Vec::with_capacity(len_max.min(RESERVED_MAX)), vacant: Vec::new() }
+    }
+
     pub fn len(&self) -> usize {
         self.slots.len() - self.vacant.len()
     }
