@@ -85,6 +85,8 @@ fn zone_of(host: NodeId, keepers: &[Keeper]) -> BTreeSet<NodeId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Storage;
+    use crate::copies::{Copies, Step};
 
     const HOST: NodeId = NodeId(1);
 
@@ -127,5 +129,24 @@ mod tests {
             other.merge(&own);
             assert!(outlasts_two(&other));
         }
+    }
+
+    /// A known issue. The other zones have not heard of the command, and so still believe the cover.
+    #[test]
+    #[should_panic(expected = "one zone has every copy")]
+    fn a_zone_that_alone_has_given_another_up_keeps_its_covers_true() {
+        let mut seen_in_a = keepers("aabc");
+        seen_in_a[2].is_suspect = true;
+        seen_in_a[3].is_leaving = true;
+        let mut copies = Copies::new(HOST, Storage::Folders, &seen_in_a, &[]);
+        let mut step = copies.on_written(HOST, true);
+        while let Step::WriteTo(hosts) = step {
+            step = Step::Wait;
+            for host in hosts {
+                step = copies.on_written(host, host == NodeId(2));
+            }
+        }
+        let is_believed = outlasts_two(&covers("aabc", "aabc"));
+        assert!(step == Step::Failed || !is_believed, "one zone has every copy");
     }
 }
