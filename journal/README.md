@@ -69,6 +69,7 @@ before the first release.
 | [edge](edge.md) | A client is a cursor into shared turns, and has no queue of its own. |
 | [burst](burst.md) | What happens when 20,000 clients reconnect at once. |
 | [overload](overload.md) | What an edge thread does when it has too much work. |
+| [fan-out](fan-out.md) | An edge's unit of work is a room's turn, and the sweep passes over connections that need nothing. |
 | [edge-scheduler](edge-scheduler.md) | One scheduler, one meter and one gate replace 22 mechanisms. |
 | [congestion](congestion.md) | Each edge thread paces its packets by what all its clients lose, and how long they wait. |
 | [second-path](second-path.md) | A follower relays turns when the path from the leader stalls. |
