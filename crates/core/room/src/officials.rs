@@ -60,7 +60,7 @@ pub enum OrderError {
     #[error(transparent)]
     Invalid(#[from] RegistrationError),
     /// The order names a seat beyond this number of seats.
-    #[error("the match has {0} seats, from 0")]
+    #[error("`seat`: the match has {0} seats, from 0")]
     NoSuchSeat(u8),
     /// There is nothing to pause or resume yet.
     #[error("the match has not started")]

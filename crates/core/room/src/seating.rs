@@ -7,13 +7,17 @@
 use crate::announcements::{Announcement, Waiting};
 use crate::state::MatchState;
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::limits::WINDOW_INPUTS;
 use ironfield_protocol::upstream::Withdrawal;
-use ironfield_protocol::{Exit, Occupant, Seat, SeatSet, TurnNumber};
+use ironfield_protocol::{Exit, InputSeq, Occupant, PassGeneration, Seat, SeatSet, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The most substitutes that a result lists. Each further one takes the place of the one before.
 const SUBSTITUTES_LISTED: u32 = 500;
+
+/// How many input numbers each pass of an assigned seat may skip. That is enough to reconnect 1,000 times in one pause.
+const NUMBERS_TO_SKIP: u32 = 1 << 19;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seating {
@@ -34,7 +38,7 @@ pub(crate) struct Seating {
     pub former_reissues: Vec<(Seat, TurnNumber)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Tenure {
     /// The turn that holds `Assigned`.
     from: TurnNumber,
@@ -42,6 +46,8 @@ struct Tenure {
     due: Option<TurnNumber>,
     /// How many bytes of inputs the seat's earlier occupants have sent.
     earlier_input_bytes: u32,
+    /// The highest input number that they had or were given, and the generation of their last pass.
+    earlier_numbers: Option<(InputSeq, PassGeneration)>,
 }
 
 impl Seating {
@@ -58,7 +64,7 @@ impl Seating {
     /// Notes an `Assigned` in `turn`. One in a recorded log has had no note.
     pub fn note_assigned(&mut self, seat: Seat, turn: TurnNumber) {
         if self.held_from(seat) < turn {
-            self.tenures.insert(seat, Tenure { from: turn, due: None, earlier_input_bytes: 0 });
+            self.tenures.insert(seat, Tenure { from: turn, ..Tenure::default() });
         }
     }
 
@@ -84,6 +90,19 @@ impl MatchState {
     /// Whether the seat was somebody else's at `turn`.
     pub fn came_after(&self, seat: Seat, turn: TurnNumber) -> bool {
         turn < self.seating.held_from(seat)
+    }
+
+    /// The highest number that the seat's next input may have. The players of an assigned seat share its numbers
+    /// with all who come later, so they get them no faster than turns can hold inputs.
+    pub fn last_input(&self, seat: Seat) -> InputSeq {
+        let generation = self.officials.pass_generation(seat);
+        let tenure = (generation.0 > 0).then(|| self.seating.tenures.get(&seat)).flatten();
+        let Some(&Tenure { from, earlier_numbers: Some((used, revoked)), .. }) = tenure else {
+            return generation.last_input();
+        };
+        let earned = (self.turns - from).saturating_mul(WINDOW_INPUTS as u32);
+        let spare = (generation.0 - revoked.0).saturating_mul(NUMBERS_TO_SKIP);
+        generation.last_input().min(used.saturating_add(earned).saturating_add(spare))
     }
 
     /// Applies the note of an announcement. A player that it assigns in mid-match has `grace` turns to come.
@@ -125,6 +144,10 @@ impl MatchState {
             from: self.turns,
             due: has_started.then_some(self.turns.saturating_add(grace)),
             earlier_input_bytes: if has_started { self.input_bytes[seat] } else { 0 },
+            earlier_numbers: Some((
+                self.last_seq[seat].max(self.first_seq[seat]).unwrap_or(0),
+                self.officials.pass_generation(seat),
+            )),
         };
         self.seating.tenures.insert(seat, tenure);
         self.results.outcomes.remove(&seat);

@@ -26,7 +26,7 @@ pub struct Builds {
     ever_run: [Format; MACHINES_MAX],
     /// The newest format that each host has adopted, and that any host has used.
     adopted: [Format; MACHINES_MAX],
-    in_use: Format,
+    pub in_use: Format,
     /// The build that the cell is founded with, whose format it takes up at once.
     first: Format,
     /// The format that each host found on its disk at its last start, as adopted already.

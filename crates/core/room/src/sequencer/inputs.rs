@@ -95,7 +95,7 @@ impl Inputs {
         let used = self.queues[seat.index()].newest.max(state.first_seq[seat]);
         let clear = used.map_or(1, |used| used.saturating_add(SEQ_CLEARANCE));
         // Reconnecting must not eat into the numbers that the next reissue releases.
-        clear.min(last_input(seat, state) + 1)
+        clear.min(state.last_input(seat) + 1)
     }
 
     /// Starts the seat's queue afresh for a new connection.
@@ -140,7 +140,7 @@ impl Inputs {
         let queue = &mut self.queues[seat.index()];
         if payload.len() > INPUT_BYTES_MAX
             || Some(seq) <= queue.newest
-            || seq > last_input(seat, state)
+            || seq > state.last_input(seat)
             || queue.dropped.is_some_and(|dropped| seq > dropped)
         {
             return;
@@ -206,10 +206,6 @@ impl Rate {
     fn cost(self, input: &Input) -> u64 {
         (input.payload.len() + INPUT_OVERHEAD) as u64 * self.per_byte
     }
-}
-
-fn last_input(seat: Seat, state: &MatchState) -> InputSeq {
-    state.officials.pass_generation(seat).last_input()
 }
 
 impl Queue {

@@ -345,19 +345,34 @@ fn announcements_and_inputs_share_a_turn_without_overfilling_it() {
     assert_eq!((events_of(&table, 1).len(), table.inputs().len()), (250, 240));
 }
 
+/// Has a new player of seat 1 send the highest number that the room will take, to within a factor of two, and leave.
+fn waste_numbers(table: &mut Table) -> Result<(), OrderError> {
+    assign(table, 1, "thief")?;
+    let first = table.sequencer.attach(table.now, Seat(1));
+    let last = table.room.pass_generation(Seat(1)).last_input();
+    for seq in (0..32).map(|bit| first.saturating_add(1 << bit).min(last)) {
+        table.act(1, Action::Input { seq, payload: b"" });
+    }
+    table.run(1);
+    assert!(Turn::parse(table.turns.last().unwrap()).unwrap().inputs().count() > 16);
+    leave(table, 1);
+    Ok(())
+}
+
+#[test]
+fn a_cheat_cannot_close_a_seat_by_skipping_its_input_numbers() {
+    let mut table = playing(&["ann", ""]);
+    (0..200).for_each(|_| waste_numbers(&mut table).unwrap());
+}
+
 #[test]
 fn a_seat_whose_numbers_are_used_up_is_not_assigned() {
-    let mut table = playing(&["ann", ""]);
-    let refusal = (0..100).find_map(|_| {
-        let refusal = assign(&mut table, 1, "thief").err();
-        table.join(1);
-        let seq = table.room.pass_generation(Seat(1)).last_input();
-        table.act(1, Action::Input { seq, payload: b"" });
-        table.run(1);
-        leave(&mut table, 1);
-        refusal
-    });
-    assert_eq!((refusal, table.inputs().len()), (Some(OrderError::NumbersUsedUp(Seat(1))), 63));
+    let mut table = playing(&["ann", "thief"]);
+    table.act(1, Action::Input { seq: PassGeneration(0).last_input(), payload: b"" });
+    table.run(1);
+    leave(&mut table, 1);
+    let refusal = (0..2000).find_map(|_| waste_numbers(&mut table).err());
+    assert_eq!(refusal, Some(OrderError::NumbersUsedUp(Seat(1))));
 }
 
 #[test]
@@ -501,4 +516,17 @@ fn a_fork_does_not_take_a_newcomer_for_the_backer_whose_seat_it_has() {
     remove(&mut table, 0);
     let told = table.sequencer.withdrawn_snapshots().map(|it| (it.turn, it.backers));
     assert_eq!(Vec::from_iter(told), [(600, seats(&[]))]);
+}
+
+#[test]
+#[should_panic(expected = "the forgery is forgotten")]
+fn a_referee_is_shown_a_forged_snapshot_however_many_have_followed_it() {
+    let mut table = Table::playing(spec(3));
+    for turn in (1..300).map(|count| 600 * count) {
+        table.run_through(turn);
+        let backers = if turn == 600 { 0..2 } else { 0..3 };
+        backers.for_each(|seat| table.act(seat, Action::Vouch(claim(turn, 666, b"forged"))));
+    }
+    assert!(end(&mut table, &[0, 1, 2]).is_some());
+    assert!(!table.room.status().remarks.snapshots.is_empty(), "the forgery is forgotten");
 }

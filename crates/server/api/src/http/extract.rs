@@ -116,8 +116,14 @@ impl<S: Send + Sync> FromRequestParts<S> for SeatOfMatch {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
-        let path = axum::extract::Path::<(MatchId, u8)>::from_request_parts(parts, state).await;
-        let (id, seat) = path.map_err(|error| Error::bad_request(error.body_text()))?.0;
+        /// An error names the field.
+        #[derive(serde::Deserialize)]
+        struct Fields {
+            id: MatchId,
+            seat: u8,
+        }
+        let path = axum::extract::Path::<Fields>::from_request_parts(parts, state).await;
+        let Fields { id, seat } = path.map_err(|error| Error::bad_request(error.body_text()))?.0;
         Ok(SeatOfMatch(id, Seat(seat)))
     }
 }

@@ -10,4 +10,4 @@
 mod cursor;
 mod read;
 
-pub use read::{ListBatches, ReadResults, narrow};
+pub use read::{ListBatches, ReadResults, Survey, narrow};

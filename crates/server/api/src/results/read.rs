@@ -87,8 +87,8 @@ impl ReadResults {
         let (cell, own) = (self.cell, node.info.cell);
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.
         let cells = if cell == own { [vec![own], node.inherited()].concat() } else { vec![cell] };
-        let (archive, keepers) = (&node.host()?.archive, node.archive_keepers());
-        let lists = node.call_each(&keepers, &ListBatches { cells, cursor: cursor.clone() }).await;
+        let (archive, survey) = (&node.host()?.archive, Survey::take(node, cells, cursor).await);
+        let lists = &survey.lists;
         if let Some(Err(error)) = lists.first().filter(|_| lists.iter().all(Result::is_err)) {
             return Err(error.clone());
         }
@@ -101,11 +101,7 @@ impl ReadResults {
             }
         }
         let streams = BTreeSet::from_iter(listed.keys().map(|&(stream, _)| stream));
-        let asked = Vec::from_iter(keepers.iter().map(|host| host.id));
-        let named = Vec::from_iter(lists.iter().flatten().flat_map(|list| &list.hosts).copied());
-        let mut silent = node.left_out(&asked, named).await;
-        silent.extend(asked.iter().zip(&lists).filter(|(_, list)| list.is_err()).map(|it| it.0));
-        if silent.is_empty() {
+        if survey.silent.is_empty() {
             cursor.retain(|stream, _| streams.contains(stream));
         }
         let mut events = Vec::new();
@@ -124,16 +120,40 @@ impl ReadResults {
         // An empty page would tell the caller that it has caught up.
         if events.is_empty() {
             held_up?;
-            if archive.may_have_left_bucket(node).await {
-                return Err(Error::unavailable(
-                    "the archive may have moved, or too few hosts answer to rule that out",
-                ));
-            }
-            ensure_nothing_is_hidden(node, &silent).await?;
-            ensure_others_are_current(node, &silent, &lists).await?;
-            ensure_disks_are_checked(node, &asked, &lists).await?;
+            survey.ensure_is_whole(node).await?;
         }
         Ok((events, streams))
+    }
+}
+
+/// What the hosts say that they have of the feed, and who has checked their folders.
+pub struct Survey {
+    asked: Vec<NodeId>,
+    lists: Vec<Result<Listing>>,
+    pub silent: Vec<NodeId>,
+}
+
+impl Survey {
+    pub async fn take(node: &Node, cells: Vec<CellId>, cursor: &Positions) -> Survey {
+        let keepers = node.archive_keepers();
+        let lists = node.call_each(&keepers, &ListBatches { cells, cursor: cursor.clone() }).await;
+        let asked = Vec::from_iter(keepers.iter().map(|host| host.id));
+        let named = Vec::from_iter(lists.iter().flatten().flat_map(|list| &list.hosts).copied());
+        let mut silent = node.left_out(&asked, named).await;
+        silent.extend(asked.iter().zip(&lists).filter(|(_, list)| list.is_err()).map(|it| it.0));
+        Survey { asked, lists, silent }
+    }
+
+    /// Fails unless the hosts that are not silent have all of the archive between them.
+    pub async fn ensure_is_whole(&self, node: &Node) -> Result<()> {
+        if node.host()?.archive.may_have_left_bucket(node).await {
+            return Err(Error::unavailable(
+                "the archive may have moved, or too few hosts answer to rule that out",
+            ));
+        }
+        ensure_nothing_is_hidden(node, &self.silent).await?;
+        ensure_others_are_current(node, &self.silent, &self.lists).await?;
+        ensure_disks_are_checked(node, &self.asked, &self.lists).await
     }
 }
 

@@ -37,7 +37,13 @@ impl Node {
         wanted.key = key.map(|key| (Digest::of(key), request.fingerprint(id)));
         (wanted.recorded, wanted.registration.parent) =
             (true, Some(Relative { id, turns: fetched }));
-        let gone = log.as_ref().map_or(SeatSet::EMPTY, |it| it.left | it.removed);
+        if parent.room.turns == 0 {
+            // A lobby has no turns to carry its removals.
+            let seats =
+                (0..).map(Seat).zip(parent.result.clone().unwrap_or_default().as_of(0).seats);
+            wanted.registration.removed = seats.filter(|it| it.1.removed).map(|it| it.0).collect();
+        }
+        let gone = log.as_ref().map_or(SeatSet::EMPTY, |it| it.left) | wanted.registration.removed;
         check_newcomers(&players, &settings.players, gone)?;
         let open = wanted.registration.open_seats();
         let mut fork = self.run_creation(wanted).await?;

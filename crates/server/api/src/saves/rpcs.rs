@@ -3,6 +3,7 @@
 use crate::archive::failed;
 use crate::leader::unexpected;
 use crate::replays::assemble;
+use crate::results::Survey;
 use crate::rpc::Rpc;
 use crate::transfer::Transfer;
 use crate::{Error, Node, Result};
@@ -10,7 +11,7 @@ use ironfield_core_host::{Call, Reply, SaveCall};
 use ironfield_protocol::api::{ProblemCode, Relative};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, NodeId, TurnNumber};
-use ironfield_server_archive::{Blob, COPIES_NEEDED, Lookup, Name, SnapshotFile};
+use ironfield_server_archive::{Blob, Lookup, Name, SnapshotFile};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -122,17 +123,19 @@ impl Rpc for ListForks {
     type Response = Vec<Relative>;
 
     async fn handle(self, node: &Node) -> Result<Vec<Relative>> {
-        let (keepers, lost) = (node.archive_keepers(), node.lost_hosts().await?);
-        let (mut forks, mut silent) = (BTreeSet::new(), Vec::new());
-        for (host, answer) in keepers.iter().zip(node.call_each(&keepers, &OwnForks(self.0)).await)
-        {
+        // A fork's note is kept as a batch of the feed is, so the same hosts must be heard.
+        let mut survey = Survey::take(node, vec![], &Default::default()).await;
+        let (mut keepers, mut forks) = (node.archive_keepers(), BTreeSet::new());
+        keepers.retain(|host| !survey.silent.contains(&host.id));
+        let answers = node.call_each(&keepers, &OwnForks(self.0)).await;
+        let is_any_heard = answers.iter().any(Result::is_ok);
+        for (host, answer) in keepers.iter().zip(answers) {
             match answer {
                 Ok(own) => forks.extend(own),
-                Err(_) => silent.push(host.id),
+                Err(_) => survey.silent.push(host.id),
             }
         }
-        let are_too_few = silent.len() < COPIES_NEEDED.min(keepers.len());
-        if !are_too_few && silent.iter().any(|host| !lost.contains(host) || *host == node.info.id) {
+        if !is_any_heard || survey.ensure_is_whole(node).await.is_err() {
             return Err(Error::unavailable("part of the archive is out of reach"));
         }
         Ok(forks.into_iter().collect())

@@ -3,7 +3,7 @@
 use crate::lab::{Lab, until};
 use crate::openapi::Api;
 use crate::player::sit;
-use crate::saves::{assert_refused, post};
+use crate::saves::{assert_refused, post, two_cells};
 use ironfield_client::{Client, Game, Options, Request, adjudicate};
 use ironfield_demo_game::World;
 use ironfield_protocol::api::{Assigned, Created, InputSaved, Pass};
@@ -105,6 +105,17 @@ fn a_fork_gives_no_new_player_a_seat_that_cannot_be_played() {
     post(&api, fork, "seats/1/assign", None, json!({ "player": "cat" })).bytes();
 }
 
+#[test]
+fn a_player_who_was_removed_from_a_lobby_stays_out_of_its_fork() {
+    let lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let id = api.create("duel", json!({ "players": ["ann", "bob"] })).status.id;
+    post(&api, id, "seats/1/remove", None, json!({})).bytes();
+    let fork: Created = post(&api, id, "fork", None, json!({})).json();
+    let seat = &fork.status.result.unwrap().seats[1];
+    assert!(seat.removed && seat.pass_generation.0 > 0);
+}
+
 /// Sends inputs, and gives `seat` to one player after another, with each request repeated at a second node. Returns
 /// what it was told.
 fn announce(
@@ -145,9 +156,9 @@ fn announce(
 
 #[test]
 fn busy_backends_are_heard_exactly_once_through_deaths_and_a_power_cut() {
-    let mut lab = Lab::new(false).with_cell("");
-    let api = lab.api(1);
-    let body = json!({ "spec": { "seats": 5, "turn_hz": 30 }, "players": ["ann", "bob", null, null, null] });
+    let (mut lab, _etcd) = two_cells();
+    let api = lab.api(11);
+    let body = json!({ "cell": 1, "spec": { "seats": 5, "turn_hz": 30 }, "players": ["ann", "bob", null, null, null] });
     let matches = ["a", "b", "c", "d"].map(|key| api.create(key, body.clone()));
     for pass in matches.iter().flat_map(|it| &it.passes) {
         std::thread::spawn(sit(pass, Options::default(), true));
@@ -161,20 +172,20 @@ fn busy_backends_are_heard_exactly_once_through_deaths_and_a_power_cut() {
     let told = std::thread::scope(|scope| {
         let backends = matches.each_ref().map(|it| {
             [2, 3, 4].map(|seat| {
-                let apis = [1, 2, 3].map(|host| lab.api(host));
+                let apis = [11, 12, 21].map(|host| lab.api(host));
                 scope.spawn(move || announce(&apis, it.status.id, seat, rounds, is_done))
             })
         });
-        for host in 1..=3 {
+        for host in 11..=13 {
             advance();
             lab.kill(host);
             lab.start(host);
         }
         advance();
-        (1..=3).for_each(|host| lab.switch(host, "power_loss"));
-        (1..=3).for_each(|host| lab.kill(host));
+        (11..=13).for_each(|host| lab.switch(host, "power_loss"));
+        (11..=13).for_each(|host| lab.kill(host));
         lab.markers.lose().unwrap();
-        (1..=3).for_each(|host| lab.start(host));
+        (11..=13).for_each(|host| lab.start(host));
         advance();
         is_done.store(true, Relaxed);
         backends.map(|all| all.map(|it| it.join().unwrap()).concat())

@@ -7,7 +7,7 @@ use crate::openapi::{Answer, Api};
 use crate::player::{Sitting, sit};
 use ironfield_client::{Notice, Options};
 use ironfield_demo_game::World;
-use ironfield_loadtest::cluster::disk;
+use ironfield_loadtest::cluster::{ChildGuard, disk};
 use ironfield_protocol::api::{Created, FeedEvent, Forks, MatchPage, MatchStatus, Phase, Relative};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::turn::Event;
@@ -173,11 +173,11 @@ fn a_live_match_is_forked_once_for_each_key_though_it_plays_on_and_its_leader_di
     }
 }
 
-#[test]
-fn a_fork_in_another_cell_takes_its_snapshot_along() {
+/// Hosts 11 to 13 in cell 1 and 21 to 23 in cell 2, and their etcd.
+pub fn two_cells() -> (Lab, ChildGuard) {
     let mut lab = Lab::new(false);
     let ports = [(); 2].map(|()| lab.ports.claim().unwrap());
-    let _etcd = start_etcd(&lab, "etcd", ports);
+    let etcd = start_etcd(&lab, "etcd", ports);
     let hosts = [11, 12, 13, 21, 22, 23];
     for id in hosts {
         lab.plan(id, "host", &format!("--etcd http://{} --cell {}", ports[0], id / 10));
@@ -186,6 +186,12 @@ fn a_fork_in_another_cell_takes_its_snapshot_along() {
     init(&lab, 11);
     [11, 21].into_iter().for_each(|id| lab.await_members(id, 3));
     hosts.into_iter().for_each(|id| await_cells(&lab, id, 2));
+    (lab, etcd)
+}
+
+#[test]
+fn a_fork_in_another_cell_takes_its_snapshot_along() {
+    let (mut lab, _etcd) = two_cells();
     let id = Game::begin(&lab.api(11), Some(1)).id;
     let parent: MatchStatus = post(&lab.api(21), id, "suspend", None, json!({})).json();
     let moved = [12, 22].map(|host| {

@@ -162,7 +162,8 @@ fn an_open_seat_has_no_pass_and_a_bad_request_names_its_field() {
         ("seats/1/assign", json!({ "player": "" }), 400, "`player`"),
         ("seats/1/assign", json!({}), 400, "`player`"),
         ("seats/1/assign", json!({ "player": "cat", "ticket_ttl_s": 0 }), 400, "`ticket_ttl_s`"),
-        ("seats/3/assign", json!({ "player": "cat" }), 400, "3 seats"),
+        ("seats/3/assign", json!({ "player": "cat" }), 400, "`seat`: the match has 3 seats"),
+        ("seats/256/assign", json!({ "player": "cat" }), 400, "`seat`"),
         ("seats/0/assign", json!({ "player": "cat" }), 409, "`seat` 0 has a player"),
         ("seats/1/reissue", json!({}), 409, "`seat` 1 is open"),
         ("passes", json!({ "seat": 1 }), 409, "`seat` 1 is open"),
@@ -214,4 +215,28 @@ fn signals_cross_edges_before_the_start_and_in_a_pause_and_reach_nobody_else() {
     play_until(&mut games, "it ends", |games| games.iter().all(|it| it.client.is_over()));
     assert!((30..=most).contains(&(games[1].signals.len() - 2)), "{}", games[1].signals.len());
     assert!([0, 2, 3].iter().all(|&at| games[at].signals.is_empty()));
+}
+
+#[test]
+fn neither_a_former_occupant_nor_a_spectator_sends_or_gets_a_signal() {
+    let lab = Lab::new(false).with_cell("");
+    let api = lab.api(1);
+    let Created { status, passes } = api.create("duel", json!({}));
+    order(&api, status.id, "seats/1/remove", None, json!({})).bytes();
+    let assigned: Assigned = order(&api, status.id, "seats/1/assign", None, json!({})).json();
+    let mut games = Vec::from([&passes[0], &assigned.pass].map(|pass| Game::join(pass, 1)));
+    play_until(&mut games, "both have joined", all_caught_up);
+    games.extend([&passes[1], &view(&api, status.id)].map(|pass| Game::join(pass, 1)));
+    until("the intruders are closed", || {
+        for (game, name) in games.iter_mut().zip(["ann", "cat", "bob", "spectator"]) {
+            let (to, mut raw) = (Recipients((0..=255).map(Seat).collect()), Vec::new());
+            Aside::Signal { to, payload: name.as_bytes() }.put(&mut raw);
+            game.client.with_session(|session, now| session.send_raw(now, &raw));
+            game.frame();
+        }
+        let has_heard = |seat| games[0].signals.iter().any(|it| it.0 == seat);
+        (games[2..].iter().all(|it| it.client.is_over()) && (0..2).all(has_heard)).then_some(())
+    });
+    assert!(games[0].signals.iter().all(|(seat, name)| ["ann", "cat"][usize::from(*seat)] == name));
+    assert!(games[2..].iter().all(|it| it.signals.is_empty()));
 }

@@ -4,8 +4,11 @@ use crate::archive::{HASTY, end, follow, replay, result_of};
 use crate::archive_faults::{archive_a_match, folder};
 use crate::feed_gaps::catch_up;
 use crate::lab::{Lab, text, until};
+use crate::saves::post;
+use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::MatchId;
-use ironfield_protocol::api::{Cluster, ProblemCode};
+use ironfield_protocol::api::{Cluster, Forks, ProblemCode};
+use serde_json::json;
 use std::fs::remove_dir_all;
 
 pub fn wipe(lab: &mut Lab, host: u32) {
@@ -220,4 +223,30 @@ fn a_cell_of_which_only_the_keys_are_left_denies_no_match_until_its_group_is_giv
     }
     lab.run_ok(2, &format!("admin accept-damage {}", live.group()));
     until("all deny it", || (1..=3).all(|host| ask(host, live).status == 404).then_some(()));
+}
+
+#[test]
+fn no_fork_is_left_out_while_one_holder_is_down_and_the_other_is_on_a_backup() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let id = archive_a_match(&lab, "parent");
+    lab.await_members(1, 3);
+    let disk = [lab.path("data-3"), folder(&lab, 3)];
+    let backups = ["data", "folder"].map(|it| lab.path(it));
+    [1, 3].into_iter().for_each(|host| lab.kill(host));
+    disk.iter().zip(&backups).for_each(|(it, backup)| disk::copy(it, backup).unwrap());
+    lab.start(3);
+    post(&lab.api(2), id, "fork", None, json!({})).bytes();
+    lab.kill(2);
+    wipe(&mut lab, 3);
+    disk.iter().zip(&backups).for_each(|(it, backup)| disk::copy(backup, it).unwrap());
+    lab.markers.lose().unwrap();
+    [1, 3].into_iter().for_each(|host| lab.start(host));
+    let (api, path) = (lab.api(1), format!("/v1/matches/{id}/forks"));
+    api.status_once(id, |_| true);
+    for _ in 0..10 {
+        assert_eq!(api.try_get::<Forks>(&path), None, "host 2 has a fork");
+        std::thread::sleep(std::time::Duration::from_millis(300));
+    }
+    lab.start(2);
+    assert_ne!(until("the forks are listed", || api.try_get::<Forks>(&path)).forks, []);
 }

@@ -223,6 +223,7 @@ impl MatchModel {
                 Event::Left { seat } if self.playing.iter().eq([seat]) => {
                     (self.playing, self.left_last) = (SeatSet::EMPTY, Some(seat));
                 }
+                Event::Assigned { .. } => self.left_last = None,
                 Event::Diverged(flag) => self.flags.push((flag.turn, turn.number())),
                 Event::Ended { .. } => self.complete = true,
                 Event::Started { present } => self.playing = present,
