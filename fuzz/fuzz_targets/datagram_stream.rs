@@ -29,7 +29,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
     for step in steps {
         match step {
             Step::Write { end, len } => _ = ends[usize::from(end)].write(&vec![0; len.into()]),
-            Step::Read { end, len } => ends[usize::from(end)].consume(len.into()),
+            Step::Read { end, len } => _ = ends[usize::from(end)].consume(len.into()),
             Step::Wait(ticks) => now += Duration::from_millis(5) * ticks.into(),
             Step::Move { end } => ends[usize::from(end)].moved(true),
             Step::Close { end } => ends[usize::from(end)].close(now),
