@@ -3,8 +3,7 @@
 //! Closing an entry has a fixed cost: three syncs, and the messages and wake-ups between them.
 //! Groups that close at the same instant pay it once. But their players are all due a turn at once,
 //! and the last of them waits while an edge serves the rest. So a cohort is limited by its seats,
-//! and cohorts are kept apart. A host with so many rooms that their turns fill the whole period has
-//! no idle time to trade, and keeps every group apart.
+//! and cohorts are kept apart.
 //!
 //! A cohort is nothing more than groups whose schedules are equal, and it has no fixed place in the
 //! period. When the host is late, all its groups slip by the same amount and stay together, so a
@@ -22,8 +21,8 @@ use ironfield_protocol::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Roughly how long an edge takes to send one room's turn to its players.
-const SEND_TIME_PER_ROOM: Duration = Duration::from_micros(50);
+/// Roughly how long an edge takes to send one player its turn, on the dearest transport.
+const SEND_TIME_PER_SEAT: Duration = Duration::from_micros(10);
 
 /// The most of each second that a host's cohorts reserve together. The rest lets one group move
 /// without pushing every other.
@@ -74,12 +73,6 @@ impl Cohorts {
         self.host_turns_per_s = turns_per_s;
     }
 
-    /// The most seats that may close together at the host's present load.
-    fn capacity(&self) -> u32 {
-        let has_idle_time = SEND_TIME_PER_ROOM * self.host_turns_per_s <= RESERVED_PER_S_MAX;
-        if has_idle_time { self.seats_max } else { 0 }
-    }
-
     /// The first close that is booked for after `now`.
     pub fn next_close(&self, now: Time) -> Time {
         let next = |cohorts: &BTreeMap<Time, Cohort>| {
@@ -93,14 +86,14 @@ impl Cohorts {
     pub fn vacancy(&self, now: Time, turn_hz: u8, seats: u32) -> Option<Time> {
         let upcoming = self.by_rate.get(&turn_hz)?.range(now..);
         let with_room =
-            upcoming.filter(|(_, cohort)| cohort.seats.saturating_add(seats) <= self.capacity());
+            upcoming.filter(|(_, cohort)| cohort.seats.saturating_add(seats) <= self.seats_max);
         with_room.max_by_key(|(_, cohort)| cohort.seats).map(|(&due, _)| due)
     }
 
     /// Books the next close of a schedule that has just closed a turn, and puts it off if it should
     /// move.
     pub fn book(&mut self, turn_hz: u8, pace: &mut Pace, load: Load) {
-        let (was_due, period, seats_max) = (pace.was_due(), pace.period(), self.capacity());
+        let (was_due, period, seats_max) = (pace.was_due(), pace.period(), self.seats_max);
         let cohorts = self.by_rate.entry(turn_hz).or_default();
         while cohorts.first_key_value().is_some_and(|(&due, _)| due < was_due) {
             cohorts.pop_first();
@@ -129,10 +122,10 @@ impl Cohorts {
             None => pace.put_off(wanted),
         }
 
-        let per_room = SEND_TIME_PER_ROOM.min(RESERVED_PER_S_MAX / self.host_turns_per_s.max(1));
+        let share = RESERVED_PER_S_MAX / self.host_turns_per_s.max(1) * load.rooms;
         let cohort = cohorts.entry(pace.due()).or_default();
         cohort.seats += load.seats;
-        cohort.send_time += per_room * load.rooms;
+        cohort.send_time += share.min(SEND_TIME_PER_SEAT * load.seats);
         cohort.is_drifting |= pace.due() < goal;
     }
 }

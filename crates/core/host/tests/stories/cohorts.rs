@@ -36,7 +36,7 @@ fn new_groups_share_their_syncs_at_once_as_far_as_a_cohort_has_room() {
 }
 
 #[test]
-fn groups_stop_closing_together_once_their_host_has_no_idle_time() {
+fn groups_go_on_closing_together_when_their_host_is_busy() {
     let mut cell = Cell::configured(3, |config| config.compact_every = Duration::from_secs(3600));
     create(&mut cell, 200, 60, 0);
     cell.run_ms(100);
@@ -44,5 +44,5 @@ fn groups_stop_closing_together_once_their_host_has_no_idle_time() {
 
     create(&mut cell, 100, 60, 0);
     cell.run_ms(1000);
-    assert_eq!(entries_per_batch(&mut cell).into_iter().max(), Some(1));
+    assert_eq!(entries_per_batch(&mut cell).into_iter().min(), Some(3));
 }

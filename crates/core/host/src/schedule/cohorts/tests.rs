@@ -71,11 +71,11 @@ fn groups_that_a_stall_has_bunched_move_apart_in_full_cohorts_and_then_lose_no_t
 }
 
 #[test]
-fn a_host_without_idle_time_spreads_its_groups_one_by_one() {
-    let mut host = Host::new([(10, 0); 40]);
+fn a_host_without_idle_time_spreads_its_cohorts_over_the_period() {
+    let mut host = Host::new([(10, 0); 39]);
     host.run(10, Duration::default);
-    assert_eq!(host.sizes(), [1; 40]);
-    assert!(host.cohorts().windows(2).all(|pair| pair[1].0 - pair[0].0 >= ms(2)));
+    assert_eq!(host.sizes(), [3; 13]);
+    assert!(host.cohorts().windows(2).all(|pair| pair[1].0 - pair[0].0 >= ms(6)));
     assert_eq!(host.cohorts.vacancy(host.now, 10, 1), None);
     assert!(host.run(400, Duration::default) >= 3998);
 }
