@@ -8,6 +8,7 @@ pub mod ended_feeds;
 pub mod history;
 pub mod hold;
 pub mod idempotency;
+mod laziness;
 mod opening;
 pub mod relays;
 pub mod replay;
@@ -47,6 +48,8 @@ pub struct Group {
     pub state: State,
     pub compaction: Compaction,
     applied: Position,
+    /// The index up to which entries are to be applied now, and when that was last the commit index.
+    due: (u64, Time),
     closings: Closings,
     /// The size of the commands applied since the last `Compact`.
     uncompacted_bytes: usize,
@@ -79,6 +82,7 @@ impl Group {
         cx.segments.set_given_up(id, &state.segments_given_up);
         Ok(Group {
             applied: log.checkpoint.at,
+            due: (0, Time::ZERO),
             consensus: Consensus::new(id, log, cx),
             closings: Closings::new(cx.now),
             state,
@@ -125,7 +129,8 @@ impl Group {
 
     /// Takes an edge's request to be sent a room's saved turns by this replica. See [`relays`].
     pub fn relay(&mut self, request: RelayRequest, room: MatchId, hold: u64, cx: &mut Context) {
-        if self.state.hold_id() == hold && !self.is_hold_due() {
+        self.due = (self.consensus.committed(), cx.now);
+        if self.apply_or_halt(cx) && self.state.hold_id() == hold && !self.is_hold_due() {
             self.relays.grant(request, room, &self.state, cx);
         }
     }
@@ -152,9 +157,14 @@ impl Group {
     pub fn tick(&mut self, cx: &mut Context) {
         self.relays.expire(cx.now);
         self.consensus.flush(cx);
-        if let Err(why) = self.apply(cx) {
-            let (group, index) = (self.consensus.group, self.applied.index);
-            return cx.out.halt(why.in_reading(format_args!("entry {index} of group {group}")));
+        let may_wait = self.relays.is_empty()
+            && cx.now - self.due.1 < laziness::UNAPPLIED_FOR_MAX
+            && laziness::may_wait(&self.consensus, self.applied.index, cx);
+        if !may_wait {
+            self.due = (self.consensus.committed(), cx.now);
+        }
+        if !self.apply_or_halt(cx) {
+            return;
         }
         self.compaction.tick(&mut self.consensus, &mut self.state, cx);
         self.consensus.set_blocked(self.compaction.is_backed_up());
@@ -218,7 +228,15 @@ impl Group {
     }
 
     fn can_apply(&self) -> bool {
-        self.applied.index < self.consensus.committed() && !self.compaction.is_backed_up()
+        self.applied.index < self.due.0 && !self.compaction.is_backed_up()
+    }
+
+    /// Returns false if the host has halted.
+    fn apply_or_halt(&mut self, cx: &mut Context) -> bool {
+        let Err(why) = self.apply(cx) else { return true };
+        let (group, index) = (self.consensus.group, self.applied.index);
+        cx.out.halt(why.in_reading(format_args!("entry {index} of group {group}")));
+        false
     }
 
     /// Applies committed entries, up to [`APPLY_BYTES_MAX`]. An entry that cannot be read is an

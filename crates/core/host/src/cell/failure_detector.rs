@@ -40,6 +40,8 @@ pub struct FailureDetector {
 #[derive(Default)]
 pub struct Suspects {
     pub hosts: Vec<NodeId>,
+    /// Whether some host has just missed a heartbeat, and may be suspected next.
+    pub is_any_host_late: bool,
     pub edges: Vec<Origin>,
 }
 
@@ -50,12 +52,24 @@ struct Watched {
     timeout: Option<Duration>,
     last_suspected: Option<Time>,
     is_suspected: bool,
+    is_late: bool,
 }
 
 impl Watched {
     fn new(now: Time) -> Watched {
         let (timeout, last_suspected) = (None, None);
-        Watched { last_heard: now, last_sent: now, timeout, last_suspected, is_suspected: false }
+        Watched {
+            last_heard: now,
+            last_sent: now,
+            timeout,
+            last_suspected,
+            is_suspected: false,
+            is_late: false,
+        }
+    }
+
+    fn has_missed_a_heartbeat(&self, now: Time) -> bool {
+        self.timeout.is_some_and(|timeout| now - self.last_heard >= timeout / 2)
     }
 
     fn suspicion_due(&self) -> Time {
@@ -119,6 +133,9 @@ impl FailureDetector {
         for (&host, peer) in &mut self.peers {
             let was_overdue = now >= peer.suspicion_due();
             peer.last_heard = now.min(peer.last_heard + stalled_for);
+            let was_late = peer.is_late;
+            peer.is_late = peer.has_missed_a_heartbeat(now);
+            suspects.is_any_host_late |= peer.is_late && !was_late;
             if now >= peer.suspicion_due() {
                 (peer.is_suspected, peer.last_suspected) = (true, Some(now));
                 suspects.hosts.push(host);
@@ -159,9 +176,7 @@ impl FailureDetector {
     /// Two followers may have last heard their leader an interval apart. So when the first suspects
     /// it, the second may not do so yet, but this is already true there.
     pub fn has_missed_a_heartbeat(&self, host: NodeId, now: Time) -> bool {
-        self.peers.get(&host).is_some_and(|peer| {
-            peer.timeout.is_some_and(|timeout| now - peer.last_heard >= timeout / 2)
-        })
+        self.peers.get(&host).is_some_and(|peer| peer.has_missed_a_heartbeat(now))
     }
 
     /// Whether that host is suspected now, or became suspected less than `span` ago.

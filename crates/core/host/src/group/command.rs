@@ -95,6 +95,11 @@ pub enum Command<'a> {
     Rehearse(Needs<REHEARSAL>),
 }
 
+/// Whether an encoded command, with its format's tag, is a `Records`.
+pub fn is_records(command: &[u8]) -> bool {
+    command.get(1) == Some(&0)
+}
+
 /// Appends `slot` and the record that `write` produces to the bytes of a `Records`. If `write`
 /// returns false, nothing is appended.
 pub fn put_record(records: &mut Vec<u8>, slot: Slot, write: impl FnOnce(&mut Vec<u8>) -> bool) {

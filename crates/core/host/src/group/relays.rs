@@ -67,6 +67,10 @@ pub struct Relays {
 }
 
 impl Relays {
+    pub fn is_empty(&self) -> bool {
+        self.leases.is_empty()
+    }
+
     /// Grants or renews a request. A new one is sent the turns that are saved already, and then
     /// each later turn as it is applied.
     pub fn grant(&mut self, request: RelayRequest, room: MatchId, state: &State, cx: &mut Context) {
