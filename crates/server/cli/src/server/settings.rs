@@ -12,6 +12,9 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
+/// A raw sender serves this many seats in the time that a socket takes for the usual cohort.
+const RAW_SENDER_COHORT_SEATS: u32 = 2500;
+
 /// The most threads that a node uses by default. Each edge thread keeps a connection to every host,
 /// so an operator has to ask for more.
 const THREADS_DEFAULT_MAX: usize = 16;
@@ -148,6 +151,9 @@ impl NodeArgs {
 impl ReplicaArgs {
     pub fn replica(&self, node: &NodeArgs) -> ironfield_core_host::Config {
         let mut config = ironfield_core_host::Config::new(node.id, node.cell, 0);
+        if node.udp_sender.is_some_and(|it| it != ironfield_server_net::UdpSender::Socket) {
+            config.cohort_seats_max = RAW_SENDER_COHORT_SEATS;
+        }
         set(&mut config.cohort_seats_max, self.cohort_seats);
         set(&mut config.rooms_per_group, self.rooms_per_group.map(|count| count as usize));
         set(&mut config.rooms_max, self.rooms_max.map(|count| count as usize));
