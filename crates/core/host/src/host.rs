@@ -23,6 +23,7 @@ mod sealing;
 pub mod state;
 
 use crate::context::Context;
+use crate::feeds::Origin;
 use crate::host::replicas::{Replica, Replicas};
 use crate::host::state::{Allocations, Founding, Host, LoggedMatches, Lookups, PeriodicTasks};
 use crate::inspect::{ActiveReplica, Age, Incarnation};
@@ -31,6 +32,7 @@ use crate::raft::log::Log;
 use crate::recovery::Recovery;
 use crate::storage::restored::Restored;
 use ironfield_protocol::format::{Format, Unreadable};
+use ironfield_protocol::upstream::EDGE_HEARTBEAT_INTERVAL;
 use ironfield_protocol::{FoundingId, GroupId, Time};
 use std::time::Duration;
 
@@ -155,6 +157,8 @@ impl Host {
         if now - std::mem::replace(&mut self.last_tick, now) > STALL {
             self.cx.unsure_until = now + AFTER_STALL;
         }
+        self.cx.out.sender.vouches_for_its_edges =
+            self.cx.failure_detector.has_just_heard(Origin::Node(self.cx.me()), now);
         self.cx.check_disk();
         self.cx.cell.add_recorded_hosts(now);
         self.cx.cell.admit_hosts(now, |register| self.cx.wal.has_saved_register(register));
@@ -200,6 +204,21 @@ impl Host {
     pub fn next_deadline(&self) -> Time {
         let heartbeats = self.cx.failure_detector.deadline();
         self.replicas.next_deadline(self.cx.now).min(self.periodic.next_deadline()).min(heartbeats)
+    }
+
+    /// Until when this host's own edges need send the other hosts no heartbeats, because its frames stand
+    /// for them. That ends before they would be missed, if this host stalls or a link fails.
+    pub fn vouches_until(&self) -> Time {
+        let cx = &self.cx;
+        let is_reached = |host| {
+            !cx.failure_detector.has_missed_a_heartbeat(host, cx.now)
+                && !cx.cell.is_silent(cx.now, host)
+        };
+        let vouches = cx.out.sender.vouches_for_its_edges
+            && self.format() > Format::FIRST
+            && cx.failure_detector.heartbeat_interval() <= EDGE_HEARTBEAT_INTERVAL
+            && cx.cell.others().all(is_reached);
+        if vouches { cx.now + EDGE_HEARTBEAT_INTERVAL * 6 / 5 } else { Time::ZERO }
     }
 
     /// When a cohort will next close its turns, as far as that is known.

@@ -18,7 +18,7 @@ use crate::recovery::damage::Remains;
 use crate::storage::doubt::Loss;
 use crate::storage::late_reports_job::LateReportsJob;
 use ironfield_core_room::ScanResult;
-use ironfield_protocol::format::{Format, FormatError, Since};
+use ironfield_protocol::format::{Format, FormatError, OptionalSince, Since};
 use ironfield_protocol::{Digest, FoundingId, GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,9 @@ pub struct Sender {
     pub incarnation: Incarnation,
     /// How much that incarnation has saved.
     pub age: Age,
+    /// Whether the sender's own edges have players and are alive. It stands for their heartbeat.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub vouches_for_its_edges: bool,
 }
 
 /// What one host says to another.

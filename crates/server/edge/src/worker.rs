@@ -319,6 +319,9 @@ impl Worker {
     }
 
     fn write_upstreams(&mut self, now: Time) {
+        if let Some(host) = &self.config.own_host {
+            self.edge.set_vouched_for_until(host.vouches_until());
+        }
         while let Some((node, effect)) = self.edge.poll_upstream(now, &mut self.out) {
             let Some(connection) = self.upstream_ids.connection(node) else {
                 continue;

@@ -156,7 +156,7 @@ impl Driver {
             while let Some(effect) = self.core.poll() {
                 self.perform(effect);
             }
-            self.local_host.set_next_close(self.core.next_close());
+            self.local_host.publish(self.core.next_close(), self.core.vouches_until());
             self.peer_connections.flush(now);
             if now >= self.publish_due {
                 self.publish_due = now + PUBLISH_EVERY;

@@ -110,6 +110,10 @@ impl Upstream {
         self.urgent = true;
     }
 
+    pub fn has_batch(&self) -> bool {
+        !self.out.is_empty()
+    }
+
     /// Whether the host has so much left to read that it should be sent nothing that can wait.
     pub fn is_crowded(&self) -> bool {
         self.unread_bytes + self.out.len() >= CROWDED_BYTES

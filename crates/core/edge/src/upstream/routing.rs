@@ -39,6 +39,7 @@ pub struct Routing {
     pub awaited_cells: BTreeSet<CellId>,
     /// Whether some host of this edge's own cell answers, and hears from the other hosts.
     pub is_cell_reachable: bool,
+    vouched_for_until: Time,
 }
 
 impl Routing {
@@ -71,6 +72,11 @@ impl Edge {
         }
     }
 
+    /// Says until when the host in this process tells the cell's others that this edge is alive.
+    pub fn set_vouched_for_until(&mut self, time: Time) {
+        self.routing.vouched_for_until = time;
+    }
+
     /// Returns the next thing that the driver must do to an upstream connection. For `Send`, `out`
     /// is replaced with the frames.
     pub fn poll_upstream(
@@ -93,11 +99,15 @@ impl Edge {
             {
                 upstream.send_now(&fetch);
             }
-            if self.capacity.all.players > 0 {
+            let is_own = Some(host) == self.settings.own_host;
+            upstream.ping(now, self.settings.cell);
+            let is_vouched_for = now < self.routing.vouched_for_until
+                && upstream.cell == self.settings.cell
+                && !is_own;
+            // A heartbeat that rides on another message costs nothing, and shows that this edge has players.
+            if self.capacity.all.players > 0 && (!is_vouched_for || upstream.has_batch()) {
                 upstream.beat(now, self.settings.cell);
             }
-            upstream.ping(now, self.settings.cell);
-            let is_own = Some(host) == self.settings.own_host;
             let batch = if is_own { Duration::ZERO } else { self.settings.upstream_batch };
             let effect = match is_own && upstream.can_wait_for_a_close {
                 true => UpstreamEffect::Queue,

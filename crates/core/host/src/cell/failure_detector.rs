@@ -83,7 +83,7 @@ impl FailureDetector {
         FailureDetector { timeout, peers: BTreeMap::new(), edges: BTreeMap::new(), last_check: now }
     }
 
-    fn heartbeat_interval(&self) -> Duration {
+    pub fn heartbeat_interval(&self) -> Duration {
         self.timeout / HEARTBEATS_PER_TIMEOUT
     }
 
@@ -111,6 +111,11 @@ impl FailureDetector {
     /// Returns whether those edges have been silent until now.
     pub fn on_edge_heartbeat(&mut self, origin: Origin, now: Time) -> bool {
         self.edges.insert(origin, now).is_none()
+    }
+
+    /// Whether those edges have missed at most one heartbeat.
+    pub fn has_just_heard(&self, origin: Origin, now: Time) -> bool {
+        self.edges.get(&origin).is_some_and(|&at| now - at <= 2 * EDGE_HEARTBEAT_INTERVAL)
     }
 
     fn edge_timeout(&self) -> Duration {

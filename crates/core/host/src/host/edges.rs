@@ -44,6 +44,13 @@ impl Host {
         self.cx.reach.on_edge_closed(edge);
     }
 
+    /// Takes a sign that these edges are alive.
+    pub(super) fn hear_edges(&mut self, origin: Origin) {
+        if self.cx.failure_detector.on_edge_heartbeat(origin, self.cx.now) {
+            self.tell_rooms_of_edges(&self.cx.feeds.edges_of(origin), true);
+        }
+    }
+
     /// Tells each room that has a player at one of these edges whether that edge `is_heard`.
     pub(super) fn tell_rooms_of_edges(&mut self, edges: &[EdgeId], is_heard: bool) {
         let feeds = self.cx.feeds.rooms.iter().filter(|(feed, _)| edges.contains(&feed.edge));
@@ -82,10 +89,7 @@ impl Host {
             Ok(ToHost::Heartbeat) => {
                 if let Some(origin) = cx.feeds.origin_of(edge) {
                     cx.reach.on_players(edge);
-                    if cx.failure_detector.on_edge_heartbeat(origin, cx.now) {
-                        let edges = cx.feeds.edges_of(origin);
-                        self.tell_rooms_of_edges(&edges, true);
-                    }
+                    self.hear_edges(origin);
                 }
             }
             Ok(ToHost::Open { feed, match_id: room, from, urgency })

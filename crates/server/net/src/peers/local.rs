@@ -8,37 +8,62 @@ use ironfield_prefetch::GROUP;
 use ironfield_protocol::{NodeId, Time, frame};
 use mio::Waker;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool, AtomicU64, AtomicUsize,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::time::Duration;
+
+/// The host reads what it was not woken for when a close is this near. A pass takes less.
+const READ_BEFORE_CLOSE: Duration = Duration::from_millis(5);
+
+/// It also does so this often, for the edges' heartbeats.
+const READ_EVERY: Duration = Duration::from_millis(20);
 
 /// The way to the host in this process, for its edge threads.
 #[derive(Clone, Debug)]
 pub struct LocalHost {
     calls: Sender<End>,
     waker: Arc<Waker>,
-    next_close: Arc<AtomicU64>,
+    times: Arc<Times>,
+}
+
+/// What the host tells its edges after each of its passes, in nanoseconds.
+#[derive(Debug, Default)]
+struct Times {
+    next_close: AtomicU64,
+    vouches_until: AtomicU64,
 }
 
 /// Where that host accepts them.
 pub struct LocalListener {
     calls: Receiver<End>,
+    times: Arc<Times>,
+    read_at: Time,
 }
 
 impl LocalHost {
     /// `waker` wakes the thread that will have the listener.
     pub fn new(waker: Arc<Waker>) -> (LocalHost, LocalListener) {
         let (calls, waiting) = mpsc::channel();
-        let next_close = Arc::new(AtomicU64::new(Time::NEVER.as_nanos()));
-        (LocalHost { calls, waker, next_close }, LocalListener { calls: waiting })
+        let listener = LocalListener { calls: waiting, times: Arc::default(), read_at: Time::ZERO };
+        (LocalHost { calls, waker, times: listener.times.clone() }, listener)
     }
 
     /// When the host will next close turns. Inputs that it gets later wait for a whole period.
     pub fn next_close(&self) -> Time {
-        Time::from_nanos(self.next_close.load(Relaxed))
+        Time::from_nanos(self.times.next_close.load(Relaxed))
     }
 
-    pub fn set_next_close(&self, time: Time) {
-        self.next_close.store(time.as_nanos(), Relaxed);
+    /// Until when the host tells its peers that these edges are alive.
+    pub fn vouches_until(&self) -> Time {
+        Time::from_nanos(self.times.vouches_until.load(Relaxed))
+    }
+
+    pub fn publish(&self, next_close: Time, vouches_until: Time) {
+        self.times.next_close.store(next_close.as_nanos(), Relaxed);
+        self.times.vouches_until.store(vouches_until.as_nanos(), Relaxed);
     }
 
     /// Connects the thread that `waker` wakes, unless the host has stopped.
@@ -56,6 +81,17 @@ pub(super) enum Side {
 }
 
 impl Side {
+    /// Whether it is time to read even what this thread was not woken for.
+    pub fn wants_everything(&mut self, now: Time) -> bool {
+        let Side::Host(listener) = self else { return true };
+        let next_close = Time::from_nanos(listener.times.next_close.load(Relaxed));
+        let is_due = now >= (next_close - READ_BEFORE_CLOSE).min(listener.read_at + READ_EVERY);
+        if is_due {
+            listener.read_at = now;
+        }
+        is_due
+    }
+
     /// The next new connection, for a thread that has this many.
     pub fn open(&self, count: usize) -> Option<End> {
         match self {
@@ -68,17 +104,24 @@ impl Side {
 
 struct Writer {
     buffers: Sender<Vec<u8>>,
-    unread: Arc<AtomicUsize>,
+    unread: Arc<Unread>,
     reader: Arc<Waker>,
 }
 
 struct Reader {
     buffers: Receiver<Vec<u8>>,
-    unread: Arc<AtomicUsize>,
+    unread: Arc<Unread>,
+}
+
+#[derive(Default)]
+struct Unread {
+    bytes: AtomicUsize,
+    /// Whether the reader was woken for any of them.
+    is_urgent: AtomicBool,
 }
 
 fn pipe(reader: &Arc<Waker>) -> (Writer, Reader) {
-    let ((sender, buffers), unread) = (mpsc::channel(), Arc::<AtomicUsize>::default());
+    let ((sender, buffers), unread) = (mpsc::channel(), Arc::<Unread>::default());
     let writer = Writer { buffers: sender, unread: unread.clone(), reader: reader.clone() };
     (writer, Reader { buffers, unread })
 }
@@ -99,18 +142,24 @@ impl End {
     }
 
     pub fn backlog(&self) -> usize {
-        self.outbox.len() + self.writer.unread.load(Relaxed)
+        self.outbox.len() + self.writer.unread.bytes.load(Relaxed)
     }
 
     pub fn flush(&mut self) {
         if !self.outbox.is_empty() {
-            self.writer.unread.fetch_add(self.outbox.len(), Relaxed);
+            self.writer.unread.bytes.fetch_add(self.outbox.len(), Relaxed);
             self.is_closed |= self.writer.buffers.send(std::mem::take(&mut self.outbox)).is_err();
         }
         if std::mem::take(&mut self.must_wake) {
+            self.writer.unread.is_urgent.store(true, SeqCst);
             // Should this fail, that thread's own timer wakes it soon.
             self.writer.reader.wake().ok();
         }
+    }
+
+    /// Whether this thread has been woken for something since the last call, or has left some unread.
+    pub fn take_urgency(&self) -> bool {
+        self.reader.unread.is_urgent.swap(false, SeqCst)
     }
 
     /// Passes on about `budget` bytes of what has arrived, and returns whether there may be more.
@@ -128,7 +177,7 @@ impl End {
                     return false;
                 }
             };
-            self.reader.unread.fetch_sub(buffer.len(), Relaxed);
+            self.reader.unread.bytes.fetch_sub(buffer.len(), Relaxed);
             budget = budget.saturating_sub(buffer.len());
             let mut frames = frame::each(&buffer).flatten().peekable();
             while frames.peek().is_some() {
@@ -140,6 +189,7 @@ impl End {
                 }
             }
         }
+        self.reader.unread.is_urgent.store(true, SeqCst);
         true
     }
 }

@@ -197,7 +197,7 @@ impl PeerConnections {
         if self.may_accept {
             self.accept(now);
         }
-        let (mut unfinished, mut failed) = (self.poll_local(&mut handle), Vec::new());
+        let (mut unfinished, mut failed) = (self.poll_local(now, &mut handle), Vec::new());
         let next_unauthenticated = self.next_unauthenticated();
         for (slot, connection) in &mut self.connections {
             let must_wait = connection.is_unauthenticated() && Some(slot) != next_unauthenticated;
@@ -244,8 +244,9 @@ impl PeerConnections {
     }
 
     /// Opens, reads and closes the connections within this process. Returns whether more is waiting.
-    fn poll_local(&mut self, handle: &mut impl FnMut(PeerEvent)) -> bool {
-        let Some(side) = &self.local_side else { return false };
+    fn poll_local(&mut self, now: Time, handle: &mut impl FnMut(PeerEvent)) -> bool {
+        let Some(side) = &mut self.local_side else { return false };
+        let wants_everything = side.wants_everything(now);
         let (node, purpose) = (self.config.membership.me(), Purpose::Edge);
         let (dialed, mut unfinished) = (matches!(side, local::Side::Edge(..)), false);
         while let Some(end) = side.open(self.local_ends.len()) {
@@ -257,7 +258,9 @@ impl PeerConnections {
             handle(PeerEvent::Up { connection, node, purpose, dialed, format });
         }
         self.local_ends.retain_mut(|&mut (connection, ref mut end)| {
-            unfinished |= end.deliver((connection, node.id), READ_BUDGET, handle);
+            if end.take_urgency() || wants_everything {
+                unfinished |= end.deliver((connection, node.id), READ_BUDGET, handle);
+            }
             if end.is_closed {
                 handle(PeerEvent::Down { connection, node: node.id, purpose, dialed });
             }

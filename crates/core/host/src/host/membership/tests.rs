@@ -24,7 +24,11 @@ fn of_cell(byte: u8) -> Register {
 }
 
 fn hear(host: &mut Host, message: GroupMessage) {
-    let sender = Sender { founding: None, incarnation: host.cx.wal.notes.incarnation(), age: 0 };
+    let sender = Sender {
+        founding: None,
+        incarnation: host.cx.wal.notes.incarnation(),
+        ..Sender::default()
+    };
     host.on_peer(NodeId(2), &host.format().tagged(&(sender, PeerMessage::Group(GROUP, message))));
 }
 
@@ -122,7 +126,7 @@ fn nothing_is_taken_from_a_superseded_senders_register_of_another_cell() {
     host.on_register(own);
     let own = host.cx.cell.register.clone();
     foreign.incarnations.merge([(NodeId(1), incarnation.successor(0))]);
-    let sender = Sender { founding: None, incarnation, age: 0 };
+    let sender = Sender { founding: None, incarnation, ..Sender::default() };
     host.on_peer(
         NodeId(2),
         &host.format().tagged(&(sender, PeerMessage::Register(Box::new(foreign)))),
