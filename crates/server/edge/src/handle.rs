@@ -90,12 +90,7 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
             shared.clone(),
         )?;
         let thread = std::thread::Builder::new().name(format!("edge-{index}"));
-        // An experiment: see journal/joint-thread.md.
-        let is_joint = index == 0 && std::env::var_os("JOINT_THREAD").is_some();
-        match config.own_host.as_ref().filter(|_| is_joint) {
-            Some(host) => host.lodge(worker.into_guest()),
-            None => lock(&handle.threads).push(thread.spawn(|| worker.run())?),
-        }
+        lock(&handle.threads).push(thread.spawn(|| worker.run())?);
         handle.shared.push(shared);
     }
     Ok(handle)

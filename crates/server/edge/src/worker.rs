@@ -150,21 +150,6 @@ impl Worker {
         }
     }
 
-    /// Has this edge run on the replica thread. It then reads inputs at the very moment of a close.
-    pub fn into_guest(mut self) -> ironfield_server_net::Guest {
-        let poller = self.upstream_poll.as_raw_fd();
-        let pass = move || {
-            let close = self.config.own_host.as_ref()?.next_close();
-            Some(match self.pass().continue_value()? {
-                Wait::Not => Time::ZERO,
-                Wait::ForHosts(time) if time == close - READ_BEFORE_CLOSE => close,
-                Wait::Until(time) | Wait::ForHosts(time) => time,
-                Wait::ForAnybody(_) => clock::now() + self.config.tuning.tick,
-            })
-        };
-        ironfield_server_net::Guest { poller, pass: Box::new(pass) }
-    }
-
     /// Polls the sockets and works for one time slice, without ever blocking. It breaks when the
     /// thread is told to stop.
     pub fn pass(&mut self) -> ControlFlow<(), Wait> {

@@ -14,8 +14,8 @@ use ironfield_core_host::{
 use ironfield_protocol::{NodeId, NodeInfo, Time};
 use ironfield_server_membership::Membership;
 use ironfield_server_net::{
-    ConnectionId, Faults, Guest, Keys, LocalHost, LocalListener, PeerConfig, PeerConnections,
-    PeerEvent, Purpose, Timer, clock, wait_for_events,
+    ConnectionId, Faults, Keys, LocalHost, LocalListener, PeerConfig, PeerConnections, PeerEvent,
+    Purpose, Timer, clock, wait_for_events,
 };
 use mio::{Events, Poll, Token};
 use rustc_hash::FxHashMap;
@@ -28,8 +28,7 @@ use std::time::Duration;
 /// The poll token with which other threads wake this one.
 pub const WAKER: Token = Token(0);
 const TIMER: Token = Token(1);
-const GUEST: Token = Token(2);
-const FIRST_PEER_TOKEN: usize = 3;
+const FIRST_PEER_TOKEN: usize = 2;
 
 /// How often the core's statistics are copied to the metrics.
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
@@ -69,9 +68,6 @@ pub struct Driver {
     core: Host,
     poll: Poll,
     timer: Timer,
-    guests: Option<std::sync::mpsc::Receiver<Guest>>,
-    guest: Option<Guest>,
-    guest_due: Time,
     peer_connections: PeerConnections,
     local_host: LocalHost,
     faults: Faults,
@@ -99,8 +95,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(core: Host, poll: Poll, network: Network, helpers: Helpers) -> io::Result<Driver> {
-        let Network { listener, local_host, mut local_listener, membership, keys, faults } =
-            network;
+        let Network { listener, local_host, local_listener, membership, keys, faults } = network;
         let peer_connections = PeerConfig {
             membership: membership.clone(),
             keys,
@@ -110,7 +105,6 @@ impl Driver {
             first_token: FIRST_PEER_TOKEN,
         };
         let mut peer_connections = PeerConnections::new(poll.registry(), peer_connections)?;
-        let guests = local_listener.guests.take();
         peer_connections.listen_locally(local_listener);
         Ok(Driver {
             core,
@@ -118,9 +112,6 @@ impl Driver {
             timer: Timer::new(poll.registry(), TIMER)?,
             peer_connections,
             local_host,
-            guests,
-            guest: None,
-            guest_due: Time::NEVER,
             poll,
             faults,
             membership,
@@ -146,7 +137,6 @@ impl Driver {
         let mut events = Events::with_capacity(1024);
         loop {
             self.faults.freeze_if_powered_off();
-            self.serve_guest();
             let now = clock::now();
             self.follow_membership(now);
             self.read_peers(now);
@@ -202,21 +192,6 @@ impl Driver {
         }
     }
 
-    fn serve_guest(&mut self) {
-        if let Some(guest) = self.guests.as_ref().and_then(|it| it.try_recv().ok()) {
-            let poller = &mut mio::unix::SourceFd(&guest.poller);
-            let registered = self.poll.registry().register(poller, GUEST, mio::Interest::READABLE);
-            registered.expect("one poller can watch another");
-            (self.guests, self.guest, self.guest_due) = (None, Some(guest), Time::ZERO);
-        }
-        if let Some(guest) = self.guest.as_mut().filter(|_| clock::now() >= self.guest_due) {
-            match (guest.pass)() {
-                Some(due) => self.guest_due = due,
-                None => (self.guest, self.guest_due) = (None, Time::NEVER),
-            }
-        }
-    }
-
     fn on_disk_error(&mut self, now: Time, error: DiskError, begun: bool) {
         let errors = &mut self.disk_errors;
         let _ = if begun { errors.insert(error) } else { errors.remove(&error) };
@@ -230,17 +205,12 @@ impl Driver {
         let is_idle =
             self.helpers.inbox.is_empty() && self.listings.is_empty() && self.census.is_none();
         let deadline = match is_idle {
-            true => {
-                self.core.next_deadline().min(self.peer_connections.deadline()).min(self.guest_due)
-            }
+            true => self.core.next_deadline().min(self.peer_connections.deadline()),
             false => Time::ZERO,
         };
         wait_for_events(&mut self.poll, events, self.timer.timeout_for(deadline));
         for event in events.iter() {
             self.peer_connections.ready(event);
-            if event.token() == GUEST {
-                self.guest_due = Time::ZERO;
-            }
         }
     }
 

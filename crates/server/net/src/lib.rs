@@ -23,8 +23,8 @@ pub use faults::{Faults, SLOW_SYNC, Traffic};
 pub use keys::{Keys, KeysError, Trust};
 pub use lookup::Lookup;
 pub use peers::{
-    ConnectionId, Guest, LocalHost, LocalListener, PEER_FRAME_MAX, PeerConfig, PeerConnections,
-    PeerEvent, Purpose,
+    ConnectionId, LocalHost, LocalListener, PEER_FRAME_MAX, PeerConfig, PeerConnections, PeerEvent,
+    Purpose,
 };
 pub use polling::wait_for_events;
 pub use shares::{Share, Shares};

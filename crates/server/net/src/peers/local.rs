@@ -25,7 +25,6 @@ const READ_EVERY: Duration = Duration::from_millis(20);
 #[derive(Clone, Debug)]
 pub struct LocalHost {
     calls: Sender<End>,
-    guests: Sender<Guest>,
     waker: Arc<Waker>,
     times: Arc<Times>,
 }
@@ -42,29 +41,14 @@ pub struct LocalListener {
     calls: Receiver<End>,
     times: Arc<Times>,
     read_at: Time,
-    pub guests: Option<Receiver<Guest>>,
-}
-
-/// An edge that runs on its host's replica thread.
-pub struct Guest {
-    /// A poller that is readable when a host has sent the edge something.
-    pub poller: std::os::fd::RawFd,
-    /// Works for one time slice. Returns when it must next be called, or `None` once it has stopped.
-    pub pass: Box<dyn FnMut() -> Option<Time> + Send>,
 }
 
 impl LocalHost {
     /// `waker` wakes the thread that will have the listener.
     pub fn new(waker: Arc<Waker>) -> (LocalHost, LocalListener) {
         let (calls, waiting) = mpsc::channel();
-        let (guests, arriving) = mpsc::channel();
-        let listener = LocalListener {
-            guests: Some(arriving),
-            calls: waiting,
-            times: Arc::default(),
-            read_at: Time::ZERO,
-        };
-        (LocalHost { calls, guests, waker, times: listener.times.clone() }, listener)
+        let listener = LocalListener { calls: waiting, times: Arc::default(), read_at: Time::ZERO };
+        (LocalHost { calls, waker, times: listener.times.clone() }, listener)
     }
 
     /// When the host will next close turns. Inputs that it gets later wait for a whole period.
@@ -75,10 +59,6 @@ impl LocalHost {
     /// Until when the host tells its peers that these edges are alive.
     pub fn vouches_until(&self) -> Time {
         Time::from_nanos(self.times.vouches_until.load(Relaxed))
-    }
-
-    pub fn lodge(&self, guest: Guest) {
-        self.guests.send(guest).ok();
     }
 
     pub fn publish(&self, next_close: Time, vouches_until: Time) {

@@ -10,7 +10,7 @@ mod retransmission;
 mod rotation;
 
 pub use connection::PEER_FRAME_MAX;
-pub use local::{Guest, LocalHost, LocalListener};
+pub use local::{LocalHost, LocalListener};
 
 use crate::{Faults, Keys, Stream, Traffic, subscriber};
 use connection::{BACKLOG_MAX, Connection, Control, READ_BUDGET, Remote};
