@@ -193,3 +193,41 @@ impl End {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use mio::{Events, Poll, Token};
+
+    fn received(end: &mut End, budget: usize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        end.deliver((ConnectionId(1), NodeId(1)), budget, &mut |event| {
+            if let PeerEvent::Frame { body, .. } = event {
+                bytes.extend_from_slice(body);
+            }
+        });
+        bytes
+    }
+
+    #[test]
+    fn frames_come_in_order_and_wake_the_host_only_when_asked_to() {
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
+        let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
+        let (local_host, listener) = LocalHost::new(waker.clone());
+        let mut edge = local_host.dial(&waker).unwrap();
+        let mut host = Side::Host(listener).open(0).unwrap();
+        for (numbers, must_wake) in [(0..40, false), (40..50, true)] {
+            numbers.for_each(|number| frame::put_bytes(&mut edge.outbox, &[number]));
+            edge.must_wake = must_wake;
+            edge.flush();
+            poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+            assert_eq!((!events.is_empty(), host.take_urgency()), (must_wake, must_wake));
+        }
+        assert_eq!(received(&mut host, 1), Vec::from_iter(0..40));
+        assert!(host.take_urgency(), "some is left");
+        assert_eq!(edge.backlog(), 20);
+        drop(edge);
+        assert_eq!(received(&mut host, usize::MAX), Vec::from_iter(40..50));
+        assert!(host.is_closed);
+    }
+}
