@@ -125,6 +125,8 @@ before the first release.
 |---|---|
 | [baseline](baseline.md) | The first measured version, with which later ones are compared. |
 | [cpu](cpu.md) | Where the processor time goes, and the attempts to cut it. |
+| [replica-cost](replica-cost.md) | A host reaches its own edges through memory, and wakes half as often. |
+| [joint-thread](joint-thread.md) | The replica thread and the edge stay apart. |
 | [cohorts](cohorts.md) | A host's groups close their turns together, to share syncs and wake-ups. |
 | [small-machines](small-machines.md) | Tuning for one-core machines. |
 | [thousand-machines](thousand-machines.md) | Slow first packets, and a procedure that fits 1,000 machines. |

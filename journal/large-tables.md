@@ -43,5 +43,7 @@ We read every loop of the replica thread for a length that users decide.
 | A checkpoint lists each room's segments | 1 KB for each hour of a match, 100 live rooms | No |
 | The tombstones of disbanded groups | Six bytes each | No |
 
+**A mistake.** The first version never dropped expired tablets of keys, so they counted towards the limit for ever. An independent review found it.
+
 **What is left.** A cell that still uses format 1 has no tablets, and its first compaction in format 2 moves all its keys at
 once. When every copy of the key group's log is damaged, the pieces are gathered in one message, tablets included.

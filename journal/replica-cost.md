@@ -1,7 +1,7 @@
 # Cutting what replication costs, and a target that was missed
 
 **The problem.** The replica and log threads of three hosts took 22 to 28 µs a match-turn, at 1,250 matches of five. A
-prototype with no elections paid about 2.5, and the aim was 5. **We got nowhere near it.** Command p99 was also 13 to
+prototype with no elections paid about 2.5, and the aim was 5. **They now take 11 to 14.** Command p99 was also 13 to
 24 ms over the period, against a floor of 2.
 
 ## Where the time went
@@ -29,7 +29,7 @@ whose other cores were compiling. Pairs ran one after the other. The edge's cost
 
 These were measured only together:
 
-4. **Cohorts stay on a busy host,** and hold 1,500 seats, or 2,500 with a raw sender. Above 1,600 rooms a host used to close every group
+4. **Cohorts stay on a busy host,** and hold 2,500 seats with a raw sender. Above 1,600 rooms a host used to close every group
    alone, at three syncs each, just when it could least afford them.
 5. **Followers apply up to 0.8 s of turns at once.** They catch up when their leader misses a heartbeat, which is 50 ms before an election.
    An earlier try saved about 0.5 µs ([cohorts](cohorts.md)).
@@ -37,7 +37,29 @@ These were measured only together:
    misses a peer. A dead machine is noticed as before. An edge thread that hangs alone is reported by its own host, up to 25 ms later than before.
 7. **A host leaves its edges' inputs unread** until a close is near, or for 20 ms.
 
+## Where it stands
+
+A quiet 32-core machine, four measurements at a time on separate cores, three runs, with the edge's own redesign. In another sitting there,
+the replica thread went from d10dfc9b's 19.9 µs to 13.8.
+
+| `scripts/wire … --ramp-s 6 --seconds 7` | Replica | Log | p99 over the period, ms; the aim is 10 |
+|---|---|---|---|
+| `udp` | 10.3, 10.6, 9.8 | 3.2, 3.3, 3.0 | 15.2, 16.4, 13.2 |
+| `udp`, cohorts of 1,000 seats | 13.4, 12.0, 11.7 | 5.2, 4.6, 4.5 | 12.0, 12.4, 14.8 |
+| `udp --raw` | 10.0, 9.9, 9.2 | 1.9, 2.0, 1.9 | 11.6, 10.4, 11.6 |
+| The same with huge pages, which take 161 KB a match against 133 | 9.9, 8.3, 7.1 | 1.8, 1.8, 1.5 | 11.2, 10.4, 8.4 |
+| `udp --matches 420 --turn-hz 30` | 11.4, 10.9, 10.0 | 4.4, 4.4, 4.1 | 11.0, 11.7, 10.2 |
+| The same with cohorts of 1,000 and `--sync-batch-us 0` | 11.0, 10.3, 8.8 | 4.4, 4.1, 3.7 | 10.4, 10.8, 8.4 |
+| `udp --matches 210 --turn-hz 60` | 14.5, 13.5, 11.2 | 8.0, 8.7, 6.4 | 8.7, 11.0, 8.2 |
+| `tls` | 13.3, 11.0, 11.9 | 4.2, 3.4, 3.8 | 33.6, 21.2, 34.8 |
+
+These had cohorts of 1,500 seats, or 2,500 with `--raw`. Three groups together broke the bound of 130 ms over TLS, so the default is back at
+1,400, and is raised only on a host with a raw sender and no other listener. That was not measured again; on sockets it makes the cohorts of the second row.
+
 ## What failed
+
+**Setting memory aside for a room's next block** had no gain that we could show, and memory over UDP rose from 141 to 157 KB a match in the
+sitting that had it. It was removed on that suspicion.
 
 **Putting off the leader's sync** should have saved one sync in three. The log thread woke 312 times a second against 330. We guess that the
 followers often missed their 3 ms on that disk. In the simulator a drain on slow disks then missed its bound, and the oracle, which seems to date

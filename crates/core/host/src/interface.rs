@@ -84,7 +84,7 @@ impl Config {
             founding: None,
             seed,
             rooms_per_group: 100,
-            cohort_seats_max: 1500,
+            cohort_seats_max: 1400,
             rooms_max: 30_000,
             failure_timeout: Duration::from_millis(100),
             replace_after: Duration::from_secs(60),

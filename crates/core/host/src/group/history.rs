@@ -11,9 +11,6 @@ use serde::{Deserialize, Serialize};
 /// How many links a room keeps. At any rate, that is twice the turns that a leader may close unsaved.
 const LINKS_KEPT: usize = 64;
 
-/// The most memory that is set aside for a room's next block.
-const RESERVED_BYTES_MAX: usize = 64 << 10;
-
 /// All the saved turns of one room. A checkpoint is taken just after a compaction, so it stores
 /// only where the compacted turns are, and none of the turns in memory.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -89,13 +86,10 @@ impl History {
         reports: Bytes,
     ) -> Option<Block> {
         if self.open.is_empty() && reports.is_empty() {
-            self.open = Vec::new();
             return None;
         }
         self.compacted_links = self.last_links();
-        // The next block will be about as long, and is spared being copied as it grows.
-        let next = Vec::with_capacity((self.open.len() * 9 / 8).min(RESERVED_BYTES_MAX));
-        let turns = std::mem::replace(&mut self.open, next).into();
+        let turns = std::mem::take(&mut self.open).into_boxed_slice().into();
         let count = std::mem::take(&mut self.open_count);
         let block = Block { room, first: self.open_first, count, turns, reports };
         self.compacted.push((number, self.open_first));

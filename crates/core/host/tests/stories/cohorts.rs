@@ -44,5 +44,5 @@ fn groups_go_on_closing_together_when_their_host_is_busy() {
 
     create(&mut cell, 100, 60, 0);
     cell.run_ms(1000);
-    assert_eq!(entries_per_batch(&mut cell).into_iter().min(), Some(3));
+    assert_eq!(entries_per_batch(&mut cell).into_iter().max(), Some(2));
 }

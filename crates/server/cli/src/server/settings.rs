@@ -151,7 +151,10 @@ impl NodeArgs {
 impl ReplicaArgs {
     pub fn replica(&self, node: &NodeArgs) -> ironfield_core_host::Config {
         let mut config = ironfield_core_host::Config::new(node.id, node.cell, 0);
-        if node.udp_sender.is_some_and(|it| it != ironfield_server_net::UdpSender::Socket) {
+        let has_only_udp = node.tcp.or(node.tls).or(node.websocket).is_none();
+        if has_only_udp
+            && node.udp_sender.is_some_and(|it| it != ironfield_server_net::UdpSender::Socket)
+        {
             config.cohort_seats_max = RAW_SENDER_COHORT_SEATS;
         }
         set(&mut config.cohort_seats_max, self.cohort_seats);
