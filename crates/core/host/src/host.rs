@@ -210,10 +210,8 @@ impl Host {
     /// for them. That ends before they would be missed, if this host stalls or a link fails.
     pub fn vouches_until(&self) -> Time {
         let cx = &self.cx;
-        let is_reached = |host| {
-            !cx.failure_detector.has_missed_a_heartbeat(host, cx.now)
-                && !cx.cell.is_silent(cx.now, host)
-        };
+        let is_reached =
+            |host| cx.failure_detector.is_on_time(host, cx.now) && !cx.cell.is_silent(cx.now, host);
         let vouches = cx.out.sender.vouches_for_its_edges
             && self.format() > Format::FIRST
             && cx.failure_detector.heartbeat_interval() <= EDGE_HEARTBEAT_INTERVAL

@@ -184,6 +184,10 @@ impl FailureDetector {
         self.peers.get(&host).is_some_and(|peer| peer.has_missed_a_heartbeat(now))
     }
 
+    pub fn is_on_time(&self, host: NodeId, now: Time) -> bool {
+        !self.has_missed_a_heartbeat(host, now)
+    }
+
     /// Whether that host is suspected now, or became suspected less than `span` ago.
     pub fn was_suspected_within(&self, host: NodeId, span: Duration, now: Time) -> bool {
         self.peers.get(&host).is_some_and(|peer| {

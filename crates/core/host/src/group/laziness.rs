@@ -18,8 +18,7 @@ const UNAPPLIED_BYTES_MAX: usize = 64 << 10;
 
 /// Whether this is such a follower, and the committed entries after `applied` are a few rooms' records.
 pub fn may_wait(consensus: &Consensus, applied: u64, cx: &Context) -> bool {
-    let is_well =
-        |host| host != cx.me() && !cx.failure_detector.has_missed_a_heartbeat(host, cx.now);
+    let is_well = |host| host != cx.me() && cx.failure_detector.is_on_time(host, cx.now);
     let mut waiting =
         consensus.log().after(applied).take_while(|it| it.at.index <= consensus.committed());
     let mut bytes = 0;
