@@ -5,9 +5,9 @@ These states pack to about half.
 
 ## Two causes
 
-**UDP let a client have 32 KiB in flight.** That number is in the released protocol, and a server ends a connection that exceeds it. So a server now says by a flag that it takes 256 KiB, once it has read 16 KiB.
-An older client ignores the flag, and an older server never sets it. Buffers grow only while bytes wait in them, and a connection has no new bytes. But a hostile client with a ticket can now make a server hold 256 KiB, and not 32.
-To widen only for a seat that was asked to upload would avoid that. It needs a call from the edge's core to each transport, and was not built.
+**UDP let a client have 32 KiB in flight.** That number is in the released protocol, and a server ends a connection that exceeds it. So a server now says by a flag that it takes 256 KiB, from a player whom it has asked for a snapshot.
+An older client ignores the flag, and an older server never sets it. Buffers grow only while bytes wait in them, and a connection has no new bytes.
+The first version, which the tables measure, widened for anyone once it had read 16 KiB. An independent review saw that any spectator could then make a server hold eight times as much.
 
 **TypeScript took TCP's pacing for a queue.** The SDKs grow their window of chunks only while pongs come within 15 ms of a round trip. A trace showed them 30 to 120 ms later on a nearly idle link, and the window at its floor of three for the whole upload.
 The kernel used BBR, which spreads what it is given over a round trip, and speeds up only if it is given more. With Reno and nothing else changed, 13.8 s became 5.2. Rust has the same rule.

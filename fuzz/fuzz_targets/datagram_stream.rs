@@ -16,6 +16,7 @@ enum Step {
     Move { end: bool },
     Close { end: bool },
     Deliver { end: bool, place: u8, edits: Vec<Edit> },
+    Widen,
 }
 
 /// The most packets that the client and the server send at once, and the most bytes that each holds.
@@ -42,6 +43,7 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
                 }
             }
             Step::Deliver { .. } => {}
+            Step::Widen => ends[1].widen(),
         }
         let each = ends.iter_mut().zip(&mut sent).zip(&mut numbers).zip(LIMITS);
         for (((end, sent), number), (packets_max, window)) in each {

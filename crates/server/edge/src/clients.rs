@@ -291,11 +291,14 @@ impl Clients {
             match client.stream.read(client.is_closing, &mut self.scratch) {
                 Ok(Some(Received { raw_len, bytes })) => {
                     edge.receive(now, id, raw_len, bytes);
+                    len_so_far += raw_len.max(bytes.len());
+                    if edge.expects_upload(id) {
+                        client.stream.transport.widen(&mut self.scratch.udp);
+                    }
                     let pass_use = edge.pass_use(id);
                     if pass_use != client.held.as_ref().map(|held| held.pass_use) {
                         client.held = pass_use.map(|it| Box::new(self.passes.take_over(it, id)));
                     }
-                    len_so_far += raw_len.max(bytes.len());
                 }
                 Ok(None) => return,
                 Err(_) => return self.report_and_close(now, id, edge),

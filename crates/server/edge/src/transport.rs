@@ -79,6 +79,13 @@ impl Transport {
         }
     }
 
+    /// Makes room for an upload. TCP does that unasked.
+    pub fn widen(&mut self, udp: &mut Option<Datagrams>) {
+        if let Transport::Datagram(handle) = self {
+            server(udp).widen(*handle);
+        }
+    }
+
     /// Tells the client, after all that was sent, that there is no more.
     pub fn finish(&mut self, udp: &mut Option<Datagrams>) {
         match self {

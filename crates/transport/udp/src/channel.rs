@@ -41,10 +41,9 @@ const HURRIED_PACKETS: u32 = 2;
 /// the server allocate all of it, for anybody who can finish a handshake.
 const STRANGER_BYTES_MAX: usize = 2048;
 
-/// A server's window once it has read [`WIDE_AFTER`] bytes. That allows an upload 1 MB/s at a round trip of
+/// A server's window for a client that uploads. That allows an upload 1 MB/s at a round trip of
 /// 250 ms. A window takes memory only while bytes wait in it.
 const WIDE_WINDOW: usize = 256 << 10;
-const WIDE_AFTER: u64 = 16 << 10;
 
 /// Which end of a connection a channel is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,6 +131,11 @@ impl Channel {
     /// Notes that the client has been told to go, which it may never read.
     pub(crate) fn dismiss(&mut self) {
         self.is_dismissed = true;
+    }
+
+    /// Widens a server's window, for good. Its next packet tells the client.
+    pub fn widen(&mut self) {
+        self.receiver.widen(WIDE_WINDOW);
     }
 
     pub(crate) fn unacknowledged(&self) -> usize {
@@ -411,22 +415,16 @@ impl Channel {
         }
     }
 
-    /// Widens a server's window if enough has been read, and returns whether it is wide.
-    fn widen_if_due(&mut self) -> bool {
-        let is_due = self.receiver.read() >= WIDE_AFTER;
-        if is_due {
-            self.receiver.widen(WIDE_WINDOW);
-        }
-        is_due
-    }
-
     /// Builds the body for `plan`. It leaves out the flags and the acknowledgement if they would
     /// tell the other end nothing new.
     fn body(&mut self, now: Time, number: u32, plan: &Plan) -> (Body, Form) {
         let flag = |flag, is_set| if is_set { flag } else { 0 };
         let of_this_side = match self.side {
             Side::Client => self.losses.flags(),
-            Side::Server => flag(CONGESTED, self.is_congested()) | flag(WIDE, self.widen_if_due()),
+            Side::Server => {
+                flag(CONGESTED, self.is_congested())
+                    | flag(WIDE, self.receiver.window() == WIDE_WINDOW)
+            }
         };
         let lasting = of_this_side | flag(LOSSY, self.path.has_missed_a_packet(now));
         let flags = lasting | flag(URGENT, plan.urgent) | flag(LAST, self.closed.is_some());

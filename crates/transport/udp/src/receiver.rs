@@ -43,9 +43,8 @@ impl Receiver {
         }
     }
 
-    /// How many bytes of the stream have been read.
-    pub fn read(&self) -> u64 {
-        self.read
+    pub fn window(&self) -> usize {
+        self.window as usize
     }
 
     pub fn widen(&mut self, window: usize) {

@@ -138,6 +138,7 @@ fn an_upload_on_a_long_path_outgrows_the_first_window() {
     // At 32 KiB for each round trip this would take 15 s.
     let mut wire =
         connected(Path { round_trip: ms(250), per_packet: ms(1) / 10, ..Path::default() }, 1);
+    wire.server.widen(Handle(wire.connection.unwrap()));
     let bytes = wire.noise(2_000_000);
     (wire.edge.unsent, wire.player.unsent) = (b"welcome".to_vec(), bytes.clone());
     assert!(wire.until(ms(3500), |wire| wire.edge.received.len() == bytes.len()));
@@ -145,9 +146,13 @@ fn an_upload_on_a_long_path_outgrows_the_first_window() {
 }
 
 #[test]
-fn a_server_that_stops_reading_holds_more_only_for_a_client_that_it_has_read_much_from() {
-    for (read, window) in [(8 << 10, 32 << 10), (100 << 10, 256 << 10)] {
+fn a_server_that_stops_reading_holds_more_only_if_its_window_was_widened() {
+    let read = 100 << 10;
+    for (is_wide, window) in [(false, 32 << 10), (true, 256 << 10)] {
         let mut wire = connected(Path::internet(0.05), 1);
+        if is_wide {
+            wire.server.widen(Handle(wire.connection.unwrap()));
+        }
         (wire.edge.unsent, wire.player.unsent) = (b"welcome".to_vec(), vec![0; read]);
         assert!(wire.until(ms(10_000), |wire| wire.edge.received.len() == read));
         (wire.player.unsent, wire.edge.deaf) = (vec![0; 1 << 20], true);

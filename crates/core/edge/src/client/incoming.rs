@@ -24,6 +24,12 @@ const HELLO_FRAME_MAX: usize = 512;
 const OFFER_BYTES_MAX: usize = 256;
 
 impl Edge {
+    /// Whether the connection is a player's that has been asked for a snapshot.
+    pub fn expects_upload(&mut self, id: ConnId) -> bool {
+        let client = self.conns.get_mut_quietly(id).and_then(|conn| conn.client());
+        client.and_then(|client| client.role.player()).is_some_and(|it| it.upload_bytes > 0)
+    }
+
     /// Takes bytes that the driver has in hand already, if they are cheaper to handle than to schedule: they
     /// are few, and from a settled player that has sent little. If it returns false, the driver keeps
     /// them and calls [`Edge::readable`].

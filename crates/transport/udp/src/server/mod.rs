@@ -305,6 +305,11 @@ impl Server {
         self.connections[handle.0].channel.dismiss();
     }
 
+    /// Lets a connection's client have enough in flight for an upload, and so make the server hold that much.
+    pub fn widen(&mut self, handle: Handle) {
+        self.connections[handle.0].channel.widen();
+    }
+
     /// How many bytes a connection holds because they have not been acknowledged.
     pub fn unacknowledged(&self, handle: Handle) -> usize {
         self.connections[handle.0].channel.unacknowledged()
