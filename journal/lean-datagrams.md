@@ -35,6 +35,14 @@ Large turns were different: above 512 bytes outstanding, a client acknowledged e
 With 160 seats at 30 turns and 30 inputs a second, packets received fell from 370 and 366 a match-turn to 163 and 169, of which 160 carry inputs.
 The price is that a path's first lost packet may be noticed up to 45 ms later. After that the path counts as lossy, and is treated as before.
 
+The socket hands such a turn's packets to the kernel as one message. Messages fell from 322 to 162 a match-turn, and edge threads from about 2,900 µs to 2,490, in single runs that had other changes too.
+A veth passes the message on whole, as only some cards would.
+
+## Memory
+
+Reserving the table of connections, and freeing the buffer that held a hello, took a match from 155 KB to 151, in one run of each. That pays for the kept keys.
+Runs differ by 5 KB. The whole server took 147 to 151 KB after this work, 144 before it, and 137 to 139 at `d10dfc9b`.
+
 ## What we did not do
 
 - **Repeat from the room's ring, with no copy for each connection.** A seat's stream also has its own receipts, so its offsets are not the ring's. The copy is one or two cache lines, and we guess 40 ns.
@@ -43,5 +51,7 @@ The price is that a path's first lost packet may be noticed up to 45 ms later. A
 - **Our own AES-GCM for four seats at once.** It would save about 90 ns a packet, and nobody has audited it.
 
 ## What is left
+
+On the busy machine, the whole server on ordinary sockets showed no gain beyond the noise. Over 40% of an edge thread is the kernel's sending, which none of this changes.
 
 Sealing alone is 150 ns, and the whole send is about six times that. The profile is flat. Our guess is that most of the rest is waiting for four separate pages: the connection, its bytes, its flights and its key.

@@ -20,9 +20,18 @@ A loop of bursts of 640 packets of 70 bytes, behind a veth pair whose far end is
 
 So `AF_XDP` saves 0.3 µs a packet over `AF_PACKET`, or 1.6 µs a match-turn. It stays. `AF_PACKET` stays too, since it needs no queue, and keeps the priority of hosts' own packets.
 
-In the real server the kernel's sending fell from 43% of an edge thread to 19 to 23%. With 1,250 matches, in one sitting on the busy machine, edge threads took 43.2 µs a match-turn on the socket,
-36.8 with `packet` and 37.6 with `raw`. Those are single runs, two of them under `perf`, and from before the mistake below was mended. Runs there differ by more than the two raw senders do.
-[docs/performance.md](../docs/performance.md) has the figures of a quiet machine.
+In the real server the kernel's sending fell from 43% of an edge thread to 19 to 23%. These are three runs of `scripts/wire udp` with 1,250 matches on a quiet machine, in µs a match-turn.
+
+| Sender | The whole server | Its edge threads |
+|---|---|---|
+| `socket` | 69.1, 67.9, 66.3 | |
+| `packet` | 48.5, 47.9, 43.0 | 34.9, 34.0, 31.5 |
+| `raw` | 44.1, 44.5, 42.0 | 31.2, 31.2, 29.2 |
+
+The aim was a quarter of the 81 µs of `d10dfc9b`, and **it is missed by a factor of two.** An edge thread with `raw` still spends about 22% of its time in the kernel's sending, 6% in its receiving,
+25% in the transport with its cipher and copies, and 3% on frames. The floor for the whole server is about 10 µs.
+
+With 200 matches we flushed the neighbours, changed the MTU and a route, and took the link down for 300 ms. The sender went on, and the outage cost what it does the socket: a command p99 of 298 and 309 ms, against 370.
 
 ## The design
 
