@@ -72,7 +72,7 @@ async def visitors(chance):
             await sleep(chance.uniform(1, 2.5))
             room = rooms[name]
             prying = name == "delayed" and chance.random() < 0.5  # It asks for the players' turn.
-            visitor = room.watch(first=room.top) if prying else room.watch(snapshot=True)
+            visitor = room.watch(first=max(room.top, 0)) if prying else room.watch(snapshot=True)
             if visitor:
                 loop.call_later(12, visitor.leave, True)
 
