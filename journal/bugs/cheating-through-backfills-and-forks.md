@@ -39,3 +39,6 @@ These were judged by reading alone.
 
 That a seat which left a recorded log need not play is exact. The other two were wider than their reasons. An official stood down at any 503 beside a lost host, even once
 the upgrade was final. And a match could be "over" after its last player quit, even if the same turn had assigned a seat. Both are now narrow.
+
+No sweep had mixed drop-ins with forks, and 13 of 80 such seeds failed, all through the simulator's own fault. It signed a fork's tickets by its status before loading, where the API
+uses the one after. And its oracle took an assignment to end a player's backing in a fork, though not in the parent.

@@ -24,3 +24,8 @@ fn seats_change_hands_amid_faults() {
 fn no_seat_changes_hands_before_an_upgrade_is_final() {
     sweep("upgrade,drop-in", 10);
 }
+
+#[test]
+fn matches_whose_seats_have_changed_hands_are_forked() {
+    sweep("plain,drop-in,saves", 35);
+}

@@ -57,7 +57,7 @@ impl Oracle {
         let (parent, generation) = (&self.models[parent], PassGeneration::default());
         let made = parent.vouches.iter().filter(|it| it.claim == claim);
         let stands =
-            |it: &&Vouch| inheritance.asked_at <= parent.orders.revoked_at(it.seat, it.generation);
+            |it: &&Vouch| inheritance.asked_at <= parent.orders.barred_at(it.seat, it.generation);
         let backers: SeatSet = made.clone().filter(stands).map(|it| it.seat).collect();
         // A revoked backer is neither for the snapshot nor against it.
         let electorate = parent.electorates[&claim.turn] - made.map(|it| it.seat).collect();
