@@ -34,6 +34,17 @@ The last change took `on_receipt` out of the dozen dearest functions, but its ga
 Bytes for a player-turn stayed at 100. Memory for a match was 149 and 150 KB before, 145 and 149 in the second row, and 147 to 165 after it.
 
 With four matches of 160 seats at 60 turns a second, one run of the first and the last build gave 1,172 and 1,012 µs, and a command p99 of 35 and 26 ms.
+The hosts' memory rose from 126 to 139 MB there, and we did not find why. Over TLS, with 1,250 matches, one run of each gave 76.8 and 52.1 µs.
+
+The bursts were run once each on those eight cores, cut to 24 s. They show little, since the bots themselves were late. Times are in ms.
+
+| Build and size | Gap p99 | Bystanders' gap, command p99 | Bots late at most | Promises broken |
+|---|---|---|---|---|
+| First, UDP, a fifth | 338 | 347, 212 | 286 | None |
+| Last, UDP, a fifth | 272 | 158, 120 | 62 | P10 |
+| Last, TLS, 15% | 291 | 281, 198 | 152 | P10 |
+
+The breaches of P10 that we looked at came while matches were still being created, over 30 s before the fault, and in most sampled rooms at once. We did not trace them.
 
 ## The distance that is left
 
