@@ -16,6 +16,8 @@
 - **Bots shared a core with their packets' interrupts,** and ran 20 to 50 ms late at p99, which counted against the server. In pinned runs those cores now run no bots, and the lag is mostly 4 to 9 ms.
 - **The bots ran out of ports** above 2,800 matches over UDP. The raw sender seemed to collapse with its cores 54% busy.
 - **One core took all the interrupts of 80,000 connections,** and p99 was 1.5 s with either build. That cause is our guess. There is now a core for each 10,000 bots.
+- **d10dfc9b's bots took a newer build's hosts for one machine,** so two thirds of them dialled an edge that was not their leader's: 194 bytes between hosts for a match-turn, and not 117. Figures in other
+  entries that were taken with those bots include that extra hop. `scripts/compare` never did, and `scripts/wire` now names each host's machine.
 - **A refused match makes a server look cheap,** since the time is divided by the matches that were asked for. Such a run counts violations, and its figure is marked.
 - **Other work on other cores moves a result by more than most changes do.** One pair of runs showed 90 µs before a gain and 104 after it. On a busy machine,
   compare a profile's samples outside the kernel with those inside, if the kernel's work has not changed.
