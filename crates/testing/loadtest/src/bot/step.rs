@@ -164,6 +164,10 @@ impl Bot {
     pub fn finish(mut self, exit: Exit, env: &mut BotEnv) -> (ClientLog, Option<BotSpec>) {
         let (now, context) = (clock::now(), env.context);
         if let Some(recorder) = &mut self.recorder {
+            if exit == Exit::Ended {
+                // Traces are held back until a snapshot has loaded, which may have been in this last step.
+                record::traffic(recorder, &mut self.session, now, now);
+            }
             record::leave(recorder, now, exit);
         }
         if let Some(sender) = self.sender.take().filter(|_| exit != Exit::Ended) {
