@@ -20,3 +20,20 @@ fn damage_to_every_disk_is_repaired_or_reported_and_splits_nothing() {
         assert!(total.get(what) > 0, "no seed reached \"{what}\":\n{total}");
     }
 }
+
+/// A known issue. A few matches never fill a tablet of the real size.
+#[test]
+#[should_panic(expected = "groups stopped in seeds")]
+fn damage_to_every_disk_breaks_no_promise_when_every_key_is_in_a_tablet() {
+    let mut stopped = Vec::new();
+    for seed in SEEDS..2 * SEEDS {
+        let mut scenario = Scenario::with_damage(seed);
+        scenario.config.tablet_rows_min = 1;
+        if let Err(violation) = run(&scenario) {
+            assert!(violation.to_string().contains("have stopped"), "seed {seed}: {violation}");
+            assert!(run(&Scenario::with_damage(seed)).is_ok(), "seed {seed} needs no tablet");
+            stopped.push(seed);
+        }
+    }
+    assert!(stopped.is_empty(), "groups stopped in seeds {stopped:?}");
+}

@@ -80,19 +80,37 @@ fn a_blank_host_copies_them_a_part_at_a_time() {
     assert_keys_are_kept(&mut cell);
 }
 
+fn lose_records_of_key(cell: &mut Cell, host: NodeId, number: u32) {
+    let disk = cell.disks.get_mut(&host).unwrap();
+    for (_, bytes) in &mut disk.batches {
+        let mut kept = Vec::new();
+        let records = ironfield_protocol::frame::each(bytes).flatten();
+        for record in records.filter(|it| !it.windows(32).any(|it| it == key(number).0)) {
+            ironfield_protocol::frame::put_bytes(&mut kept, record);
+        }
+        *bytes = kept;
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "no leader")]
+fn they_are_put_together_when_each_disk_has_lost_another_tablet() {
+    let mut cell = cell_with_many_keys();
+    for host in HOSTS {
+        cell.stop(host);
+        lose_records_of_key(&mut cell, host, host.0 * KEYS / 4);
+    }
+    HOSTS.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(20_000);
+    assert_keys_are_kept(&mut cell);
+}
+
 #[test]
 fn those_that_one_disk_has_lost_come_back_from_the_others() {
     let mut cell = cell_with_many_keys();
     for host in HOSTS {
-        let disk = cell.disks.get_mut(&host).unwrap();
-        for (_, bytes) in &mut disk.batches {
-            let mut kept = Vec::new();
-            let records = ironfield_protocol::frame::each(bytes).flatten();
-            for record in records.filter(|it| !it.windows(32).any(|it| it == key(97).0)) {
-                ironfield_protocol::frame::put_bytes(&mut kept, record);
-            }
-            *bytes = kept;
-        }
+        lose_records_of_key(&mut cell, host, 97);
         cell.start(host);
         cell.run_ms(8000);
     }
