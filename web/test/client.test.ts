@@ -453,7 +453,10 @@ test("a match that is suspended says so, just before its end", (t) => {
   const nobodyAsks = Uint8Array.of(1, 5, 0);
   const { log, newest, play } = scripted(t);
   const last = [log.add(nobodyAsks), log.add(items.requestedEnding, nobodyAsks)];
-  const edge = newest().open().welcome().turns(...last);
+  const edge = newest()
+    .open()
+    .welcome()
+    .turns(...last);
   const told = () => [1, 2].flatMap(() => play("suspended", "ended"));
   assert.deepEqual(told(), []);
   edge.turns(log.add(items.ended));

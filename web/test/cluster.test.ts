@@ -126,6 +126,7 @@ test("a replay of version 2 has the result, and names the duellist who lied", as
     dishonest: [1],
     forfeits: [1],
     resumeFrom: null,
+    formerOccupants: [],
   });
   let played = 0;
   const decidedTooLate = () => (++played > seats[0]!.turnsAtOutcome! ? outcome : null);
