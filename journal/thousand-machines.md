@@ -58,3 +58,7 @@ The hypervisor stole up to 55% for tens of seconds, on some machines before the 
 
 So the older build suffers too, though one run cannot show that the newer is no worse. At best, cheaper code would move a machine from the first column to the second, which is still over the bound.
 Nine bots in ten are tied to their machine's edge and share its cores, so no server could have hidden the loss from them.
+
+## One more run on 100
+
+The question, written beforehand: e87e2c4b has a cheaper edge and cheaper bots. Does that leave enough room to keep the bound on machines that are really starved, and that pay for a tunnel?
