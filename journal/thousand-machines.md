@@ -62,3 +62,11 @@ Nine bots in ten are tied to their machine's edge and share its cores, so no ser
 ## One more run on 100
 
 The question, written beforehand: e87e2c4b has a cheaper edge and cheaper bots. Does that leave enough room to keep the bound on machines that are really starved, and that pay for a tunnel?
+
+It does not. The host and the bots each cost a tenth less, the mean stolen share was 6.7% against 6.3%, and the p99 was 157 ms. Every late turn came beside a starved machine or from late bots.
+A machine's p99 and its count of starved seconds had a correlation of 0.91. Machines 15 and 89 lost nearly the same share in every ten seconds until one was switched off, so they probably shared a real machine.
+If our own machines crowd each other, 1,000 will be no better.
+
+Before that run, `rehearse` passed with this build at 30% of the load, and three times did not at full load, on a machine that other work was filling. One of those was cut short, and the other two
+broke promises about time and dropped 13 and 31 clients. In both, the first fault came before all the players were in. Side by side, this build had seated 935 players where 0098ee34 had 1,136,
+for an eighth less processor time. We did not find out why. On the 100 machines no client was dropped.
