@@ -16,7 +16,7 @@ Among more than 256 of these machines, a first packet to a new peer can take sec
 whose four edges abroad were slow reached a near one after 1.65 s. A spectator has no seat for a late `Hello` to take, so it now gives the first 250 ms too, unless it has connected.
 
 With 25 hosts in network namespaces, and first packets between cells held for up to 2 s each way, the join p99 fell from 1,779 to 1,296 ms. That is one run of each, side by side on four quiet
-cores each, and before the second mistake below was undone. As many spectators ended up abroad in both: 479. On cores that other work was filling, the old build had 3.5 and 22.7 s, and the new one 1.2, 6.8, 16.5 and 19.6.
+cores each, and before the second mistake below was undone. Afterwards, a second pair gave 1,766 and 1,133. In all four, 479 to 504 spectators ended up abroad. On cores that other work was filling, the old build had 3.5 and 22.7 s, and the new one 1.2, 6.8, 16.5 and 19.6.
 Where we looked, most of the long waits were for the API, so racing does nothing for full cores.
 
 - **Mistake: it broke the fallback to TLS,** which only a new dial after 900 ms began. Dials that are under way now add TLS themselves.
