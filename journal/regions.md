@@ -52,5 +52,5 @@ So what counts is the distance between the two survivors. Above about 50 ms play
 
 An edge that is cut off still tells its clients that it is alive, so one without a standby stays until the edge has noticed. Some probably had none because they had
 just gone home after the fault before. [They now open one at once](zones.md#measured).
-After that, one run with half the players, a loss of power and a cut 55 s after its end had a longest gap of 658 ms. The full row has not been run again.
+After that, one run with half the players, a loss of power and a cut 55 s after its end had a longest gap of 658 ms. The full row [then held](peak-load.md), in one run.
 A player that has no standby can still wait longer than 700 ms when its region is cut off, since its edge takes up to 0.75 s to notice.

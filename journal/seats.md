@@ -79,7 +79,7 @@ The load tester's history also grew with the square of the seats: 568 MB for two
 
 ## At full size
 
-These are all the runs, of a1839328 unless they name d10dfc9b. They were made on a quiet machine with 32 virtual cores, but other tenants
+The three rows of large matches [held later](peak-load.md). These are all the earlier runs, of a1839328 unless they name d10dfc9b. They were made on a quiet machine with 32 virtual cores, but other tenants
 shared the hardware beneath it. *Waited* is the time that all its cores together waited for real ones. Each figure for it spans a run of
 `steady.toml` and the row that came next, so it cannot be split between them. Times are in milliseconds.
 

@@ -70,4 +70,4 @@ No promise broke, and `health` passed within 2.5 s of each return.
 
 At the second loss some players had no standby. We had given standbys 85% of an edge's limit, but while a zone is away the other edges need 95%. Those that were refused probably went on round
 their passes, as far as their own zone. The limit is now 128%. A player that has just gone home also opens its next standby at once, where it waited up to 10 s as if it were in a crowd.
-After that, one run with a quarter of the players and the same 80 s between the return and the second loss had a longest gap of 166 ms. The full row has not been run again.
+After that, one run with a quarter of the players and the same 80 s between the return and the second loss had a longest gap of 166 ms. The full row [then held](peak-load.md), in one run.
