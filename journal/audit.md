@@ -1942,3 +1942,38 @@ Another independent review repeated the check with seed 2301, at a load of 50 to
 The reviews' reproductions passed: a lost zone's archive, an unread etcd, a bucket that refuses all, one that ignores conditions, a removed marker, and seven from the field.
 d10dfc9b's bots played over TCP and UDP through restarts, with late turns (P10) over UDP at a load of 150, which that reproduction allows.
 The one of gateways at new addresses passed with no bot connected: nodes on one kernel now count as one machine, so `league --edges gateways` found no edge. A second start, to learn that, was stopped. With a `--machine` for each node, 200 of 200 players reached the other gateway.
+
+## After zones, tablets and the faster paths, up to 1c35a65b
+
+An independent review read the changes since 3b64d74d, other than those to seats and saves, and repeated the check. The machine's load was 40 to 240 on 32 cores. No turn changed in any run.
+
+| Commit | Seed | Result |
+|---|---|---|
+| 95b320f5 | 2401 | 26 of 49 held. **11 broke Q10** (o), and `reboot` P8 too (A6). **8 broke time limits,** three of them Q1 too (p). 4 ran out of time |
+| c8b89339 | 2402 | Twelve of those 23 were run, and ten held. **`return` broke P10** (p) **and Q24** (q). **`lossy-host` broke P8** (r) |
+| 1c35a65b | 2411 | 48 of 49 held. **`reboot` broke P8** (A6). Stalls set aside 69 late turns. The checker missed none of `doctor`'s alterations |
+
+- (o) The checker did not read a replay's occupancies. It now does. (l) and (n) are mended too, and `zone` gives no command. Nobody else has checked these changes.
+- (p) The recorder was stalled for 33 to 158 s of each run. In `far` and `wrong-disks` one short match stood still, and we deleted those records before finding out why. One of `return`'s bots missed its match's end, for no known cause.
+- (q) A bot that loaded its snapshot in its last step recorded its hashes, but not its turns. It now records both. That has no test.
+- (r) **Not explained:** three players waited 2.8 to 3.6 s, and the recorder's longest stall was 0.6 s. In three runs each, side by side, the longest wait was 2.2 s before these changes and 2.0 s at 3917ffd3.
+
+**Found.**
+
+- Tablets of idempotency keys never expired, so after 500,000 keyed creates a busy cell would have refused every other. That is fixed.
+- [`damaged-tablets`](../docs/known-issues.md#damaged-tablets) stops a group inside the fault model, in one seed of 120. The simulator does not count a tablet as a piece, so that seed may have destroyed every copy of one. The story does not.
+- [`lone-zone-gives-up-another`](../docs/known-issues.md#lone-zone-gives-up-another) was reproduced on real processes. Without the command, a zone that is cut off still makes and ends matches, but archives none.
+  If it is then wiped they get a 503. So the fault model allows a zone's wipe only while `health` passes.
+
+**Other runs.** The scripts of the first five are not kept.
+
+| What | Result |
+|---|---|
+| A zone is wiped as another returns or loses power, and readers keep reading the feed from its start | Held |
+| TLS and WebSocket with key updates, padding and cuts anywhere, and 27 kinds of bad or closing record and frame. Node with each suite and resumption, and Chromium | Held at 95b320f5 |
+| UDP that loses, reorders, repeats and garbles, amid faults, laggards and floods. The two raw senders amid faults | Held at 1c35a65b. Three earlier runs broke Q1, or P10 and P13, as in (p) |
+| 12,416 keys are retried amid faults, and 9,821 through an upgrade from d10dfc9b, wipes and damage | Held, with a bucket. Four earlier tries were spoilt by the script or the load. In one, a folder of 7,000 matches took over a minute to refill |
+| d10dfc9b's bots on all four transports through restarts, at 3917ffd3. `scripts/upgrade d10dfc9b`, at 1c35a65b | Held |
+| `sick-hosts` and `large-cell`, which now expect seals and holds, three times each | **None passed.** The last, at c8b89339, broke only time limits: P10 once in the first, and P10, P11 and P13 in the second, beside stalls of the recorder |
+
+The checks that others changed are as strict as before, or follow a documented change. The exception is the test of an upload's window behind a sender that paces, which wanted 32 chunks and now wants over 12.
