@@ -36,3 +36,13 @@ Commands had a p99 of 230 ms, and 86% of player-minutes were smooth. [The run be
 A player got 3.0 KB for each turn, against 4.4 then, so fewer turns were duplicated. The p99 rose from 140 to 234 after the first five measured seconds. So the edges may have stopped sending duplicates, or seen a queue in the script's relay. We checked neither.
 
 **A wrong guess** was that turns which now share an acknowledgement were to blame. Of 1,000 simulated players, six fell seven turns behind with that change, and seven without it.
+
+**It is no regression of the new data path.** Ten more runs of the same command alternated two builds without LTO.
+
+| Build | Machine | Command p99, ms | Breaches | KB a player-turn |
+|---|---|---|---|---|
+| 3b64d74d | Building beside it | 226 | 2 | 3.4 |
+| 3b64d74d | Nearly idle | 144, 144, 144, 144 | 1, 0, 0, 0 | 4.4 |
+| d07bd859 | Nearly idle | 137, 137, 137, 139, 139 | 0, 1, 0, 0, 0 | 4.4 |
+
+Both slow runs were on a busy machine, and both sent fewer duplicates. Our guess is that the pacer takes a stall for congestion. We did not read these breaches.

@@ -467,8 +467,8 @@ It also traced the two seeds above. 300213 [is cured](bugs/a-hold-refused-the-re
 
 ## The sweep from 600,000
 
-About 37,000 seeds of `--all` ran in batches of 1,550, each on the newest commit while seats, saves, zones and the new data path were landing. So a seed repeats only on its commit.
-That caught one regression within ten minutes: with a leader's sync put off, 177 seeds broke P9, and the change was taken back. These 32 others failed.
+46,590 seeds of `--all` ran in batches of 1,550, each on the newest commit while seats, saves, zones and the new data path were landing. So a seed repeats only on its commit.
+That caught one regression within ten minutes: with a leader's sync put off, 177 seeds broke P9, and the change was taken back. These 36 others failed, six of them among the last 13,950, which had all the new code.
 
 | Seeds, and their commits | What really happened | State |
 |---|---|---|
@@ -478,10 +478,11 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 615986 (fd566c3a), and apparently 623608 (95b320f5), of `--overload` | A spectator kept an attempt for 4 s at every edge, and had none left to dial. | Fixed. |
 | 632673 of `--overload` (dafd588f) | A spectator had no turn for 10 s of an overload. In 140 seeds each, the longest such wait had a median of 1.5 s before the new code and 1.6 s with it, and a worst of 6.4 and 8.7 s. | Open. |
 | 641076 of `plain,backups,officials` (e7d3afad) | **A turn changed.** Every disk went back 119 ms unnoticed. The only seat that had the lost turn had given an outcome, so the hold did not wait for it. It came 105 ms after the hold. | [A known issue](../docs/known-issues.md#backup-passes-for-power-cut). |
-| 612660 and 612956 of the same mix (133dae3b) | Apparently, backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
+| 612660 and 612956 (133dae3b), 651399 (8154ea65) and 662203 (c7c0ad24), of the same mix | Apparently, backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
 | 629574 of `plain,losses,forget` (5c1f334d) | A match that was created after a backup and a later hold was denied. | [A known issue](../docs/known-issues.md#match-after-backup-denied). |
 | 628760 of the same mix (5c1f334d) | One host was accepted as lost, one lost its log, and the third rebooted without its log and was then given a backup, which its marker rightly lets pass. The group held. | The check's excuse for unnoticed backups misses this. |
 | 607649 of `restarts,forget,losses` (e1167d7d) | All three logs were lost and two losses accepted. A key then made a second match. | Apparently the check did not count the cell as erased. |
 | 636975 of the same mix (0a8c22aa) | An input to a match that had ended 14 s before was rightly called lost, under a number that an earlier run of that client had used. | Open, and harmless. |
 | 643405 of `plain,backups` (17c7023d) | Turns had rotted on all three disks. The check agreed twice, and then looked after a replica had been dropped, as in 515551. Our guess that a sealed replica could have rebuilt them was wrong. | The check is wrong. |
-| 611223 (a3d01955), 623612 (95b320f5), 626422, 626757, 628943 and 629199 (5c1f334d), 636116 (0a8c22aa) | Refusals, and matches that did not resume or end in time, after backups or lost disks. | Not traced. |
+| 611223 (a3d01955), 623612 (95b320f5), 626422, 626757, 628943 and 629199 (5c1f334d), 636116 (0a8c22aa), 662951 (c7c0ad24) | Refusals, and matches that did not resume or end in time, after backups or lost disks. | Not traced. |
+| 665219 of `restarts,drop-in` (d07bd859) | An assignment was refused because its seat had a player. | Not traced. |
