@@ -121,3 +121,6 @@ was their whole capacity, with nothing left for a failover. A cell that fills in
 At the true ones they do not, so that code is gone again.
 
 `--admit-all` turns admission off, so that `scripts/compare` can find the capacity. Its row `admitted` then shows where admission stops.
+
+With the table's costs, that was at 0.94 of two hosts' capacity over UDP. **Over TLS and with the raw sender it was at 1.35 or more, and the aim was 1.2.** Admission counts the time of two threads, but the capacity is set by the
+bound on latency, which was reached with the cores only 50 to 56% busy.

@@ -25,3 +25,16 @@
 ## What capacity means
 
 The bound on latency ends the search, and not the core. At capacity, cores were 46 to 61% busy with either build, probably because a cohort's turns leave in one burst whose end is late.
+
+## Two sittings
+
+The second is the one in [docs/performance.md](../docs/performance.md). Its machine was short of real cores, and its time ran out before the third search for capacity. The first was an hour's commits earlier, and its cores
+waited only 16 s.
+
+| First sitting, d10dfc9b and then new | µs a match-turn | Matches a core, one search |
+|---|---|---|
+| UDP | 87, 80, 84; 78, 74, 74 | 629; 727 |
+| The raw sender | 51, 47, 47 | At least 935, where the ports ran out |
+| TLS | 113, 100, 110; 93, 92, 93 | 325; 477 |
+| WebSocket | 113, 108, 120; 101, 97, 89 | |
+| The bare relay | 67, 66, 71 | |
