@@ -192,7 +192,10 @@ impl<R: Clone> Archiver<R> {
     }
 
     fn store_status(&mut self, mut ended: Match<R>) {
-        let content = ended.status_file.take().map_or_else(|| json(&ended.status), Content::File);
+        let content = ended
+            .status_file
+            .take()
+            .map_or_else(|| Content::Json(status_json(&ended.status)), Content::File);
         let [_, name] = Name::of_match(&ended.status);
         self.store(name, content, Purpose::Status(ended));
     }
@@ -204,7 +207,7 @@ impl<R: Clone> Archiver<R> {
 
     fn begin_batch(&mut self) {
         if let Some((name, batch)) = self.feed.begin_batch() {
-            self.store(name, json(&batch), Purpose::Batch);
+            self.store(name, Content::Json(json(&batch)), Purpose::Batch);
         }
     }
 
@@ -253,6 +256,11 @@ impl<R: Clone> Archiver<R> {
     }
 }
 
-fn json<R>(value: &impl Serialize) -> Content<R> {
-    Content::Json(serde_json::to_vec(value).expect("the API's types serialise").into())
+/// A status as the archive keeps it, which is the same whichever hosts had the match.
+pub fn status_json(status: &MatchStatus) -> Bytes {
+    json(&MatchStatus { leader: None, replicas: Vec::new(), ..status.clone() })
+}
+
+fn json(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("the API's types serialise").into()
 }

@@ -14,6 +14,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod archiver;
+mod attachment;
 mod copies;
 mod covers;
 mod feed;
@@ -21,7 +22,8 @@ mod name;
 mod quorum;
 mod spread;
 
-pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId};
+pub use archiver::{Archiver, Content, Effect, Ended, RequestId, WriteId, status_json};
+pub use attachment::Attachment;
 pub use copies::{COPIES_NEEDED, COPIES_WANTED, Keeper, Storage, with_failure_domains};
 pub use covers::Covers;
 pub use feed::Batch;

@@ -1,5 +1,6 @@
 //! The kinds of object that the archive holds.
 
+use crate::Attachment;
 use ironfield_protocol::api::{MatchStatus, Relative};
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{CellId, MatchId, TurnNumber};
@@ -31,6 +32,8 @@ pub enum Name {
     Snapshot(Needs<2>, MatchId, TurnNumber),
     /// A note that the match has this fork, as JSON.
     Fork(Needs<2>, MatchId, Relative),
+    /// An attachment that is not enclosed in the match's status.
+    Attachment(Needs<2>, MatchId, Attachment),
 }
 
 impl Name {
@@ -49,6 +52,10 @@ impl Name {
 
     pub fn of_snapshot(id: MatchId, turn: TurnNumber) -> Name {
         Name::Snapshot(needs(), id, turn)
+    }
+
+    pub fn of_attachment(id: MatchId, attachment: Attachment) -> Name {
+        Name::Attachment(needs(), id, attachment)
     }
 
     pub fn of_fork(parent: MatchId, fork: Relative) -> Name {
@@ -76,7 +83,9 @@ impl Name {
         match self {
             Name::Replay(id) | Name::Status(id) => Some(id),
             Name::Prefix(_, id, _) | Name::CutOffStatus(_, id, _) => Some(id),
-            Name::Snapshot(_, id, _) | Name::Fork(_, id, _) => Some(id),
+            Name::Snapshot(_, id, _) | Name::Fork(_, id, _) | Name::Attachment(_, id, _) => {
+                Some(id)
+            }
             Name::Batch { .. } | Name::InheritedBatch { .. } => None,
         }
     }

@@ -1,12 +1,13 @@
 //! Every object carries a BLAKE3 checksum, so that damage is found and never copied.
 //!
-//! A replay or a snapshot ends with one. A JSON object gets two members in front of its own, and so stays
+//! A replay, a snapshot or an attachment ends with one. A JSON object gets two members in front of its own, and so stays
 //! readable by any tool: `{"checksum":"<hex>","format":1,...}`. That checksum covers all that
 //! follows its comma. Neither depends on the format, so a newer object is never mistaken for a
 //! damaged one.
 //!
 //! Each object also says inside what it is, and one that is found under another's name is damaged.
 
+use crate::attachments::{digest_of_attachment, split_enclosure};
 use crate::saves::digest_of_snapshot;
 use crate::streaming::Waiter;
 use crate::{Blob, Name, Result};
@@ -35,6 +36,17 @@ pub fn with_checksum(json: &[u8]) -> Blob {
     let covered = [JSON_FORMAT, &json[1..]].concat();
     let hex = blake3::hash(&covered).to_hex();
     Blob::Memory([JSON_OPENING, hex.as_bytes(), AFTER_CHECKSUM, &covered].concat().into())
+}
+
+/// Ends a file with its checksum.
+pub fn with_trailer(mut file: Vec<u8>) -> Blob {
+    file.extend_from_slice(blake3::hash(&file).as_bytes());
+    Blob::Memory(file.into())
+}
+
+/// What follows the two members that [`with_checksum`] added.
+pub fn members(file: &[u8]) -> Option<&[u8]> {
+    split_checksum(file)?.1.strip_prefix(JSON_FORMAT)
 }
 
 /// Decodes a status or a batch that the archive returned.
@@ -70,13 +82,19 @@ pub fn check(name: Name, blob: &Blob, reader: impl Read) -> Option<Checksum> {
         Name::Snapshot(..) => {
             verify_trailer(reader, blob.size()).ok()?.and_then(|_| digest_of_snapshot(name, blob))
         }
+        Name::Attachment(_, id, attachment) => verify_trailer(reader, blob.size())
+            .ok()?
+            .and_then(|_| digest_of_attachment(id, attachment, blob)),
         Name::Status(_)
         | Name::Fork(..)
         | Name::CutOffStatus(..)
         | Name::Batch { .. }
         | Name::InheritedBatch { .. } => {
             let file = read_all(blob).ok()?;
-            verify_json(&file).filter(|_| may_be_named(name.as_written(), &file))
+            let hash = verify_json(&file).filter(|_| may_be_named(name.as_written(), &file))?;
+            // Statuses are copies of each other whatever they enclose.
+            let bare = members(&file).and_then(split_enclosure);
+            Some(bare.map_or(hash, |(_, rest)| blake3::hash(&[JSON_FORMAT, rest].concat())))
         }
     };
     Some(Checksum(hash?.into()))

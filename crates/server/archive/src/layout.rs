@@ -4,6 +4,7 @@
 //! replays/<cell>/<group>/<match>.replay
 //! replays/<cell>/<group>/<match>.json          its last status
 //! replays/<cell>/<group>/<match>.<turn>.snapshot
+//! replays/<cell>/<group>/<match>.<name>.attachment
 //! replays/<cell>/<group>/forks/<match>.<turns>.<fork>.json   says that the match has that fork
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.cut    a replay of the turns that a cut-off kept
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.json   the status that goes with it
@@ -14,7 +15,7 @@
 //! cells/<cell>/tokens/<number>                 left by a host to find out who shares its store
 //! ```
 
-use crate::Name;
+use crate::{Attachment, Name};
 use ironfield_protocol::api::Relative;
 use ironfield_protocol::{CellId, GroupId};
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,7 @@ impl Partition {
             | Name::Prefix(_, id, _)
             | Name::Snapshot(_, id, _)
             | Name::Fork(_, id, _)
+            | Name::Attachment(_, id, _)
             | Name::CutOffStatus(_, id, _) => Partition::Group(id.cell(), id.group()),
             Name::Batch { stream, .. } => Partition::Stream(own, stream),
             Name::InheritedBatch { cell, stream, .. } => Partition::Stream(cell, stream),
@@ -63,9 +65,13 @@ impl Partition {
         let name = match (self, file_name.split_once('.')?) {
             (Partition::Group(..), (id, "replay")) => Name::Replay(id.parse().ok()?),
             (Partition::Group(..), (id, "json")) => Name::Status(id.parse().ok()?),
-            (Partition::Group(..), (id, rest)) => {
-                Name::of_snapshot(id.parse().ok()?, rest.strip_suffix(".snapshot")?.parse().ok()?)
-            }
+            (Partition::Group(..), (id, rest)) => match rest.split_once('.')? {
+                (turn, "snapshot") => Name::of_snapshot(id.parse().ok()?, turn.parse().ok()?),
+                (name, "attachment") => {
+                    Name::of_attachment(id.parse().ok()?, Attachment::parse(name)?)
+                }
+                _ => return None,
+            },
             (Partition::Stream(cell, stream), (number, "json")) => {
                 Name::batch(own, cell, stream, number.parse().ok()?)
             }
@@ -110,6 +116,7 @@ pub fn path(cell: CellId, name: Name) -> String {
         Name::Prefix(_, id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.cut"),
         Name::CutOffStatus(_, id, turns) => format!("{partition}/{CUT_OFFS}/{id}.{turns}.json"),
         Name::Snapshot(_, id, turn) => format!("{partition}/{id}.{turn}.snapshot"),
+        Name::Attachment(_, id, name) => format!("{partition}/{id}.{name}.attachment"),
         Name::Fork(_, id, fork) => {
             format!("{partition}/{FORKS}/{id}.{}.{}.json", fork.turns, fork.id)
         }

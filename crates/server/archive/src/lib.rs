@@ -1,4 +1,4 @@
-//! The archive: a replicated object store for replays, last statuses, snapshots and the results feed.
+//! The archive: a replicated object store for replays, last statuses, snapshots, attachments and the results feed.
 //!
 //! It is either an S3 bucket, which keeps its own copies, or a folder on each host. Folders keep
 //! three copies of each object between them, by these means:
@@ -22,6 +22,7 @@
 #![forbid(unsafe_code)]
 
 mod anti_entropy;
+mod attachments;
 mod bookmarks;
 mod bucket;
 mod cell;
@@ -47,13 +48,16 @@ mod store;
 pub mod streaming;
 mod watchdog;
 
+pub use attachments::Attachments;
 pub use bookmarks::{Bookmark, Positions};
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
 pub use cut_offs::Part;
 pub use identity::{Comparers, Home, Inquiry, News, OldDisk, Versions, Whereabouts};
 pub use inventory::{Difference, Summary};
-pub use ironfield_core_archive::{Batch, COPIES_NEEDED, Keeper, Name, with_failure_domains};
+pub use ironfield_core_archive::{
+    Attachment, Batch, COPIES_NEEDED, Keeper, Name, with_failure_domains,
+};
 pub use ironfield_server_storage::Blob;
 pub use lookup::Lookup;
 pub use monitor::{Epoch, Probe, ProbeAnswer, Reliance, Testimony};

@@ -5,10 +5,12 @@
 //! result may be repeated in the feed, but never changed. A cut-off is stored only if nothing that is
 //! found outranks it.
 
-use crate::{Archive, Blob, Cell, Lookup, Name, Result, blocking, read_json};
+use crate::attachments::enclose;
+use crate::{Archive, Attachments, Blob, Cell, Lookup, Name, Result, blocking, read_json};
 use anyhow::{bail, ensure};
-use ironfield_core_archive::Ended;
+use ironfield_core_archive::{Ended, status_json};
 use ironfield_protocol::api::{MatchStatus, Phase, RoomStatus};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Header, stream};
 use ironfield_protocol::{MatchId, NodeId, TurnNumber};
 
@@ -32,6 +34,18 @@ impl Archive {
         status: MatchStatus,
         replay: Option<Blob>,
     ) -> Result<()> {
+        self.add_match_with(cell, status, replay, Attachments::new()).await
+    }
+
+    /// The same, with small attachments that are enclosed in the status. They are dropped if that has been stored
+    /// already, or if the cell has yet to use format 2.
+    pub async fn add_match_with(
+        &self,
+        cell: &impl Cell,
+        status: MatchStatus,
+        replay: Option<Blob>,
+        attachments: Attachments,
+    ) -> Result<()> {
         // Folders must take matches while a host is down. A host that is not heard here still
         // refuses to replace what it has.
         let others: Vec<_> = self.other_keepers(cell, |keeper| !keeper.is_suspect).collect();
@@ -40,12 +54,16 @@ impl Archive {
         ensure!(may_go_on, "cannot tell whether the bucket has the match already");
         let offered = Ended { status, status_file: None, replay };
         // A replay that has no status yet is left to the replica that knows the result.
-        let best = match (&offered.status.cut_off, &stored.status) {
+        let mut best = match (&offered.status.cut_off, &stored.status) {
             (Some(_), Lookup::Absent | Lookup::Unreadable) => {
                 self.longest(cell, &others, offered).await?
             }
             _ => reconcile(stored, Some(offered)).await?,
         };
+        if !attachments.is_empty() && cell.format() >= Format(2) {
+            best.status_file
+                .get_or_insert_with(|| enclose(&attachments, &status_json(&best.status)));
+        }
         self.ingest(best).await
     }
 

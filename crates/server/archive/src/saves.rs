@@ -4,7 +4,7 @@
 //! "IFSNAPSH" | version: 1 | the match's id | SnapshotHeader | an LZ4 block | BLAKE3 of all that came before
 //! ```
 
-use crate::{Archive, Blob, Name, Result, blocking, checksum};
+use crate::{Archive, Blob, Name, Result, blocking, checksum, streaming};
 use anyhow::Context;
 use bytes::Bytes;
 use ironfield_protocol::api::Relative;
@@ -28,11 +28,7 @@ impl SnapshotFile {
     /// Checks and decodes the file of this name.
     pub async fn read(name: Name, blob: Blob) -> Result<SnapshotFile> {
         checksum::verify(name, &blob).await.context("the snapshot is damaged")?;
-        let file = blocking(move || {
-            let mut file = Vec::new();
-            blob.reader().read_to_end(&mut file).map(|_| Bytes::from(file))
-        });
-        let file = file.await?;
+        let file = streaming::whole(blob).await?;
         let (id, header, rest) =
             open(&file).context("it is no snapshot that this version can read")?;
         let packed = rest.get(..header.packed_len as usize).context("it is cut short")?;
@@ -43,8 +39,7 @@ impl SnapshotFile {
         let mut file = MAGIC.to_vec();
         frame::put_value(&mut file, &(self.id, self.header));
         file.extend_from_slice(&self.packed);
-        file.extend_from_slice(blake3::hash(&file).as_bytes());
-        Blob::Memory(file.into())
+        checksum::with_trailer(file)
     }
 }
 

@@ -83,3 +83,12 @@ pub async fn spool<E: From<io::Error>>(
     }
     Ok(if has_spilled { SCRATCH.run(0, || writer.finish()).await? } else { writer.finish()? })
 }
+
+/// Reads all of an object into memory.
+pub async fn whole(blob: Blob) -> io::Result<Bytes> {
+    if let Blob::Memory(bytes) = blob {
+        return Ok(bytes);
+    }
+    let mut file = Vec::new();
+    crate::blocking(move || blob.reader().read_to_end(&mut file).map(|_| file.into())).await
+}

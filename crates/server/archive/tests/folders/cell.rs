@@ -196,6 +196,9 @@ impl Host<'_> {
                 format!("replays/0/{}/cut-off/{id}.{turns}.json", id.group())
             }
             Name::Snapshot(_, id, turn) => format!("replays/0/{}/{id}.{turn}.snapshot", id.group()),
+            Name::Attachment(_, id, name) => {
+                format!("replays/0/{}/{id}.{name}.attachment", id.group())
+            }
             Name::Fork(_, id, fork) => {
                 format!("replays/0/{}/forks/{id}.{}.{}.json", id.group(), fork.turns, fork.id)
             }

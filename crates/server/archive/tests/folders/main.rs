@@ -1,5 +1,6 @@
 //! The archives of a cell's hosts, each in a folder of its own.
 
+mod attachments;
 mod backups;
 mod bookmarks;
 mod cell;

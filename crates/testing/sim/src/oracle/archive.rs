@@ -70,6 +70,7 @@ impl Oracle {
                 self.archived.snapshots.entry(name).or_insert(first).1.insert(machine);
                 return;
             }
+            Name::Attachment(..) => return,
             Name::Fork(..) => unreachable!("only the HTTP API writes these"),
             Name::Batch { .. } | Name::InheritedBatch { .. } => {
                 (Part::Event, self.events_in(name, bytes))
