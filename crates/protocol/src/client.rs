@@ -265,6 +265,11 @@ pub enum ServerMessage<'a> {
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
     },
+    /// Asks for the parts of a state that diverged. It comes only after [`Aside::HasParts`].
+    PartsWanted {
+        /// The turn after which the hashes differed.
+        turn: TurnNumber,
+    },
 }
 
 /// What a client learns when an edge accepts it.

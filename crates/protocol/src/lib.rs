@@ -19,6 +19,7 @@ mod ids;
 pub mod limits;
 mod node;
 mod occupant;
+pub mod parts;
 mod pass;
 pub mod replay;
 mod result;

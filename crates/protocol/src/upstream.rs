@@ -214,6 +214,16 @@ pub enum ToHost<'a> {
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
     },
+    /// A player's answer to `PartsWanted`. It is ignored unless this feed holds the seat.
+    Parts {
+        needs: Needs<2>,
+        feed: FeedId,
+        seat: Seat,
+        turn: TurnNumber,
+        hash: crate::StateHash,
+        #[serde(with = "serde_bytes")]
+        parts: &'a [u8],
+    },
 }
 
 /// A message from a host to an edge.
@@ -329,6 +339,8 @@ pub enum ToEdge<'a> {
     NeedsVersion2 { needs: Needs<2>, feed: FeedId },
     /// The snapshot that a `FindSnapshot` asked for is on its way to the leader. This is repeated until `Snapshot`.
     StillFinding { needs: Needs<2>, feed: FeedId, before: TurnNumber },
+    /// Asks the seat's player for the parts of its state after this turn, if its game reports any.
+    PartsWanted { needs: Needs<2>, feed: FeedId, seat: Seat, turn: TurnNumber },
 }
 
 /// Why a host closed a feed.

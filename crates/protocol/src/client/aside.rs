@@ -6,7 +6,7 @@
 
 use super::{Action, ClientMessage};
 use crate::signal::Recipients;
-use crate::{InputSeq, Link, TurnNumber, frame};
+use crate::{InputSeq, Link, StateHash, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 
 /// The turn of an `Upload` that carries an aside.
@@ -32,6 +32,18 @@ pub enum Aside<'a> {
         /// The message, which only the game understands.
         #[serde(with = "serde_bytes")]
         payload: &'a [u8],
+    },
+    /// Says that the game reports parts, so that this connection may be sent `PartsWanted`.
+    HasParts,
+    /// The answer to `PartsWanted`.
+    Parts {
+        /// The turn that was asked for.
+        turn: TurnNumber,
+        /// The hash of the whole state after it.
+        hash: StateHash,
+        /// An encoded list of [`Part`](crate::parts::Part)s.
+        #[serde(with = "serde_bytes")]
+        parts: &'a [u8],
     },
 }
 

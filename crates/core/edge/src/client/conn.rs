@@ -110,6 +110,8 @@ pub struct Player {
     pub has_claimed_seat: bool,
     /// How much more of a snapshot it may upload without being charged for the bytes.
     pub upload_bytes: usize,
+    /// If its game reports parts, how many requests for them it has not answered.
+    pub parts_owed: Option<u8>,
     pub unsaved: Unsaved,
     /// How many of its reports and vouches are saved, and whether it has asked to be told.
     pub reports_saved: u64,

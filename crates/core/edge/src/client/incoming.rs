@@ -157,6 +157,10 @@ impl Edge {
                     Some(Aside::Login(login)) => self.on_login(id, login),
                     Some(Aside::Link(link)) => self.on_link(id, link),
                     Some(Aside::Signal { to, payload }) => self.forward_signal(id, to.0, payload),
+                    Some(Aside::HasParts) => _ = player.parts_owed.get_or_insert(0),
+                    Some(Aside::Parts { turn, hash, parts }) => {
+                        self.forward_parts(id, turn, hash, parts)
+                    }
                     None => self.on_action(now, id, action),
                 }
                 Ok(())

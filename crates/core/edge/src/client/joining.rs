@@ -74,6 +74,7 @@ impl Edge {
                     epoch: None,
                     has_claimed_seat: false,
                     upload_bytes: 0,
+                    parts_owed: None,
                     unsaved,
                     reports_saved: 0,
                     wants_receipts: false,

@@ -8,6 +8,7 @@ mod incoming;
 mod joining;
 pub mod leaving;
 mod outgoing;
+mod parts;
 mod revocation;
 mod signals;
 pub mod standby;

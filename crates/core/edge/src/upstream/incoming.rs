@@ -96,6 +96,7 @@ impl Edge {
             | ToEdge::Snapshot { feed, .. }
             | ToEdge::StillFinding { feed, .. }
             | ToEdge::SnapshotPart { feed, .. }
+            | ToEdge::PartsWanted { feed, .. }
             | ToEdge::UploadWanted { feed, .. } => feed,
         };
         match self.feed_at(host, id) {
@@ -166,6 +167,7 @@ impl Edge {
             ToEdge::Signal { from, to, payload, .. } => {
                 self.deliver_signal(now, key, &to, &ServerMessage::Signal { from, payload })
             }
+            ToEdge::PartsWanted { seat, turn, .. } => self.ask_for_parts(now, key, seat, turn),
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
                 self.upstream(route).fetches.answered(Fetch::Page { feed, from });

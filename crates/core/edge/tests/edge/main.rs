@@ -7,6 +7,7 @@ mod garbage;
 mod hold;
 mod inputs;
 mod load;
+mod parts;
 mod revocation;
 mod rig;
 mod seats;

@@ -371,6 +371,7 @@ impl Rig {
             }
             ToHost::Login { .. }
             | ToHost::Signal { .. }
+            | ToHost::Parts { .. }
             | ToHost::LateLink { .. }
             | ToHost::DatedLeave { .. } => return,
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,

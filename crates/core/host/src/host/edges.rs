@@ -117,6 +117,7 @@ impl Host {
                 | ToHost::Forward { feed, .. }
                 | ToHost::Outcome { feed, .. }
                 | ToHost::Signal { feed, .. }
+                | ToHost::Parts { feed, .. }
                 | ToHost::Login { feed, .. }
                 | ToHost::LateLink { feed, .. }
                 | ToHost::DatedLeave { feed, .. }

@@ -172,6 +172,7 @@ impl Leading<'_> {
             ToHost::Act { .. }
             | ToHost::Outcome { .. }
             | ToHost::Signal { .. }
+            | ToHost::Parts { .. }
             | ToHost::Login { .. }
             | ToHost::LateLink { .. }
             | ToHost::Open { .. }
