@@ -359,7 +359,7 @@ pub struct MatchPage {
 }
 
 /// One cell, as its nodes see it: the answer to `GET /v1/cluster`.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cluster {
     /// The cell that is described.
     pub cell: CellId,
@@ -375,6 +375,26 @@ pub struct Cluster {
     /// For each kind of key, a digest of those that the answering host accepts and uses.
     #[serde(default)]
     pub key_digests: std::collections::BTreeMap<String, String>,
+    /// How the cell's players are doing, or `None` if an older host has answered.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub play: Option<Play>,
+}
+
+/// How the players of a [`Cluster`] are doing. The minutes are those of the last five, in the cell's own matches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Play {
+    /// How many players are connected to the cell's edges.
+    pub players: u64,
+    /// The share of `player_minutes` that had no stall, if there were any.
+    pub smooth_share: Option<f64>,
+    pub player_minutes: u64,
+    pub rough_minutes: u64,
+    /// Those of `rough_minutes` with a stall that the servers caused.
+    pub rough_by_servers: u64,
+    /// How many matches should be getting turns, and have had none for 2 s.
+    pub matches_standing: u64,
+    /// The share of its scarcest resource that the cell would use with one machine or zone gone, once that is known.
+    pub busy_ratio: Option<f64>,
 }
 
 /// One host or gateway of a [`Cluster`]. It is also the answer to `GET /v1/node`.

@@ -270,6 +270,28 @@ pub enum ServerMessage<'a> {
         /// The turn after which the hashes differed.
         turn: TurnNumber,
     },
+    /// How each seat is doing, in order. It comes about every 5 s, and only after [`Aside::WantPings`].
+    Pings(Vec<SeatPing>),
+}
+
+/// One seat of a `Pings`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatPing {
+    /// The round trip between its player and that player's edge, or 0 if it has no connection.
+    pub round_trip_ms: u16,
+    /// How many turns its game is behind the match, or 0 if it keeps up.
+    pub lag_turns: u16,
+}
+
+/// A wait that a player has noticed, by the rules of [`smoothness`](crate::smoothness).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    /// The turn that it waited for.
+    pub turn: TurnNumber,
+    /// The time from the turn before until that one.
+    pub wait_ms: u32,
+    /// How long ago that one came.
+    pub ago_ms: u32,
 }
 
 /// What a client learns when an edge accepts it.

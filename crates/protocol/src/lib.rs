@@ -25,6 +25,7 @@ pub mod replay;
 mod result;
 mod seat_set;
 pub mod signal;
+pub mod smoothness;
 mod spec;
 mod time;
 pub mod turn;
@@ -37,6 +38,8 @@ mod edge_order;
 pub mod format;
 #[cfg(feature = "internal")]
 mod identity;
+#[cfg(feature = "internal")]
+pub mod line;
 #[cfg(feature = "internal")]
 mod per_seat;
 #[cfg(feature = "internal")]

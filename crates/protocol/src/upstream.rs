@@ -9,8 +9,9 @@
 //! then opens them again, and resends in order what it has not seen saved. While the connection to
 //! the leader is stalled, the edge may ask a follower to *relay* the feed's turns.
 
-use crate::client::{Action, SnapshotHeader};
+use crate::client::{Action, SnapshotHeader, Stall};
 use crate::format::{Needs, OptionalSince};
+use crate::line::Sample;
 use crate::{
     GroupId, InputSeq, Link, MatchId, MatchSpec, NodeId, PackedDigest, PassGeneration, Seat,
     SeatSet, TurnNumber,
@@ -224,6 +225,10 @@ pub enum ToHost<'a> {
         #[serde(with = "serde_bytes")]
         parts: &'a [u8],
     },
+    /// How a player's line has done. It is ignored unless this feed holds the seat. If it `wants_pings`, the answer is `Pings`.
+    Sample { needs: Needs<2>, feed: FeedId, seat: Seat, sample: Sample, wants_pings: bool },
+    /// A player has stalled, and the edge may have let that turn leave late. It is ignored unless this feed holds the seat.
+    Stall { needs: Needs<2>, feed: FeedId, seat: Seat, stall: Stall, left_late: bool },
 }
 
 /// A message from a host to an edge.
@@ -341,6 +346,14 @@ pub enum ToEdge<'a> {
     StillFinding { needs: Needs<2>, feed: FeedId, before: TurnNumber },
     /// Asks the seat's player for the parts of its state after this turn, if its game reports any.
     PartsWanted { needs: Needs<2>, feed: FeedId, seat: Seat, turn: TurnNumber },
+    /// A framed `Pings` for the seat's player.
+    Pings {
+        needs: Needs<2>,
+        feed: FeedId,
+        seat: Seat,
+        #[serde(with = "serde_bytes")]
+        pings: &'a [u8],
+    },
 }
 
 /// Why a host closed a feed.

@@ -146,6 +146,9 @@ impl Default for Settings {
     }
 }
 
+/// The bounds of [`Stats::turns_late`].
+pub const LATE_BY_MS: [u64; 5] = [30, 75, 150, 500, 2000];
+
 /// An edge thread's metrics: first the gauges, and then the counters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
@@ -173,6 +176,8 @@ pub struct Stats {
     pub turns_received: u64,
     /// Turns written to players, each counted once for every player that got it.
     pub player_turns: u64,
+    /// Those that left more than a period and each of [`LATE_BY_MS`] after the turn before, whatever the cause.
+    pub turns_late: [u64; LATE_BY_MS.len()],
     /// Writes of turns to players that began after their deadline, because the thread was behind.
     pub turns_overdue: u64,
     /// Connections without a ticket that were closed to make space for others, or as too late.

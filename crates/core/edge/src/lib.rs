@@ -29,9 +29,10 @@ mod tasks;
 mod upstream;
 
 pub use client::alternatives::OtherEdge;
+pub use client::lines::Reading;
 pub use interface::{
-    ConnId, Job, PassUse, SeatWrite, Settings, SocketKind, Source, Stats, Task, UpstreamEffect,
-    refusal,
+    ConnId, Job, LATE_BY_MS, PassUse, SeatWrite, Settings, SocketKind, Source, Stats, Task,
+    UpstreamEffect, refusal,
 };
 pub use overload::capacity::NON_PLAYERS_STOP_AT_PERCENT;
 pub use prefetch::Upcoming;
@@ -81,6 +82,7 @@ pub struct Edge {
     pairing: pairing::Pairing,
     alternatives: alternatives::Alternatives,
     advice: advice::Advice,
+    lines: client::lines::Lines,
     draining: bool,
     short_of_memory: bool,
     /// The counters of [`Stats`]. Its gauges are filled in by [`Edge::stats`].
@@ -116,6 +118,7 @@ impl Edge {
             pairing: pairing::Pairing::default(),
             alternatives: alternatives::Alternatives::default(),
             advice: advice::Advice::default(),
+            lines: Default::default(),
             draining: false,
             short_of_memory: false,
             counts: Stats::default(),

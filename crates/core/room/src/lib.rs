@@ -16,6 +16,7 @@ mod announcements;
 mod endings;
 mod hold;
 mod officials;
+mod progress;
 mod record;
 mod report_log;
 mod results;

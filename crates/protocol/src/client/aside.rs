@@ -4,7 +4,7 @@
 //! knows before its `Hello`. So an aside travels as the piece of an `Upload` for a turn that no match
 //! has. Every edge takes that, and one that does not know the aside ignores it.
 
-use super::{Action, ClientMessage};
+use super::{Action, ClientMessage, Stall};
 use crate::signal::Recipients;
 use crate::{InputSeq, Link, StateHash, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,12 @@ pub enum Aside<'a> {
         #[serde(with = "serde_bytes")]
         parts: &'a [u8],
     },
+    /// Asks for `Pings`, and says that this client reports its own stalls.
+    WantPings,
+    /// Reports a stall.
+    Stall(Stall),
+    /// The game is now this many turns behind those that have come. A connection starts with 0.
+    Lag(u16),
 }
 
 impl Aside<'_> {

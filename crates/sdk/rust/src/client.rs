@@ -203,6 +203,11 @@ impl Client {
         self.session.stats()
     }
 
+    /// The ping and lag of a seat, this client's own included. A spectator is told of none.
+    pub fn seat_stats(&self, seat: Seat) -> crate::SeatStats {
+        self.session.seat_stats(seat)
+    }
+
     /// The underlying session, which has a few more details, such as the current edge.
     pub fn session(&self) -> &Session {
         &self.session

@@ -41,7 +41,7 @@ pub use notice::{Failure, Notice, SendError, Stats, WrongPass};
 pub use output::{ConnId, Effect};
 pub use request::{Request, SavedTurn};
 pub use saved_states::SavedState;
-pub use session::{Config, Session, Signal, SignalError};
+pub use session::{Config, SeatStats, Session, Signal, SignalError};
 pub use socket::Transport;
 
 #[cfg(feature = "test-hooks")]

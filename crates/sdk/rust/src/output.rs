@@ -74,6 +74,11 @@ impl Output {
         self.append(conn, write);
     }
 
+    /// Whether more bytes for this connection would join a write that is waiting.
+    pub fn is_sending_on(&self, conn: ConnId) -> bool {
+        self.effects.iter().any(|it| matches!(it, Effect::Send { conn: its, .. } if *its == conn))
+    }
+
     pub fn send_on_standby(&mut self, conn: ConnId, message: ClientMessage) {
         self.append(conn, |bytes| frame::put(bytes, &message));
     }

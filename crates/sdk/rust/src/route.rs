@@ -177,6 +177,7 @@ pub(crate) struct Route {
     /// When the latest `Move` is given up.
     leaving_until: Time,
     interrupted: bool,
+    was_interrupted: bool,
     backed_off: bool,
     jitter: Duration,
     rng: fastrand::Rng,
@@ -216,6 +217,7 @@ impl Route {
             fled_until: Time::ZERO,
             leaving_until: Time::ZERO,
             interrupted: true,
+            was_interrupted: false,
             backed_off: false,
             jitter: Duration::ZERO,
             rng: fastrand::Rng::with_seed(seed),
@@ -509,9 +511,15 @@ impl Route {
         self.next_dial = Time::ZERO;
     }
 
+    /// Whether the connection has been lost since the last call.
+    pub fn take_interruption(&mut self) -> bool {
+        std::mem::take(&mut self.was_interrupted)
+    }
+
     fn interrupt(&mut self, now: Time, out: &mut Output) {
         if now >= self.promoting_until() && !std::mem::replace(&mut self.interrupted, true) {
             out.notify(Notice::Interrupted);
+            self.was_interrupted = true;
         }
     }
 

@@ -5,6 +5,7 @@ use crate::datagrams::Datagrams;
 use crate::transport::Transport;
 use crate::websocket::WebSocket;
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
+use ironfield_protocol::line;
 use std::io::{self, ErrorKind};
 
 /// The most unsent bytes that a client may have before it is closed. The edge stops writing to a
@@ -113,6 +114,15 @@ impl ClientStream {
             _ => return Err(io::Error::other("the client asks for answers that it does not read")),
         }
         Ok(())
+    }
+
+    pub fn kind(&self) -> line::Transport {
+        match &self.transport {
+            Transport::Datagram(_) => line::Transport::Udp,
+            _ if self.websocket.is_some() => line::Transport::WebSocket,
+            Transport::Stream(stream) if stream.is_encrypted() => line::Transport::Tls,
+            Transport::Stream(_) => line::Transport::Tcp,
+        }
     }
 
     pub fn is_broken(&self) -> bool {

@@ -1,6 +1,7 @@
 //! One thread's client sockets. This module tells the edge what they have ready, and moves bytes
 //! when the edge says so. It makes no decision about whom to serve first, or whom to turn away.
 
+mod lines;
 mod live;
 
 use crate::Config;
@@ -22,10 +23,6 @@ use std::io::{self, ErrorKind};
 
 /// How many connections one task accepts from one listener, which takes about a millisecond.
 const ACCEPT_BATCH: usize = 64;
-
-/// Asking the kernel what a TCP socket has sent costs a system call. So each count of the bytes
-/// sent asks about only one socket in this many, in rotation.
-const COUNTS_PER_ROUND: usize = 100;
 
 /// What a [`ConnId`] stands for.
 enum Slot {
@@ -69,8 +66,7 @@ pub struct Clients {
     passes: PassShares,
     /// The bytes that closed sockets had sent since they were last counted.
     uncounted_bytes: u64,
-    /// The first slot whose socket the next count asks about.
-    next_to_count: usize,
+    lines: lines::Lines,
 }
 
 impl Clients {
@@ -90,7 +86,7 @@ impl Clients {
             scratch: Scratch::new(udp),
             passes: PassShares::new(passes),
             uncounted_bytes: 0,
-            next_to_count: 0,
+            lines: lines::Lines::new(),
         }
     }
 
@@ -104,19 +100,6 @@ impl Clients {
 
     pub fn udp(&mut self) -> Option<&mut Datagrams> {
         self.scratch.udp.as_mut()
-    }
-
-    /// Returns the bytes put on the wire since the last call. Those of TCP sockets are reported up
-    /// to `COUNTS_PER_ROUND` calls late.
-    pub fn take_wire_bytes(&mut self) -> u64 {
-        let mut bytes = std::mem::take(&mut self.uncounted_bytes);
-        for id in (self.next_to_count..self.slots.capacity()).step_by(COUNTS_PER_ROUND) {
-            if let Some(Slot::Open(client)) = self.slots.get_mut(id) {
-                bytes += client.stream.transport.take_wire_bytes();
-            }
-        }
-        self.next_to_count = (self.next_to_count + 1) % COUNTS_PER_ROUND;
-        bytes + self.udp().map_or(0, Datagrams::take_wire_bytes)
     }
 
     /// Accepts one batch of the connections that wait at a listener, and asks for another task

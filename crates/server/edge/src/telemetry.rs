@@ -1,7 +1,7 @@
 //! Publishes an edge's [`Stats`] as metrics. Each thread adds its own changes, so each metric is
 //! the sum over the threads.
 
-use ironfield_core_edge::Stats;
+use ironfield_core_edge::{LATE_BY_MS, Stats};
 use metrics::{counter, gauge, histogram};
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ macro_rules! edge_metrics {
                 // Admission uses these two, and publishes what it makes of them.
                 processor_us: a.processor_us + b.processor_us,
                 sheddable_us: a.sheddable_us + b.sheddable_us,
+                turns_late: std::array::from_fn(|at| a.turns_late[at] + b.turns_late[at]),
                 $($gauge: a.$gauge + b.$gauge,)*
                 $($counter: a.$counter + b.$counter,)*
             }
@@ -41,5 +42,14 @@ pub fn publish(before: Stats, after: Stats, longest_slice: Duration) {
     let is_cell_reachable =
         f64::from(after.is_cell_reachable) - f64::from(before.is_cell_reachable);
     gauge!("ironfield_edge_threads_in_touch").increment(is_cell_reachable);
+    let is_first = before == Stats::default();
+    for ((bound_ms, before), after) in
+        LATE_BY_MS.iter().zip(before.turns_late).zip(after.turns_late)
+    {
+        if after > before || is_first {
+            counter!("ironfield_edge_player_turns_late_total", "over_ms" => bound_ms.to_string())
+                .increment(after - before);
+        }
+    }
     histogram!("ironfield_edge_longest_pass_seconds").record(longest_slice);
 }

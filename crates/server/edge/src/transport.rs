@@ -7,6 +7,7 @@ use ironfield_transport_udp::{Handle, Server};
 use mio::Registry;
 use std::io::{self, ErrorKind, Read};
 use std::net::Shutdown;
+use std::time::Duration;
 
 pub enum Transport {
     Stream(Stream),
@@ -57,6 +58,14 @@ impl Transport {
         match self {
             Transport::Stream(stream) => stream.take_wire_bytes(),
             Transport::Datagram(_) => 0,
+        }
+    }
+
+    /// Its round trip, its packets so far and those that were lost. A socket's are as of the last count of its bytes.
+    pub fn path(&self, udp: &mut Option<Datagrams>) -> (Duration, u32, u16) {
+        match self {
+            Transport::Stream(stream) => stream.path(),
+            Transport::Datagram(handle) => server(udp).path(*handle),
         }
     }
 

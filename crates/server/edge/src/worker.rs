@@ -359,7 +359,9 @@ impl Worker {
             udp.publish(&mut stats);
         }
         stats.sheddable_us = self.sheddable.read(stats.sheddable_us, processor_us);
-        self.egress.publish(now, self.clients.take_wire_bytes(), self.edge.stats().player_turns);
+        self.edge.set_short_of_packets(stats.congested_threads > 0);
+        let wire_bytes = self.clients.read_lines(self.config.membership.me(), &mut self.edge);
+        self.egress.publish(now, wire_bytes, self.edge.stats().player_turns);
         self.edge.set_unix_s(clock::unix_s());
         self.edge.set_short_of_memory(self.clients.is_short_of_memory());
         if now >= self.other_edges_due {

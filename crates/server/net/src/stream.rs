@@ -170,6 +170,17 @@ impl Stream {
         self.counter.take(&self.socket.tcp)
     }
 
+    /// Its round trip, the packets with data that it has sent, and how many of those were sent again, as of the
+    /// last count of its bytes. The counts wrap around.
+    pub fn path(&self) -> (Duration, u32, u16) {
+        let totals = self.counter.last;
+        (totals.round_trip, totals.packets_with_data, totals.retransmissions as u16)
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.tls.is_some()
+    }
+
     /// Whether TLS records are waiting for room in the socket.
     pub fn has_unsent(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| tls.has_unsent())

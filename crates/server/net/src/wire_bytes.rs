@@ -3,6 +3,7 @@
 
 use mio::net::TcpStream;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 const UDP_HEADER: u64 = 8;
 
@@ -21,8 +22,7 @@ pub fn of_datagram(to: SocketAddr, payload_len: usize) -> u64 {
 /// count too. Only Linux reports them, and elsewhere nothing is counted.
 #[derive(Default)]
 pub struct TcpCounter {
-    packets: u32,
-    payload_bytes: u64,
+    pub last: TcpTotals,
     /// It is looked up once, since a connection that has been reset no longer knows its peer.
     ip_header: Option<u64>,
 }
@@ -30,32 +30,49 @@ pub struct TcpCounter {
 impl TcpCounter {
     /// Returns the bytes sent since the last call. It costs a system call.
     pub fn take(&mut self, tcp: &TcpStream) -> u64 {
-        let Some((packets, payload_bytes)) = totals(tcp) else { return 0 };
+        let Some(now) = totals(tcp) else { return 0 };
         self.ip_header = self.ip_header.or_else(|| tcp.peer_addr().ok().map(ip_header));
         let headers = self.ip_header.unwrap_or(20) + TCP_HEADER;
-        let sent = u64::from(packets.wrapping_sub(self.packets)) * headers
-            + payload_bytes.saturating_sub(self.payload_bytes);
-        (self.packets, self.payload_bytes) = (packets, payload_bytes);
-        sent
+        let last = std::mem::replace(&mut self.last, now);
+        u64::from(now.packets.wrapping_sub(last.packets)) * headers
+            + now.payload_bytes.saturating_sub(last.payload_bytes)
     }
 }
 
-/// The packets and the payload bytes that the connection has sent.
+/// What the kernel says of a connection, and of all that it has sent.
+#[derive(Clone, Copy, Default)]
+pub struct TcpTotals {
+    packets: u32,
+    payload_bytes: u64,
+    pub packets_with_data: u32,
+    pub retransmissions: u32,
+    pub round_trip: Duration,
+}
+
 #[cfg(target_os = "linux")]
-fn totals(tcp: &TcpStream) -> Option<(u32, u64)> {
+fn totals(tcp: &TcpStream) -> Option<TcpTotals> {
     // These are offsets in the kernel's `struct tcp_info`, which not every C library declares
     // whole.
+    const RTT: usize = 68;
+    const TOTAL_RETRANS: usize = 100;
     const SEGS_OUT: usize = 136;
+    const DATA_SEGS_OUT: usize = 156;
     const BYTES_SENT: usize = 200;
 
     let mut info = [0; BYTES_SENT + 8];
     crate::socket_option::get(tcp, libc::IPPROTO_TCP, libc::TCP_INFO, &mut info).ok()?;
-    let packets = u32::from_ne_bytes(*info[SEGS_OUT..].first_chunk()?);
-    Some((packets, u64::from_ne_bytes(*info[BYTES_SENT..].first_chunk()?)))
+    let field = |at: usize| info[at..].first_chunk().copied().map(u32::from_ne_bytes);
+    Some(TcpTotals {
+        packets: field(SEGS_OUT)?,
+        payload_bytes: u64::from_ne_bytes(*info[BYTES_SENT..].first_chunk()?),
+        packets_with_data: field(DATA_SEGS_OUT)?,
+        retransmissions: field(TOTAL_RETRANS)?,
+        round_trip: Duration::from_micros(field(RTT)?.into()),
+    })
 }
 
 #[cfg(not(target_os = "linux"))]
-fn totals(_: &TcpStream) -> Option<(u32, u64)> {
+fn totals(_: &TcpStream) -> Option<TcpTotals> {
     None
 }
 

@@ -202,6 +202,10 @@ impl Channel {
         self.sender.round_trip.smoothed()
     }
 
+    pub(crate) fn packets_and_losses(&self) -> (u32, u16) {
+        self.losses.totals(self.newest.0)
+    }
+
     /// From when the other end, though it is heard, should be taken not to hear this one.
     pub fn unheard_from(&self) -> Time {
         let since = self.sender.waiting_since;

@@ -36,6 +36,8 @@ pub struct Losses {
 pub struct LossCounter {
     /// How many packets have been skipped and have not arrived since, modulo 256.
     missed: u8,
+    /// How many have been lost in both directions together. It wraps around.
+    lost: u16,
     /// The same count and the newest packet, as the other end last reported them.
     reported_missed: u8,
     reported_newest: u32,
@@ -48,7 +50,13 @@ impl LossCounter {
         let packets = number.saturating_sub(newest);
         let missed = packets.min(u8::MAX.into()) as i32 - 1;
         self.missed = self.missed.wrapping_add(missed as u8);
+        self.lost = self.lost.wrapping_add(missed as u16);
         Loss { since: now, passed_at: now, packets, missed, queueing: None }
+    }
+
+    /// The packets in both directions whose fate is known, if `newest` has arrived, and those that were lost.
+    pub fn totals(&self, newest: u32) -> (u32, u16) {
+        (newest.wrapping_add(self.reported_newest), self.lost)
     }
 
     /// The bits by which a client's flags report how many packets it has missed.
@@ -74,6 +82,7 @@ impl LossCounter {
             missed: i32::from(change % MISSED_MODULUS) - i32::from(REORDERED_MAX),
             queueing: round_trip.take_queueing(),
         };
+        self.lost = self.lost.wrapping_add(loss.missed as u16);
         (self.reported_missed, self.reported_newest, self.reported_at) = (missed, newest, now);
         loss
     }

@@ -30,6 +30,10 @@ impl Advice {
         self.suspected_at.insert(node, now);
     }
 
+    pub fn is_short_of_time(&self, now: Time) -> bool {
+        now < self.congested_until
+    }
+
     pub fn changes(&self) -> u32 {
         self.changes
     }
@@ -54,7 +58,7 @@ impl Edge {
         let it = &mut self.advice;
         it.suspected_at.retain(|_, &mut at| now - at < SUSPECTED_FOR);
         let down = self.alternatives.down().chain(it.suspected_at.keys().copied()).collect();
-        let is_congested = now < it.congested_until;
+        let is_congested = it.is_short_of_time(now);
         if it.down != down || it.is_congested != is_congested {
             (it.down, it.is_congested) = (down, is_congested);
             it.changes = it.changes.wrapping_add(1);

@@ -1,6 +1,7 @@
 //! The state of one client connection: who is on it, and what it is to be sent next.
 
 use crate::client::advice::Advice;
+use crate::client::lines::Line;
 use crate::client::standby::Standby;
 use crate::client::unsaved::Unsaved;
 use crate::feed::{Feed, FeedKey};
@@ -132,6 +133,7 @@ pub struct Player {
     pub login: Option<InputSeq>,
     /// The turn that its `Hello` asked for, and the link of the one before, if it gave that.
     pub came_with: Option<(TurnNumber, Option<Link>)>,
+    pub line: Line,
 }
 
 impl Player {

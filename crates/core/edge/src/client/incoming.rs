@@ -161,6 +161,9 @@ impl Edge {
                     Some(Aside::Parts { turn, hash, parts }) => {
                         self.forward_parts(id, turn, hash, parts)
                     }
+                    Some(Aside::WantPings) => player.line.wants_pings = true,
+                    Some(Aside::Stall(stall)) => self.forward_stall(now, id, stall),
+                    Some(Aside::Lag(turns)) => player.line.lag_turns = turns,
                     None => self.on_action(now, id, action),
                 }
                 Ok(())

@@ -85,6 +85,7 @@ impl Edge {
                     next_date: None,
                     outcome_date: None,
                     leave_date: None,
+                    line: Default::default(),
                     login: greeting.login,
                     came_with: Cursor::Welcome(start).next_turn().map(|turn| (turn, greeting.link)),
                 }))

@@ -7,6 +7,7 @@ mod greeting;
 mod incoming;
 mod joining;
 pub mod leaving;
+pub mod lines;
 mod outgoing;
 mod parts;
 mod revocation;

@@ -98,6 +98,7 @@ impl Edge {
         };
         conn.notify(&ServerMessage::Welcome(welcome));
         self.counts.welcomed += 1;
+        self.lines.newcomers.extend(conn.is_a_player().then_some(id));
     }
 
     /// Replaces `out` with what one connection is owed, and returns the task that delivers it.

@@ -68,6 +68,9 @@ impl Edge {
         self.fan_out.bytes = 0;
         let mut room = Some((key, first));
         while let Some((key, first)) = room {
+            if first == Seat(0) {
+                self.time_fan_out(now, key);
+            }
             let before = self.fan_out.writes.len();
             let left_at = self.add_seats(now, key, first, out);
             self.scheduler.count_turn_writes(now, self.fan_out.writes.len() - before);
@@ -97,7 +100,7 @@ impl Edge {
             let changes = self.advice.changes();
             task.has_advice = std::mem::replace(&mut feed.advice_heard, changes) != changes;
         }
-        let has_advice = task.has_advice;
+        let (has_advice, any_has_pings) = (task.has_advice, !feed.seats_with_pings.is_empty());
         // The first of the turns that are in `out` already, and where they are.
         let mut shared = (head, 0..0);
         for (number, seat) in feed.seats.iter_mut().skip(first.index()) {
@@ -121,8 +124,13 @@ impl Edge {
                 continue;
             }
             let mut bytes = shared.1.clone();
-            if seat.receipt.is_some() || has_advice {
+            let has_pings = any_has_pings && feed.seats_with_pings.contains(number);
+            if seat.receipt.is_some() || has_advice || has_pings {
                 let start = out.len();
+                if has_pings && let Some(conn) = self.conns.get_mut_quietly(conn) {
+                    feed.seats_with_pings.remove(number);
+                    out.append(&mut conn.notices);
+                }
                 seat.put_receipt(out);
                 out.extend_from_within(bytes);
                 if has_advice

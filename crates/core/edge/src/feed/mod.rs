@@ -2,6 +2,7 @@
 //! match. It outlives any one leader or upstream connection.
 
 pub mod fan_out;
+mod punctuality;
 pub mod ring;
 mod seats;
 mod table;
@@ -18,7 +19,7 @@ use ironfield_protocol::client::CloseReason;
 use ironfield_protocol::turn::{Event, Item, Turn};
 use ironfield_protocol::upstream::{FeedId, GROUP_HEARTBEAT_INTERVAL, Urgency};
 use ironfield_protocol::{MatchId, MatchSpec, NodeId, PerSeat};
-use ironfield_protocol::{PassGeneration, Seat, Time, TurnNumber};
+use ironfield_protocol::{PassGeneration, Seat, SeatSet, Time, TurnNumber};
 use rustc_hash::FxHashMap;
 use seats::FeedSeat;
 use std::collections::{BTreeMap, BTreeSet};
@@ -117,6 +118,11 @@ pub struct Feed {
     pub lateness: Duration,
     /// If its newest turn is being held for the next, when that turn should have reached this edge.
     pub held_since: Option<Time>,
+    /// When its next turn should be written to its players, and the last turn that was written much later than that.
+    fan_out_due: Time,
+    late_turn: Option<TurnNumber>,
+    /// The seats whose notices hold pings, which have left their players settled.
+    pub seats_with_pings: SeatSet,
     /// When the leader may next be told of a slow reader.
     pub next_slow_reader: Time,
 
@@ -162,6 +168,9 @@ impl Feed {
             running: false,
             lateness: Duration::ZERO,
             held_since: None,
+            fan_out_due: Time::NEVER,
+            late_turn: None,
+            seats_with_pings: SeatSet::EMPTY,
             next_slow_reader: Time::ZERO,
             seats: PerSeat::default(),
             advice_heard: 0,

@@ -46,6 +46,11 @@ impl Feeds {
         self.feeds.get_mut(key.0)
     }
 
+    /// Borrows a feed for a change that gives the sweep nothing to do.
+    pub fn get_mut_quietly(&mut self, key: FeedKey) -> &mut Feed {
+        &mut self.feeds[key.0]
+    }
+
     pub fn is_settled(&self, now: Time, key: FeedKey) -> bool {
         now < self.settled_until[key.0]
     }

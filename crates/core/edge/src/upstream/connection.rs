@@ -101,6 +101,7 @@ impl Upstream {
             message,
             ToHost::Act { action: Action::Input { .. } | Action::Report { .. }, .. }
                 | ToHost::Heartbeat
+                | ToHost::Sample { .. }
         );
     }
 

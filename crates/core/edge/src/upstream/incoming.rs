@@ -88,6 +88,7 @@ impl Edge {
             | ToEdge::Superseded { feed, .. }
             | ToEdge::LeaveRefused { feed, .. }
             | ToEdge::Signal { feed, .. }
+            | ToEdge::Pings { feed, .. }
             | ToEdge::Confirmed { feed }
             | ToEdge::CutOff { feed, .. }
             | ToEdge::Receipt { feed, .. }
@@ -168,6 +169,7 @@ impl Edge {
                 self.deliver_signal(now, key, &to, &ServerMessage::Signal { from, payload })
             }
             ToEdge::PartsWanted { seat, turn, .. } => self.ask_for_parts(now, key, seat, turn),
+            ToEdge::Pings { seat, pings, .. } => self.keep_pings(key, seat, pings),
             ToEdge::UploadWanted { seat, turn, .. } => self.on_upload_wanted(now, key, seat, turn),
             ToEdge::Page { feed, from, turns } => {
                 self.upstream(route).fetches.answered(Fetch::Page { feed, from });

@@ -6,6 +6,7 @@ mod fan_out;
 mod garbage;
 mod hold;
 mod inputs;
+mod lines;
 mod load;
 mod parts;
 mod revocation;

@@ -372,6 +372,8 @@ impl Rig {
             ToHost::Login { .. }
             | ToHost::Signal { .. }
             | ToHost::Parts { .. }
+            | ToHost::Sample { .. }
+            | ToHost::Stall { .. }
             | ToHost::LateLink { .. }
             | ToHost::DatedLeave { .. } => return,
             ToHost::Act { .. } | ToHost::Close { .. } | ToHost::Detach { .. } => return,

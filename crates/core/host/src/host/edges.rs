@@ -118,6 +118,8 @@ impl Host {
                 | ToHost::Outcome { feed, .. }
                 | ToHost::Signal { feed, .. }
                 | ToHost::Parts { feed, .. }
+                | ToHost::Sample { feed, .. }
+                | ToHost::Stall { feed, .. }
                 | ToHost::Login { feed, .. }
                 | ToHost::LateLink { feed, .. }
                 | ToHost::DatedLeave { feed, .. }

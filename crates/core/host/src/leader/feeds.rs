@@ -173,6 +173,8 @@ impl Leading<'_> {
             | ToHost::Outcome { .. }
             | ToHost::Signal { .. }
             | ToHost::Parts { .. }
+            | ToHost::Sample { .. }
+            | ToHost::Stall { .. }
             | ToHost::Login { .. }
             | ToHost::LateLink { .. }
             | ToHost::Open { .. }

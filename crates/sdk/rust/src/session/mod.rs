@@ -9,8 +9,10 @@ mod hooks;
 mod play;
 mod receive;
 mod signals;
+mod smoothness;
 
 pub use signals::{Signal, SignalError};
+pub use smoothness::SeatStats;
 
 use crate::download::Download;
 use crate::hedge::Hedge;
@@ -132,6 +134,7 @@ pub struct Session {
     saved_states: SavedStates,
     uploads: Uploads,
     signals: signals::Signals,
+    smoothness: smoothness::Smoothness,
     out: Output,
 }
 
@@ -180,6 +183,7 @@ impl Session {
             saved_states: SavedStates::default(),
             uploads: Uploads::default(),
             signals: Default::default(),
+            smoothness: Default::default(),
             out: Output::default(),
         };
         #[cfg(feature = "test-hooks")]
@@ -347,6 +351,7 @@ impl Session {
         if now >= self.out.last_sent + PING_AFTER {
             self.out.send(now, conn, ClientMessage::Ping { token: IDLE_TOKEN });
         }
+        self.tell_of_smoothness(now, conn);
     }
 
     fn fail(&mut self, failure: Failure) {

@@ -111,6 +111,7 @@ impl Session {
             ServerMessage::Signal { from, payload } if welcomed => {
                 self.signals.receive(from, payload)
             }
+            ServerMessage::Pings(pings) if welcomed => self.smoothness.pings = pings,
             ServerMessage::Advice { is_congested, down } if welcomed => {
                 (self.route.is_congested, self.route.down) = (is_congested, down);
             }
@@ -204,6 +205,7 @@ impl Session {
         self.seated_from = self.seated_from.min(head);
         self.outbox.rewind(now);
         self.uploads = Uploads::default();
+        self.ask_for_pings(now, conn);
         self.ask_for_departure(now, conn);
         if let Position::Undecided { start, download } = &mut self.position {
             let patience = self.route.download_patience * if download.is_some() { 2 } else { 1 };
@@ -287,6 +289,7 @@ impl Session {
         self.extend_chain(now, turn)?;
         if self.route.is_current(conn) {
             self.outbox.primary_delivered(turn.number());
+            self.smoothness.is_primary_working = true;
         }
         if let Some(spec) = &self.spec
             && self.route.is_current(conn)
@@ -338,6 +341,7 @@ impl Session {
                 Item::Input(_) => {}
                 Item::Event(event) => {
                     has_events = true;
+                    self.smoothness.note_event(&event);
                     last |= self.note_event(&event, live);
                     if let Event::Left { seat } | Event::Assigned { seat, .. } = event
                         && Some(seat) == self.seat
@@ -349,6 +353,16 @@ impl Session {
         }
         if has_left && turn.number() >= self.seated_from {
             self.departure = Some(self.received_turns());
+        }
+        if let Some(spec) = self.seat.and(self.spec.as_ref()) {
+            let was_interrupted = self.route.take_interruption();
+            self.smoothness.turn_arrived(
+                now,
+                turn.number(),
+                spec.period(),
+                live && self.caught_up,
+                was_interrupted,
+            );
         }
         let mut release = now;
         if let Some(spec) = self.spec.as_ref().filter(|_| live) {

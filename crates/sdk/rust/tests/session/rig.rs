@@ -44,7 +44,11 @@ impl Conn {
     }
 
     pub fn asides(&self) -> Vec<Aside<'_>> {
-        self.all_messages().into_iter().filter_map(Aside::of).collect()
+        self.all_messages()
+            .into_iter()
+            .filter_map(Aside::of)
+            .filter(|it| *it != Aside::WantPings)
+            .collect()
     }
 
     pub fn actions(&self) -> Vec<Action<'_>> {

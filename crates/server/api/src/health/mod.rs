@@ -112,6 +112,7 @@ impl Rpc for CheckHealth {
             cells: node.membership.view().cells(),
             groups: evidence.groups(),
             problems: evidence.problems(),
+            play: None,
             key_digests: node.keys.summary().digests,
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),
         })

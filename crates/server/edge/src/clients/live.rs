@@ -21,6 +21,11 @@ pub struct Live {
 }
 
 impl Live {
+    /// One more than the highest id that has been used.
+    pub(super) fn span(&self) -> usize {
+        self.handles.len()
+    }
+
     /// Takes note of what a new connection's id stands for.
     pub(super) fn note(&mut self, id: ConnId, slot: &Slot) {
         self.handles.resize(self.handles.len().max(id.0 + 1), None);

@@ -10,11 +10,10 @@ use crate::histogram::tenths_of_ms;
 use crate::late_turns::LateTurns;
 use crate::plan::MatchPlan;
 use crate::tally::{ClientLog, Disruption, Fingerprint};
+use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::{MatchId, NodeId, Seat, Time, TurnNumber};
 use std::time::Duration;
 
-/// A wait for a turn is a stall if it exceeds the match's period by more than this.
-pub const STALL_OVER_PERIOD: Duration = Duration::from_millis(150);
 /// A disruption lasts at least this long from the start of a stall, which covers the 5 s in which
 /// bystanders of a fault are judged.
 const DISRUPTION_FROM_STALL: Duration = Duration::from_secs(6);
@@ -147,7 +146,7 @@ impl Timings {
             return;
         }
         let gap_ms = (now - since).as_micros().div_ceil(1000) as u32;
-        if interrupted || now - since > self.period + STALL_OVER_PERIOD {
+        if is_stall(now - since, self.period, interrupted) {
             if since > self.disruption_until {
                 self.log.disruptions.push(Disruption::default());
             }

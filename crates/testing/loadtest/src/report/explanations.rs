@@ -4,10 +4,10 @@
 //! something that coincided with the wait in the player's cell. It excuses nothing.
 
 use super::results::{InjectedFault, RunResults, Shard};
-use crate::bot::timings::STALL_OVER_PERIOD;
 use crate::placement::machine_of;
 use crate::witness::record::{Span, overlap};
 use crate::witness::rule::Testimony;
+use ironfield_protocol::smoothness::STALL_OVER_PERIOD;
 use serde::Serialize;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -8,11 +8,11 @@ use crate::histogram::Histogram;
 use crate::metrics::Metrics;
 use crate::plan::MatchKey;
 use crate::tally::{ClientLog, Counts, ServerLog, Violations};
+use ironfield_protocol::smoothness;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
-const MINUTE_MS: u32 = 60_000;
 /// The shortest time over which a match's pace is judged. Over less, one late turn would look like
 /// a slow match.
 const PACE_SPAN_MIN_MS: f64 = 10_000.0;
@@ -275,15 +275,14 @@ fn most_at_once(spans: impl Iterator<Item = (RunMs, RunMs)>) -> u64 {
     most as u64
 }
 
-/// Returns the share of player-minutes that had no stall. A minute that has begun counts as a whole
-/// one.
 fn smooth_share<'a>(clients: impl Iterator<Item = &'a ClientLog>) -> Option<f64> {
     let (mut minutes, mut rough) = (0, 0);
     for it in clients.filter(|it| it.honest && it.seat.is_some() && it.from_ms < it.until_ms) {
-        let minute = |at: RunMs| (at.clamp(it.from_ms, it.until_ms - 1) - it.from_ms) / MINUTE_MS;
-        let stalled = it.stalls().flat_map(|(at, gap)| minute(at)..=minute(at.saturating_add(gap)));
-        minutes += u64::from(minute(it.until_ms)) + 1;
+        let played = |at: RunMs| u64::from(at.clamp(it.from_ms, it.until_ms - 1) - it.from_ms);
+        let minutes_of = |from, until| smoothness::minutes_of(played(from), played(until));
+        let stalled = it.stalls().flat_map(|(at, gap)| minutes_of(at, at.saturating_add(gap)));
+        minutes += minutes_of(it.from_ms, it.until_ms).count() as u64;
         rough += stalled.collect::<BTreeSet<_>>().len() as u64;
     }
-    (minutes > 0).then(|| round_down(1.0 - rough as f64 / minutes as f64))
+    smoothness::smooth_share(minutes, rough).map(round_down)
 }

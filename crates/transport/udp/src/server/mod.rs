@@ -294,6 +294,13 @@ impl Server {
         self.connections[handle.0].channel.closed()
     }
 
+    /// A connection's round trip, its packets so far in both directions, and how many were lost. The counts wrap around.
+    pub fn path(&self, handle: Handle) -> (Duration, u32, u16) {
+        let channel = &self.connections[handle.0].channel;
+        let (packets, lost) = channel.packets_and_losses();
+        (channel.round_trip(), packets, lost)
+    }
+
     /// The current address of a connection's client.
     pub fn address(&self, handle: Handle) -> SocketAddr {
         self.connections[handle.0].ends.client

@@ -1,0 +1,142 @@
+//! Tells each room's leader what its players feel: how their lines do, and when they have stalled.
+//!
+//! The leader adds it all up, since it alone follows a player from edge to edge. It answers a sample with
+//! every seat's ping, which goes out with the player's next turn. `journal/smoothness.md` has the reasons.
+
+use crate::client::conn::{Client, Role};
+use crate::feed::{FeedKey, FeedState};
+use crate::{ConnId, Edge};
+use ironfield_protocol::client::Stall;
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::line::{Endpoint, Sample};
+use ironfield_protocol::upstream::{FeedId, ToHost};
+use ironfield_protocol::{Seat, Time};
+use std::time::Duration;
+
+/// The most stalls that one player passes on between two samples. By then its minute is rough.
+const STALLS_PER_SAMPLE_MAX: u8 = 5;
+
+/// What a transport knows of one connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub endpoint: Endpoint,
+    pub round_trip: Duration,
+    /// Its packets so far, and those of them that were lost. Both wrap around.
+    pub packets: u32,
+    pub lost: u16,
+}
+
+/// What an edge keeps of one player's line.
+#[derive(Default)]
+pub struct Line {
+    /// Whether it has asked for pings. Such a client reports its own stalls.
+    pub wants_pings: bool,
+    pub lag_turns: u16,
+    stalls: u8,
+    packets: u32,
+    lost: u16,
+}
+
+/// What an edge keeps of all its lines.
+#[derive(Default)]
+pub struct Lines {
+    /// The players that have been welcomed since the driver last asked.
+    pub newcomers: Vec<ConnId>,
+    is_short_of_packets: bool,
+}
+
+impl Edge {
+    /// The connections to [sample](Edge::sample_line) at once, besides those whose time has come.
+    pub fn take_newcomers(&mut self) -> Vec<ConnId> {
+        std::mem::take(&mut self.lines.newcomers)
+    }
+
+    /// Says whether the driver is holding packets back. A stall is then this edge's doing.
+    pub fn set_short_of_packets(&mut self, is_short: bool) {
+        self.lines.is_short_of_packets = is_short;
+    }
+
+    /// Samples a connection if it is a player's, and returns its reading with the packets since the last.
+    /// Call it for each connection once in [`SAMPLE_EVERY`](ironfield_protocol::line::SAMPLE_EVERY).
+    pub fn sample_line(&mut self, id: ConnId, read: impl FnOnce() -> Reading) -> Option<Reading> {
+        let client = self.conns.get_mut_quietly(id)?.client().filter(|it| it.is_welcomed())?;
+        let (key, player) = (client.feed, client.role.player()?);
+        let (seat, line, reading) = (player.seat, &mut player.line, read());
+        let packets = reading.packets.wrapping_sub(line.packets);
+        // The count falls when a packet turns up after all.
+        let lost = reading.lost.wrapping_sub(line.lost).cast_signed().max(0).cast_unsigned();
+        (line.packets, line.lost, line.stalls) = (reading.packets, line.lost.wrapping_add(lost), 0);
+        let sample = Sample {
+            endpoint: reading.endpoint,
+            round_trip_ms: reading.round_trip.as_millis().clamp(1, u16::MAX.into()) as u16,
+            lost_per_mille: (1000 * u32::from(lost) / packets.max(1)).min(1000) as u16,
+            lag_turns: line.lag_turns,
+        };
+        let wants_pings = line.wants_pings;
+        self.tell_leader(key, |needs, feed| ToHost::Sample {
+            needs,
+            feed,
+            seat,
+            sample,
+            wants_pings,
+        });
+        Some(Reading { packets, lost, ..reading })
+    }
+
+    /// Passes on a player's stall, and says whether this edge has a part in it.
+    pub(crate) fn forward_stall(&mut self, now: Time, id: ConnId, stall: Stall) {
+        let client = self.conns.get_mut_quietly(id).and_then(|conn| conn.client());
+        let Some(Client { feed: key, role: Role::Player(player), .. }) = client else { return };
+        if player.line.stalls == STALLS_PER_SAMPLE_MAX {
+            return;
+        }
+        player.line.stalls += 1;
+        let (key, seat) = (*key, player.seat);
+        let left_late = self.feeds[key].was_late_around(stall.turn)
+            || self.lines.is_short_of_packets
+            || self.advice.is_short_of_time(now);
+        self.tell_leader(key, |needs, feed| ToHost::Stall { needs, feed, seat, stall, left_late });
+    }
+
+    /// Reports a stall that this edge has seen, for the feed's players that report none themselves.
+    pub(crate) fn report_stall_for_silent_players(
+        &mut self,
+        now: Time,
+        key: FeedKey,
+        stall: Stall,
+    ) {
+        for id in Vec::from_iter(self.feeds[key].players()) {
+            let client = self.conns.get_mut_quietly(id).and_then(|conn| conn.client());
+            let player = client.filter(|it| it.is_at_turns()).and_then(|it| it.role.player());
+            if player.is_some_and(|player| !player.line.wants_pings) {
+                self.forward_stall(now, id, stall);
+            }
+        }
+    }
+
+    /// Keeps an encoded `Pings` for the seat's next write. It never causes one.
+    pub(crate) fn keep_pings(&mut self, key: FeedKey, seat: Seat, pings: &[u8]) {
+        if let Some(id) = self.feeds[key].player(seat)
+            && let Some(conn) = self.conns.get_mut_quietly(id).filter(|it| it.notices.is_empty())
+            && let Some(client) = conn.client().filter(|client| client.is_welcomed())
+            && client.role.player().is_some_and(|player| player.line.wants_pings)
+        {
+            conn.notices.extend_from_slice(pings);
+            self.feeds.get_mut_quietly(key).seats_with_pings.insert(seat);
+        }
+    }
+
+    /// Sends a message that may be lost, unless the leader is too old for it or has much else to read.
+    fn tell_leader(
+        &mut self,
+        key: FeedKey,
+        message: impl FnOnce(Needs<2>, FeedId) -> ToHost<'static>,
+    ) {
+        if let FeedState::Open(route) = self.feeds[key].state
+            && let upstream = self.upstream(route)
+            && let Some(needs) = Needs::met_by(upstream.format).filter(|_| !upstream.is_crowded())
+        {
+            upstream.send(&message(needs, route.id));
+        }
+    }
+}
