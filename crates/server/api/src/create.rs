@@ -9,16 +9,18 @@ use crate::rpc::Rpc;
 use crate::saves::rpcs::EnsureUpgraded;
 use crate::seed::Seed;
 use crate::{Error, Node, Result, passes};
+use futures_util::future::join_all;
 use ironfield_core_host::{
-    Call, Creation, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply, Step,
+    Call, CellState, Creation, KnownCell, LABEL_BYTES_MAX, NewMatch, Recipient, Refusal, Reply,
+    Step,
 };
 use ironfield_protocol::api::{CreateMatch, Created, MatchStatus, Phase, ProblemCode};
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, PassGeneration, SeatSet, frame};
-use ironfield_server_membership::Stage;
+use ironfield_server_membership::{Stage, View};
 use ironfield_server_net::clock;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// What becomes of a match's loading once it has its recorded turns.
@@ -39,7 +41,15 @@ pub fn new_match(request: &CreateMatch, log: &Option<Recorded>) -> Result<NewMat
     let players = Registration::players_of(&players).map_err(Error::bad_request)?;
     let registration = Registration { players, policy, removed, parent: None };
     registration.check(&spec).map_err(Error::bad_request)?;
-    Ok(NewMatch { spec, label, registration, recorded: log.is_some(), key: None, cell })
+    Ok(NewMatch {
+        spec,
+        label,
+        registration,
+        recorded: log.is_some(),
+        key: None,
+        cell,
+        region: None,
+    })
 }
 
 impl Node {
@@ -82,56 +92,72 @@ impl Node {
         match wanted.cell {
             Some(cell) => self.ensure_cell_exists(cell)?,
             None if wanted.key.is_some() => self.ensure_homes_of_keys_known()?,
+            None if wanted.region.is_some() => self.ensure_cells_known()?,
             None => {}
         }
-        let (cells, mut rng) = (self.membership.view().cells_for_matches(), fastrand::Rng::new());
+        let (view, mut rng) = (self.membership.view(), fastrand::Rng::new());
+        let known = self.known_cells(&view);
+        let near = region_for(&wanted, &view, &known)?;
         let demand = Demand::Match { seats: wanted.spec.seats, turn_hz: wanted.spec.turn_hz };
         let is_fork = wanted.registration.parent.is_some();
         let mut admission = Admission { demand, is_fork, decided: BTreeMap::new() };
-        let (mut creation, mut step) = Creation::begin(wanted, cells, clock::now(), &mut rng);
+        let (mut creation, mut step) =
+            Creation::begin(wanted, &known, near, clock::now(), &mut rng);
         // The cause of the latest refusal, if it did not come from a core. It tells a caller more.
         let mut failure = None;
-        let mut keys_out_of_reach = None;
         loop {
-            step = match step {
+            let (cells, to, call) = match step {
                 Step::Ask { after, cell, to, call } => {
                     if !after.is_zero() {
                         tokio::time::sleep(after).await;
                     }
-                    // Only a new match is allocated, so a retry gets its match from a full cell
-                    // too.
-                    if matches!(call, Call::Allocate)
-                        && let Err(no_room) = admission.in_cell(self, cell).await
-                    {
-                        (failure, keys_out_of_reach) = (Some(no_room), None);
-                        step = creation.on_answer(Err(Refusal::Full), clock::now());
-                        continue;
-                    }
-                    let is_look_up = matches!(call, Call::FindKey(_));
-                    let answer = self.call_cell(cell, &Deliver { to, call }).await;
-                    failure = answer.as_ref().err().map(Error::unavailable);
-                    keys_out_of_reach = failure.as_ref().filter(|_| is_look_up).map(|_| cell);
-                    creation.on_answer(answer.unwrap_or(Err(Refusal::Unavailable)), clock::now())
+                    (vec![cell], to, call)
                 }
-                Step::ConfirmRetired(cell) => {
-                    creation.on_registry_answer(self.membership.view().is_retired(cell))
-                }
+                Step::AskEach { cells, call } => (cells, Recipient::Leader, call),
                 Step::Created(status) => return Ok(*status),
                 Step::Archived(id) => return self.call_cell(id.cell(), &Inspect(id)).await,
                 Step::Refused(refusal @ Refusal::Disbanded(id)) => {
-                    return match self.call_cell(id.cell(), &Inspect(id)).await {
+                    return match self.call_cell(self.cell_to_read(id), &Inspect(id)).await {
                         Err(error) if error.code() == ProblemCode::NotFound => Err(refusal.into()),
                         answer => answer,
                     };
                 }
-                Step::Refused(refusal) => {
-                    if let (Some(cell), Some(why)) = (keys_out_of_reach, &failure) {
-                        return Err(no_key_group(cell, why));
-                    }
-                    return Err(failure.unwrap_or_else(|| refusal.into()));
-                }
+                Step::Refused(refusal) => return Err(failure.unwrap_or_else(|| refusal.into())),
             };
+            // Only a new match is allocated, so a retry gets its match from a full cell too.
+            if call == Call::Allocate
+                && let Err(no_room) = admission.in_cell(self, cells[0]).await
+            {
+                failure = Some(no_room);
+                step = creation.on_answer(Err(Refusal::Full), clock::now());
+                continue;
+            }
+            let request = Deliver { to, call };
+            let answers = join_all(cells.iter().map(|&cell| self.deliver(cell, &request))).await;
+            failure = answers.iter().find_map(|answer| answer.as_ref().err()).cloned();
+            let answers = answers.into_iter().map(|it| it.unwrap_or(Err(Refusal::Unavailable)));
+            step = creation.on_answers(answers.collect(), clock::now());
         }
+    }
+
+    /// The cells that may hold a match or a key, and those that are retired.
+    fn known_cells<'a>(&self, view: &'a View) -> Vec<KnownCell<'a>> {
+        let describe = |id| {
+            let state = match view.stage(id) {
+                _ if view.is_retired(id) => CellState::Retired,
+                Stage::Open => CellState::Open,
+                _ => CellState::Closed,
+            };
+            KnownCell { id, regions: view.regions(id), state }
+        };
+        view.cells_for_matches().into_iter().chain(view.retired_cells()).map(describe).collect()
+    }
+
+    async fn deliver(&self, cell: CellId, request: &Deliver) -> Result<CoreResult> {
+        self.call_cell(cell, request).await.map_err(|why| match request.call {
+            Call::FindKey(_) => no_key_group(cell, &why),
+            _ => Error::unavailable(why),
+        })
     }
 
     /// Sends the recorded turns that the match's leader does not have yet, a piece at a time.
@@ -156,6 +182,28 @@ impl Node {
         }
         Ok(status)
     }
+}
+
+/// Checks the region that a request names, and returns the one for a match that names none: that of its
+/// parent, if it has one, or else this node's.
+fn region_for<'a>(wanted: &NewMatch, view: &'a View, known: &[KnownCell]) -> Result<&'a str> {
+    let live = || known.iter().filter(|it| it.state != CellState::Retired);
+    match (&wanted.region, wanted.cell) {
+        (Some(_), Some(_)) => {
+            return Err(Error::bad_request("give a `region` or a `cell`, not both"));
+        }
+        (Some(region), None) if !live().any(|it| it.regions.contains(region)) => {
+            let all = BTreeSet::from_iter(live().filter_map(|it| it.regions.last()));
+            return Err(Error::bad_request(format_args!(
+                "no cell is in that `region`; the regions are {:?}",
+                Vec::from_iter(all)
+            )));
+        }
+        _ => {}
+    }
+    let of_parent = wanted.registration.parent.and_then(|it| view.region(it.id.cell()));
+    let of_parent = of_parent.filter(|&region| live().any(|it| it.region() == region));
+    Ok(of_parent.or(view.region(view.me().info.cell)).unwrap_or_default())
 }
 
 fn no_key_group(cell: CellId, why: &Error) -> Error {

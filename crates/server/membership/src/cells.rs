@@ -28,6 +28,9 @@ pub struct CellRecord {
     /// It was listed beside no confirmed cell, and no operator has said that it is the cluster's first.
     #[serde(default, with = "OptionalSince::<2>")]
     pub is_provisional: bool,
+    /// Every region that it has been in, since it may hold their idempotency keys. The last is its present one.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub regions: Vec<String>,
 }
 
 /// How far a cell has come on its way to retirement.
@@ -57,7 +60,8 @@ impl CellRecord {
     /// The order of the records of one cell. It is total, so all nodes come to agree.
     pub(crate) fn outranks(&self, other: &CellRecord) -> bool {
         let rank = |it: &CellRecord| (it.retired, it.version, it.heir, !it.is_provisional);
-        (rank(self), &self.stage, &self.contacts) > (rank(other), &other.stage, &other.contacts)
+        (rank(self), &self.stage, &self.contacts, &self.regions)
+            > (rank(other), &other.stage, &other.contacts, &other.regions)
     }
 }
 
@@ -97,7 +101,16 @@ impl View {
         let identity = self.me().identity().any_node();
         let contacts = Vec::from_iter(self.hosts(identity.cell).into_iter().filter_map(|h| h.api));
         let is_fit = identity.founding.is_some() && contacts.len() >= HOSTS_MIN;
-        let known = self.record(identity.cell).cloned().unwrap_or_default();
+        let mut known = self.record(identity.cell).cloned().unwrap_or_default();
+        // Only one host may change the region, so that hosts which disagree do not take turns.
+        let is_lowest =
+            self.hosts(identity.cell).first().map(|it| it.id) == Some(self.me().info.id);
+        if let Some(region) =
+            self.region_setting.as_ref().filter(|_| is_lowest || known.regions.is_empty())
+        {
+            known.regions.retain(|it| it != region);
+            known.regions.push(region.clone());
+        }
         let version = known.version.saturating_add(1);
         let is_provisional = !self.knows_a_confirmed_cell();
         is_fit.then_some(CellRecord { identity, contacts, version, is_provisional, ..known })
@@ -126,6 +139,26 @@ impl View {
         self.record(cell).is_some_and(|record| record.retired)
     }
 
+    pub fn retired_cells(&self) -> impl Iterator<Item = CellId> {
+        self.records.keys().copied().filter(|&cell| self.is_retired(cell))
+    }
+
+    /// As [`CellRecord::regions`]. In a cluster that has no records, each node goes by its own setting.
+    pub fn regions(&self, cell: CellId) -> &[String] {
+        match self.record(cell) {
+            Some(record) => &record.regions,
+            None if self.records.is_empty() => self.region_setting.as_slice(),
+            None => &[],
+        }
+    }
+
+    /// The region that `cell` is in now, if it has one.
+    pub fn region(&self, cell: CellId) -> Option<&str> {
+        let is_unlisted = cell == self.me().info.cell && self.record(cell).is_none();
+        let setting = self.region_setting.as_ref().filter(|_| is_unlisted);
+        self.regions(cell).last().or(setting).map(String::as_str)
+    }
+
     pub fn stage(&self, cell: CellId) -> &Stage {
         self.record(cell).map_or(&Stage::Open, |record| &record.stage)
     }
@@ -140,8 +173,7 @@ impl View {
 
     /// The retired cells that this node's cell answers for.
     pub fn inherited_cells(&self) -> Vec<CellId> {
-        let retired = self.records.keys().copied().filter(|&cell| self.is_retired(cell));
-        retired.filter(|&cell| self.heir_of(cell) == self.me().info.cell).collect()
+        self.retired_cells().filter(|&cell| self.heir_of(cell) == self.me().info.cell).collect()
     }
 
     /// Takes a list of cells from a peer or from the disk.

@@ -139,9 +139,8 @@ impl Etcd {
         Ok(body.succeeded.then(|| Change { name: name.into(), value: Some(value), revision }))
     }
 
-    pub(crate) async fn get(&self, prefix: &str, name: &str) -> Result<Vec<Change>> {
-        let body =
-            self.call("kv/range", json!({ "key": BASE64.encode(format!("{prefix}{name}")) }));
+    pub(crate) async fn get_all(&self, prefix: &str) -> Result<Vec<Change>> {
+        let body = self.call("kv/range", range_of(prefix));
         body.await?.kvs.into_iter().map(|pair| pair.into_change(prefix)).collect()
     }
 

@@ -74,6 +74,12 @@ impl Liveness {
         lock(&self.failed_at).get(url).is_some_and(|at| at.elapsed() < SUSPECT_FOR)
     }
 
+    /// Whether the latest call to each of `urls` failed, however long ago.
+    pub fn have_all_failed(&self, urls: &[String]) -> bool {
+        let failed_at = lock(&self.failed_at);
+        !urls.is_empty() && urls.iter().all(|url| failed_at.contains_key(url))
+    }
+
     /// Moves the URLs whose latest call failed to the end, and the latest to fail to the very end.
     pub fn put_failed_last(&self, urls: &mut [String]) {
         let failed_at = lock(&self.failed_at);

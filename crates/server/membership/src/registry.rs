@@ -94,11 +94,12 @@ impl Registry {
         registry
     }
 
-    /// Reads the record of `cell` afresh, in order to change it.
+    /// Reads the record of `cell` afresh, in order to change it. It reads the others too, since whoever hears
+    /// of a retirement must know the cells that were listed before it.
     pub async fn draft(&self, cell: CellId) -> Result<Draft<'_>> {
         let etcd = self.etcd.as_ref().context("this host has no `--etcd`")?;
         let mut published = Published::new((self.secrets)());
-        published.take_cells(&self.membership, etcd.get(CELLS, &cell.to_string()).await?)?;
+        published.take_cells(&self.membership, etcd.get_all(CELLS).await?)?;
         let record = self.membership.view().record(cell).cloned();
         let record = record.with_context(|| format!("cell {cell} has not been published"))?;
         let there = published.record(cell).map(|it| it.record.identity);

@@ -55,6 +55,8 @@ pub struct View {
     pub(crate) records: BTreeMap<CellId, CellRecord>,
     /// The members of those other cells that some request has needed.
     pub(crate) other_cells: BTreeMap<CellId, Arc<[Member]>>,
+    /// The region that this node was told its cell is in.
+    pub region_setting: Option<String>,
     /// This node has a registry, and has not yet read it.
     pub(crate) awaits_registry: bool,
     /// This node has seen its cell run without a registry, so the cell is its cluster's first.

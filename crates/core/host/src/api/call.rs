@@ -12,7 +12,7 @@ use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::registration::Registration;
 use ironfield_protocol::{CellId, Digest, GroupId, MatchId, MatchSpec, NodeId, TurnNumber};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The driver's number for one call, which comes back with the reply.
@@ -38,8 +38,8 @@ pub enum Call {
     /// the last hour. The answer is `Reply::Id` with the id that the key now has, which may be in
     /// any cell. `request` tells a retry from a different request under the same key.
     Claim { key: Digest, request: Digest, candidate: MatchId },
-    /// Like `Claim`, but made in the key's home cell, which may instead answer `Reply::AskFirst` or
-    /// `Reply::UnlistedCells`. `asked` has the answers of the cells that it said to ask.
+    /// Like `Claim`, in the key's home or a cell further down its order. The answer may instead be
+    /// `Reply::UnlistedCells`. `asked` are the cells that the caller's search has settled.
     ClaimAtHome { asking: KeyRequest, candidate: MatchId, asked: BTreeMap<CellId, OtherKeys> },
     /// Asks whether this cell has an idempotency key. The answer is `Reply::Id`, `Reply::NoKey` or
     /// `Reply::UnlistedCells`.
@@ -101,6 +101,8 @@ pub enum Call {
     MaySave(Needs<2>),
     /// Takes a step in suspending or forking a match.
     Save(Needs<2>, MatchId, SaveCall),
+    /// Tells this cell of those that have answered [`OtherKeys::HasNone`] about it. The answer is as to `FindKey`.
+    Clear(Needs<2>, KeyRequest, BTreeSet<CellId>),
 }
 
 /// A step in suspending or forking a match.
@@ -124,9 +126,10 @@ pub enum Reply {
     Host(NodeId),
     Id(MatchId),
     /// The caller must first ask these cells for the key. They may have it from before this cell
-    /// became its home.
+    /// became its home. Only builds of format 1 leave any unasked.
     AskFirst(Vec<CellId>),
-    NoKey(OtherKeys),
+    /// The key is not here. This cell has cleared those that are listed.
+    NoKey(OtherKeys, #[serde(default, with = "OptionalSince::<2>")] BTreeSet<CellId>),
     /// These cells are missing from the caller's list. Unless they have retired, that list is out
     /// of date.
     UnlistedCells(Vec<CellId>),

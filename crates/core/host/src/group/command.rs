@@ -90,6 +90,8 @@ pub enum Command<'a> {
     AwaitSlowReader(Needs<2>, MatchId),
     /// Ends the loading of a fork, which takes over this snapshot of its parent's.
     FinishFork(Needs<2>, MatchId, Option<Box<ArchivedSnapshot>>),
+    /// Notes the cells that hold no key which has bypassed this one.
+    Clear(Needs<2>, KeyRequest, BTreeSet<CellId>),
     /// Increments a counter in the state. It is proposed only in the rehearsal of an upgrade, where
     /// it stands for a new kind of command.
     Rehearse(Needs<REHEARSAL>),

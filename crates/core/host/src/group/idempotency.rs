@@ -1,15 +1,17 @@
 //! The idempotency keys that one cell remembers. They are part of the state of its key group.
 //!
-//! A key's *home* is the cell that ranks first for it by rendezvous hashing. When the list of cells
-//! changes, some keys get a new home that has never seen them. So a home accepts a new key only
-//! once every other cell has said that it does not have it. Asking a cell also tells it of the
-//! asker, and from then on it refuses callers that do not list the asker. Once the keys that it
-//! accepted earlier have expired it says so, and the home stops asking. `journal/idempotency.md`
-//! has the alternatives.
+//! Each key has its own *order* of the cells, by rendezvous hashing, and the first is its *home*. It is tied
+//! to its match in every cell from the home down to the match's own, so no retirement hides it.
+//!
+//! A cell that is added becomes the home of keys that it has never seen. So a search goes on down the order,
+//! until each cell has been asked or is *cleared* by a higher one that was. A cell refuses callers that do not
+//! list every cell it has heard of. Once the keys that it accepted before it heard of one have expired it says
+//! so, and that one has cleared it. `journal/idempotency.md` shows why no key gets two matches.
 
 use crate::api::call::{Refusal, Reply};
 use crate::api::keys::{KeyRequest, OtherKeys};
 use crate::group::tablets::{Row, Table, Tablets};
+use ironfield_protocol::format::{Needs, Since};
 use ironfield_protocol::{CellId, Digest, MatchId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,22 +48,31 @@ pub struct Keys {
     /// The older claims. Each row's value is the request and the id.
     #[serde(skip)]
     pub(super) earlier: Tablets,
-    /// Every cell that a caller has named, with the time until which keys whose home is that cell
-    /// may be here.
-    cells: BTreeMap<CellId, u32>,
-    /// The cells that have answered [`OtherKeys::HasNone`] about this cell's keys.
-    cleared: BTreeSet<CellId>,
-    /// The time until which this cell may hold keys from [`Keys::claim`], whose home may be any
-    /// cell.
+    /// What is known of the other cells, for the keys that name no region.
+    cells: Heard,
+    cleared: Cleared,
+    /// The time until which this cell may hold keys from [`Keys::claim`]. Only format 1 reads it.
     foreign_keys_until_s: u32,
+    /// The time until which it may hold keys from [`Keys::claim_in_order`]. Format 1 did not note it.
+    #[serde(default, with = "Since::<2>")]
+    ordered_keys_until_s: Option<u32>,
+    /// As `cells` and `cleared`, for the keys that name a region.
+    #[serde(default, with = "Since::<2>")]
+    regions: BTreeMap<String, (Heard, Cleared)>,
 }
+
+/// Every cell that a caller has listed, with the time until which keys that bypassed it may be here.
+type Heard = BTreeMap<CellId, u32>;
+
+/// The cells that have answered [`OtherKeys::HasNone`] about this one.
+type Cleared = BTreeSet<CellId>;
 
 impl Keys {
     pub fn is_empty(&self) -> bool {
         self.claims.is_empty() && self.earlier.all().is_empty()
     }
 
-    /// Ties a key to `candidate`, unless it is tied already. This cell need not be the key's home.
+    /// Ties a key to `candidate`, unless it is tied already, for a request that names this cell.
     pub fn claim(
         &mut self,
         key: Digest,
@@ -69,40 +80,54 @@ impl Keys {
         candidate: MatchId,
         now_s: u32,
     ) -> Result<Reply, Refusal> {
+        self.ordered_keys_until_s(now_s);
         self.foreign_keys_until_s = expiry(now_s);
         self.find(key, request, now_s).unwrap_or_else(|| self.insert(key, request, candidate))
     }
 
-    /// Ties a key to `candidate` in its home cell, once every other cell that might have the key
-    /// has denied it. `asked` are the cells that have just done so.
-    pub fn claim_at_home(
+    /// The same, in a cell of the key's order. `asked` are the cells that the caller's search has settled.
+    pub fn claim_in_order(
         &mut self,
         asking: &KeyRequest,
         candidate: MatchId,
         asked: &BTreeMap<CellId, OtherKeys>,
         now_s: u32,
     ) -> Result<Reply, Refusal> {
-        if let Some(answer) = self.admit(asking, now_s) {
+        // Even a caller whose key is here may not pass with a short list, since it may go on down the order.
+        let found = self.find(asking.key, asking.request, now_s);
+        if let Some(answer) = self.admit(asking, now_s).map(Ok).or(found) {
             return answer;
         }
         let have_none = asked.iter().filter(|(_, others)| **others == OtherKeys::HasNone);
-        self.cleared.extend(have_none.map(|(&cell, _)| cell));
+        let (_, cleared) = self.others(asking);
+        cleared.extend(have_none.map(|(&cell, _)| cell));
         let is_settled =
-            |cell| cell == &asking.home || asked.contains_key(cell) || self.cleared.contains(cell);
+            |cell| cell == &asking.home || asked.contains_key(cell) || cleared.contains(cell);
         let unsettled: Vec<_> = asking.cells.iter().filter(|c| !is_settled(c)).copied().collect();
         if !unsettled.is_empty() {
             return Ok(Reply::AskFirst(unsettled));
         }
+        self.ordered_keys_until_s = self.ordered_keys_until_s.and(Some(expiry(now_s)));
         self.insert(asking.key, asking.request, candidate)
     }
 
-    /// Looks for a key on behalf of its home, which is another cell.
-    pub fn find_for_home(&mut self, asking: &KeyRequest, now_s: u32) -> Result<Reply, Refusal> {
-        if let Some(answer) = self.admit(asking, now_s) {
-            return answer;
-        }
-        let until_s = self.cells.get(&asking.home).copied().unwrap_or(u32::MAX);
-        Ok(Reply::NoKey(if now_s < until_s { OtherKeys::MayHaveSome } else { OtherKeys::HasNone }))
+    pub fn search(&mut self, asking: &KeyRequest, now_s: u32) -> Result<Reply, Refusal> {
+        let found = self.find(asking.key, asking.request, now_s);
+        let otherwise = self.clear(asking, &Cleared::new(), now_s);
+        found.unwrap_or(Ok(otherwise))
+    }
+
+    /// Notes the cells that have answered [`OtherKeys::HasNone`] to this very request.
+    pub fn clear(&mut self, asking: &KeyRequest, have_none: &Cleared, now_s: u32) -> Reply {
+        self.admit(asking, now_s).unwrap_or_else(|| {
+            let is_empty = self.is_empty();
+            let (heard, cleared) = self.others(asking);
+            cleared.extend(have_none);
+            let has_none =
+                heard.get(&asking.home).is_some_and(|&until_s| is_empty || now_s >= until_s);
+            let others = if has_none { OtherKeys::HasNone } else { OtherKeys::MayHaveSome };
+            Reply::NoKey(others, cleared.clone())
+        })
     }
 
     /// Forgets the keys that have had their hour. Call it at each step of the group's age.
@@ -123,26 +148,39 @@ impl Keys {
         }
     }
 
-    /// Takes note of the caller's list of cells. Returns the answer if the key is here, or if the
-    /// list lacks a cell that this one knows, which may have the key.
-    fn admit(&mut self, asking: &KeyRequest, now_s: u32) -> Option<Result<Reply, Refusal>> {
-        let until_s = if self.is_empty() { 0 } else { expiry(now_s) };
+    fn others(&mut self, asking: &KeyRequest) -> (&mut Heard, &mut Cleared) {
+        let Some(region) = &asking.region else { return (&mut self.cells, &mut self.cleared) };
+        let (heard, cleared) = self.regions.entry(region.clone()).or_default();
+        (heard, cleared)
+    }
+
+    /// Any key may be such a one, until the first command of format 2 begins to tell them apart.
+    fn ordered_keys_until_s(&mut self, now_s: u32) -> u32 {
+        let of_any_key = if self.is_empty() { 0 } else { expiry(now_s) };
+        match Needs::<2>::met_by_scope() {
+            Some(_) => *self.ordered_keys_until_s.get_or_insert(of_any_key),
+            None => of_any_key,
+        }
+    }
+
+    /// Takes note of the caller's list of cells. Returns an answer if the list lacks a cell that this
+    /// one has heard of, which may have the key.
+    fn admit(&mut self, asking: &KeyRequest, now_s: u32) -> Option<Reply> {
+        let (until_s, foreign_until_s) =
+            (self.ordered_keys_until_s(now_s), self.foreign_keys_until_s);
+        let (heard, cleared) = self.others(asking);
         for &cell in &asking.cells {
-            self.cells.entry(cell).or_insert(until_s);
+            heard.entry(cell).or_insert(until_s);
         }
-        if self.cells.extract_if(.., |cell, _| asking.retired.contains(cell)).count() > 0 {
-            // The retired cell's keys have new homes, and their copies may be in any cell.
-            self.cleared.clear();
-            let foreign_keys_until_s = self.foreign_keys_until_s;
-            self.cells
-                .values_mut()
-                .for_each(|until_s| *until_s = foreign_keys_until_s.max(*until_s));
+        let retired = heard.extract_if(.., |cell, _| asking.retired.contains(cell)).count();
+        if retired > 0 && Needs::<2>::met_by_scope().is_none() {
+            // Builds of format 1 skip the cells between a key's home and its match.
+            cleared.clear();
+            heard.values_mut().for_each(|until_s| *until_s = foreign_until_s.max(*until_s));
         }
-        self.find(asking.key, asking.request, now_s).or_else(|| {
-            let known = self.cells.keys().copied();
-            let unlisted: Vec<_> = known.filter(|cell| !asking.cells.contains(cell)).collect();
-            (!unlisted.is_empty()).then_some(Ok(Reply::UnlistedCells(unlisted)))
-        })
+        let unlisted =
+            Vec::from_iter(heard.keys().copied().filter(|it| !asking.cells.contains(it)));
+        (!unlisted.is_empty()).then_some(Reply::UnlistedCells(unlisted))
     }
 
     fn find(&self, key: Digest, request: Digest, now_s: u32) -> Option<Result<Reply, Refusal>> {

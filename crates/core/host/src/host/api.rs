@@ -14,7 +14,7 @@ impl Host {
         let reply = match call {
             Call::Place => placement::leader(&mut cx.cell, cx.now, &mut cx.rng).map(Reply::Host),
             Call::Allocate => return self.queue_allocation(id),
-            Call::Claim { .. } | Call::ClaimAtHome { .. } | Call::FindKey(_) => {
+            Call::Claim { .. } | Call::ClaimAtHome { .. } | Call::FindKey(_) | Call::Clear(..) => {
                 match self.key_group_for_calls() {
                     Ok(key_group) => return self.call_group(key_group, id, call),
                     Err(refusal) => Err(refusal),
@@ -75,8 +75,10 @@ impl Host {
             return cx.out.reply(id, Err(Refusal::LogLost(group)));
         }
         let hint = cx.cell.last_leader(group);
-        let is_for_keys =
-            matches!(call, Call::Claim { .. } | Call::ClaimAtHome { .. } | Call::FindKey(_));
+        let is_for_keys = matches!(
+            call,
+            Call::Claim { .. } | Call::ClaimAtHome { .. } | Call::FindKey(_) | Call::Clear(..)
+        );
         if !is_for_keys && !is_held && cx.cell.possible_holder(group, cx.me()).is_none() {
             if !cx.cell.is_connected(cx.now) {
                 cov_mark::hit!(isolated_host_asked_about_an_unknown_group);

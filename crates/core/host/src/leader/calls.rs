@@ -81,6 +81,11 @@ impl Leading<'_> {
                 _ => {}
             }
         }
+        if let Call::FindKey(asking) | Call::ClaimAtHome { asking, .. } = call
+            && asking.region.is_some()
+        {
+            self.cx.require_format(Format(2), "a create cannot name a `region`")?;
+        }
         let (command, operation) = match *call {
             Call::Inspect(id) | Call::Recording(id) | Call::End(id) | Call::Officiate(id, _)
                 if self.state.may_have_lost(id) =>
@@ -99,6 +104,10 @@ impl Leading<'_> {
                 (Some(Command::ClaimAtHome { asking, candidate, asked }), Operation::Key)
             }
             Call::FindKey(ref asking) => (Some(Command::FindKey(asking.clone())), Operation::Key),
+            Call::Clear(needs, ref asking, ref cells) => {
+                self.cx.require_format(Format(2), "no cell can be cleared")?;
+                (Some(Command::Clear(needs, asking.clone(), cells.clone())), Operation::Key)
+            }
             Call::Create { id, ref spec, ref label, recorded, ref registration } => {
                 spec.check().map_err(|why| Refusal::Invalid(why.to_string()))?;
                 let seats = spec.seats;

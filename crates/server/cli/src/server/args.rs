@@ -87,6 +87,10 @@ pub struct NodeArgs {
     /// folders, go to different zones where there are enough. With three, the cell keeps room to lose one
     #[arg(long, value_name = "NAME", help_heading = "Cluster")]
     pub zone: Option<String>,
+    /// The region of this node's cell. A match goes to the region that its create names, or else to that
+    /// of the node which was asked
+    #[arg(long, value_name = "NAME", help_heading = "Cluster")]
+    pub region: Option<String>,
 
     /// Speak no newer format than this, so that the cell can still be rolled back once every node
     /// has been upgraded [default: the newest of this build]

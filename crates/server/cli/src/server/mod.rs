@@ -14,6 +14,7 @@ use ironfield_server_api::{AUDIT_TARGET, AuditWriter, HostConfig};
 use ironfield_server_archive::{Archive, Home, Location, Store};
 use ironfield_server_edge::Addresses;
 use ironfield_server_membership::{Membership, Registry};
+use ironfield_server_net::text::trim;
 use ironfield_server_net::{Faults, Keys, addresses};
 use std::net::{Ipv6Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -119,6 +120,11 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let founding = owner.transpose()?.flatten().and_then(|owner| owner.founding);
     let membership =
         Membership::of_process(me, cluster, founding, args.format_max(), etcd.is_some());
+    let region = args.region.as_deref().map(trim).filter(|name| !name.is_empty());
+    membership.update(|view| {
+        view.region_setting = region.map(String::from);
+        true
+    });
     if let Some(data) = &args.data {
         std::fs::create_dir_all(data).with_context(|| format!("cannot make {}", data.display()))?;
         membership.restore(data);

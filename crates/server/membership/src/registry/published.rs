@@ -133,9 +133,10 @@ impl Published {
     /// new record, so a host that has left is not worth one.
     pub fn missing_record(&self, view: &View) -> Option<CellRecord> {
         let own = view.own_record().filter(|own| {
-            let lacks_one =
-                |it: &CellRecord| own.contacts.iter().any(|url| !it.contacts.contains(url));
-            view.record(own.identity.cell).is_none_or(lacks_one)
+            view.record(own.identity.cell).is_none_or(|it| {
+                own.regions != it.regions
+                    || own.contacts.iter().any(|url| !it.contacts.contains(url))
+            })
         });
         let is_due = |&known: &&CellRecord| match self.record(known.identity.cell) {
             None => true,
