@@ -28,6 +28,9 @@ namespace Ironfield
         /// <summary>Whether the client has a standby connection, to use if a turn is late.</summary>
         public bool HasStandby => Native.ironfield_has_standby(handle) != 0;
 
+        /// <summary>The ping and lag of a seat, this client's own included. A spectator is told of none.</summary>
+        public SeatStats GetSeatStats(byte seat) => Native.ironfield_seat_stats(handle, seat);
+
         /// <summary>Why the client last stopped trying. The notice <c>Failed</c> sets it.</summary>
         public string Failure { get; private set; }
 

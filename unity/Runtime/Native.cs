@@ -139,6 +139,9 @@ namespace Ironfield
         public static extern byte ironfield_has_standby(ClientHandle client);
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
+        public static extern SeatStats ironfield_seat_stats(ClientHandle client, byte seat);
+
+        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern Status ironfield_status(ClientHandle client);
 
         public static byte ToByte(bool value) => value ? (byte)1 : (byte)0;

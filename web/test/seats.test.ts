@@ -8,7 +8,8 @@ import { framed, isAside, items, scripted, type Edge } from "./support/script.js
 const DISPLACED = 4;
 const PASS = { match_id: "", seat: 0, ticket: "T", edges: [] };
 const login = (firstSeq: number) => framed({ kind: "login", firstSeq });
-const asides = (edge: Edge) => edge.heardAll().filter(isAside);
+const [WANT_PINGS] = framed({ kind: "want_pings" });
+const asides = (edge: Edge) => edge.heardAll().filter((it) => isAside(it) && it !== WANT_PINGS);
 
 test("a game that is superseded fails, and takes its seat back only when renewed", (t) => {
   const { client, dialed, newest, play, wait } = scripted(t);

@@ -132,6 +132,19 @@ test("the turns parse, and chain from the seed", () => {
   });
 });
 
+test("stalls, lag and pings have the bytes that the Rust SDK gives them", () => {
+  const { smoothness_sent: sent, pings_received: received } = vectors.version_2;
+  const stall = { kind: "stall", turn: 300, waitMs: 164_000, agoMs: 20 } as const;
+  const frames = [
+    encode({ kind: "want_pings" }),
+    encode(stall),
+    encode({ kind: "lag", turns: 200 }),
+  ];
+  frames.forEach((frame, at) => assert.equal(bytesToHex(frame), sent[at].frame));
+  const seats = [{ roundTripMs: 180, lagTurns: 3 }];
+  assert.deepEqual(decode(bytes(received.frame).subarray(1)), { kind: "pings", seats });
+});
+
 test("signals and the backend's events have the bytes of version 2", () => {
   const { ping, turns, signal_sent: sent, signal_received: received } = vectors.version_2;
   assert.equal(bytesToHex(encode({ kind: "ping", token: SPEAKS_VERSION_2 })), ping.frame);

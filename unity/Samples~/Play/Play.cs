@@ -17,6 +17,7 @@ namespace Ironfield.Samples
         private int inputsLeft;
         private ulong world;
         private bool hadStandby;
+        private uint pingMs;
 
         public Play(Client client, int inputs)
         {
@@ -32,6 +33,9 @@ namespace Ironfield.Samples
                 Console.WriteLine($"signal {signal.From} {Encoding.UTF8.GetString(signal.Payload)}");
             if (client.HasStandby && !hadStandby) Console.WriteLine("standby");
             hadStandby = client.HasStandby;
+            SeatStats first = client.GetSeatStats(0);
+            if (first.PingMs != pingMs) Console.WriteLine($"ping {first.PingMs} lag {first.LagMs}");
+            pingMs = first.PingMs;
         }
 
         private void Perform(Request request)

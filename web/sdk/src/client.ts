@@ -10,6 +10,7 @@ import type { Request } from "./playback.js";
 import { checkU64 } from "./postcard.js";
 import { Session } from "./session.js";
 import { SignalError, type Signal } from "./signals.js";
+import type { SeatStats } from "./smoothness.js";
 import { periodMs, type MatchSpec } from "./spec.js";
 
 /** Everything that a client needs in order to join. The matchmaker gets it from the HTTP API. */
@@ -331,6 +332,13 @@ export class Client {
       inputsWaiting: outbox.inputsWaiting,
       lagging: [...this.playback.lagging],
     };
+  }
+
+  /** The ping and lag of a seat, this client's own included. A spectator is told of none. */
+  seatStats(seat: number): SeatStats {
+    const { smoothness, spec } = this.session;
+    const { roundTripMs = 0, lagTurns = 0 } = smoothness.pings[seat] ?? {};
+    return { pingMs: roundTripMs || null, lagMs: spec ? lagTurns * periodMs(spec) : 0 };
   }
 
   /** @internal Has `advance` called in a hidden page, whenever the client is not over. */

@@ -13,6 +13,7 @@ export { adjudicate, type Ruling } from "./result.js";
 export type { FormerOccupant, MatchResult, Occupant, Remarks, SeatResult } from "./result.js";
 export { Runner, type Game } from "./runner.js";
 export { SignalError, type Signal } from "./signals.js";
+export type { SeatStats } from "./smoothness.js";
 export { periodMs, type MatchSpec } from "./spec.js";
 export { formatHash, hasEvent, inputsOf, suspends } from "./turn.js";
 export type { Input, MatchEvent, SeatHash, Turn } from "./turn.js";

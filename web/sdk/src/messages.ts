@@ -46,6 +46,9 @@ export type Aside =
   | { kind: "login"; firstSeq: number }
   | { kind: "played"; turns: number }
   | { kind: "link"; link: bigint }
+  | { kind: "want_pings" }
+  | { kind: "stall"; turn: number; waitMs: number; agoMs: number }
+  | { kind: "lag"; turns: number }
   | { kind: "signal"; to: number[]; payload: Uint8Array };
 
 export type ClientMessage =
@@ -89,16 +92,23 @@ export interface EdgeAddress {
   udp?: string | null;
 }
 
+export interface SeatPing {
+  /** It is 0 if the seat has no connection. */
+  roundTripMs: number;
+  lagTurns: number;
+}
+
 export type ServerMessage =
   | { kind: "turn" | "chunk"; bytes: Uint8Array }
   | { kind: "welcome"; welcome: Welcome }
   | { kind: "snapshot"; header: SnapshotHeader }
   | { kind: "refused"; seq: number; why: Refusal }
-  | { kind: "upload_wanted" | "withdrawn" | "departure"; turn: number }
+  | { kind: "upload_wanted" | "withdrawn" | "departure" | "parts_wanted"; turn: number }
   | { kind: "receipt"; reports: number }
   | { kind: "advice"; isCongested: boolean; down: number[] }
   | { kind: "alive" | "leave_refused" }
   | { kind: "signal"; from: number; payload: Uint8Array }
+  | { kind: "pings"; seats: SeatPing[] }
   | { kind: "pong"; token: number }
   | { kind: "move"; edges: EdgeAddress[] }
   | { kind: "bye"; why: CloseReason; detail: string };
@@ -111,7 +121,7 @@ const ACTIONS = [
 const SERVER_MESSAGES = [
   ...["turn", "welcome", "snapshot", "chunk", "refused"],
   ...["upload_wanted", "alive", "pong", "move", "bye", "withdrawn", "receipt", "departure"],
-  ...["advice", "leave_refused", "signal"],
+  ...["advice", "leave_refused", "signal", "parts_wanted", "pings"],
 ] as const;
 const REFUSALS = ["too_large", "window_full", "out_of_order"] as const;
 const CLOSE_REASONS = [
@@ -165,6 +175,12 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     writeAside(to, new Writer().u32(1).u32(message.turns));
   } else if (message.kind === "link") {
     writeAside(to, new Writer().u32(2).hash(message.link));
+  } else if (message.kind === "want_pings") {
+    writeAside(to, new Writer().u32(6));
+  } else if (message.kind === "stall") {
+    writeAside(to, new Writer().u32(7).u32(message.turn).u32(message.waitMs).u32(message.agoMs));
+  } else if (message.kind === "lag") {
+    writeAside(to, new Writer().u32(8).u32(message.turns));
   } else if (message.kind === "signal") {
     const seats = new Uint8Array((Math.max(-1, ...message.to) >> 3) + 1);
     for (const seat of message.to) seats[seat >> 3]! |= 1 << (seat & 7);
@@ -226,6 +242,7 @@ function readMessage(from: Reader): ServerMessage {
     case "upload_wanted":
     case "withdrawn":
     case "departure":
+    case "parts_wanted":
       return { kind, turn: from.u32() };
     case "receipt":
       return { kind, reports: Number(from.u64()) };
@@ -236,6 +253,8 @@ function readMessage(from: Reader): ServerMessage {
       return { kind };
     case "signal":
       return { kind, from: from.u8(), payload: from.bytes() };
+    case "pings":
+      return { kind, seats: from.list(() => ({ roundTripMs: from.u32(), lagTurns: from.u32() })) };
     case "pong":
       return { kind, token: from.u32() };
     case "move":

@@ -12,6 +12,7 @@ import { Outbox } from "./outbox.js";
 import { Malformed } from "./postcard.js";
 import { PROBE_TOKEN, Route, type EdgeConnection } from "./route.js";
 import { Signals } from "./signals.js";
+import { Smoothness } from "./smoothness.js";
 import { periodMs, type MatchSpec } from "./spec.js";
 import { Standby } from "./standby.js";
 import { Stream } from "./stream.js";
@@ -80,6 +81,7 @@ export class Session {
   readonly outbox = new Outbox((notice) => this.notify(notice));
   readonly uploads = new Uploads();
   readonly signals = new Signals();
+  readonly smoothness = new Smoothness();
   readonly jitter = new Jitter();
   readonly route: Route;
   readonly standby: Standby;
@@ -151,6 +153,7 @@ export class Session {
   }
 
   notify(notice: Notice): void {
+    this.smoothness.wasInterrupted ||= notice.kind === "interrupted";
     if (this.notices.push(notice) > NOTICES_MAX) this.notices.shift();
   }
 
@@ -185,7 +188,9 @@ export class Session {
     const [conn, now] = [this.route.current, performance.now()];
     if (!conn || this.seat === null) return;
     const send = (message: ClientMessage) => {
-      conn.connection.send(message);
+      const behind = this.caughtUp ? this.stream.received - this.stream.playback.played : null;
+      const news = this.spec ? this.smoothness.takeNews(now, periodMs(this.spec), behind) : [];
+      conn.connection.send(message, ...news);
       this.lastSent = now;
     };
     // An input sent before the stream has begun could land in a turn that a snapshot then skips.
@@ -342,6 +347,8 @@ export class Session {
       this.login = firstSeq;
       conn.connection.send({ kind: "login", firstSeq });
     }
+    if (seat !== null) conn.connection.send({ kind: "want_pings" });
+    [this.smoothness.isPrimaryWorking, this.smoothness.toldLag] = [true, 0];
     [this.spec, this.seat, this.head] = [spec, seat, Math.max(this.head, head)];
     this.lastSent = conn.helloSent;
     this.seatedFrom = Math.min(this.seatedFrom, head);
@@ -363,6 +370,7 @@ export class Session {
         const turn = parseTurn(message.bytes);
         this.readTurn(turn, spec);
         this.outbox.primaryDelivered(turn.number);
+        this.smoothness.isPrimaryWorking = true;
         if (turn.number < this.head) return;
         // The primary is timed only while joining, which may be slow. The standby is pinged.
         const roundTripMs = this.standby.ready?.roundTripMs ?? conn.roundTripMs ?? 0;
@@ -383,6 +391,9 @@ export class Session {
         return this.reject(message.turn, this.stream.received);
       case "departure":
         this.departure ??= message.turn;
+        return;
+      case "pings":
+        this.smoothness.pings = message.seats;
         return;
       case "advice":
         this.route.advice = message;
@@ -450,6 +461,7 @@ export class Session {
       }
     }
     if (hasLeft && turn.number >= this.seatedFrom) this.departure = turn.number + 1;
+    this.smoothness.turnArrived(now, turn, periodMs(spec), live && this.caughtUp);
     if (live) {
       const even = this.jitter.release(now, periodMs(spec));
       if (this.settings.jitterBuffer) release = even;

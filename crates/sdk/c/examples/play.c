@@ -82,6 +82,7 @@ int main(int argc, char **argv) {
 
     int inputs_left = atoi(argv[2]);
     bool ok = true, had_standby = false;
+    uint32_t ping_ms = 0;
     while (!ironfield_status(client).over) {
         ironfield_wait(client, 16); /* An engine would draw a frame here. */
         for (IronfieldRequest request; ironfield_next_request(client, &request);) {
@@ -96,6 +97,9 @@ int main(int argc, char **argv) {
             printf("signal %d %.*s\n", signal.from, (int)signal.len, signal.payload);
         if (ironfield_has_standby(client) && !had_standby) printf("standby\n");
         had_standby = ironfield_has_standby(client);
+        IronfieldSeatStats first = ironfield_seat_stats(client, 0);
+        if (first.ping_ms != ping_ms) printf("ping %u lag %u\n", (unsigned)first.ping_ms, (unsigned)first.lag_ms);
+        ping_ms = first.ping_ms;
     }
     ironfield_close(client);
     return !ok;

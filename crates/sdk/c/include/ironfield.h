@@ -214,6 +214,14 @@ typedef struct IronfieldStatus {
   bool over;
 } IronfieldStatus;
 
+// How one seat's player is doing. It is renewed every 5 s.
+typedef struct IronfieldSeatStats {
+  // The round trip between that player and its edge, or 0 if it is not connected.
+  uint32_t ping_ms;
+  // How far its game is behind the match. It is 0 for a game that keeps up.
+  uint32_t lag_ms;
+} IronfieldSeatStats;
+
 // A player's message for this seat. It is in no turn, so it must not change the game's world.
 typedef struct IronfieldSignal {
   // The seat that sent it.
@@ -338,6 +346,9 @@ struct IronfieldStatus ironfield_status(const struct IronfieldClient *client);
 
 // Whether `seat` is one of `seats`.
 bool ironfield_has_seat(const struct IronfieldSeats *seats, uint8_t seat);
+
+// Returns the ping and lag of a seat, this client's own included. A spectator is told of none.
+struct IronfieldSeatStats ironfield_seat_stats(const struct IronfieldClient *client, uint8_t seat);
 
 // Sends up to 256 bytes to the players who now hold some seats, even in a pause or before the start.
 // A signal may be lost. The result is `BACKLOG` if this seat has sent over ten a second, and

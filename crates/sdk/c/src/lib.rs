@@ -14,7 +14,7 @@ mod signal;
 
 pub use notice::{IronfieldNotice, IronfieldNoticeKind, IronfieldSend, IronfieldStatus};
 pub use request::{IronfieldItem, IronfieldItemKind, IronfieldRequest, IronfieldRequestKind};
-pub use seats::{IronfieldSeats, ironfield_has_seat};
+pub use seats::{IronfieldSeatStats, IronfieldSeats, ironfield_has_seat, ironfield_seat_stats};
 pub use signal::{IronfieldSignal, ironfield_next_signal, ironfield_signal};
 
 use error::{catch_panic, set_error};

@@ -4,8 +4,8 @@
 use ironfield_client::claim;
 use ironfield_demo_game::{Script, World, setup};
 use ironfield_protocol::client::{
-    Action, Aside, ClientMessage, CloseReason, Refusal, SPEAKS_VERSION_2, ServerMessage,
-    SnapshotClaim, SnapshotHeader, Start, VERSION, Welcome,
+    Action, Aside, ClientMessage, CloseReason, Refusal, SPEAKS_VERSION_2, SeatPing, ServerMessage,
+    SnapshotClaim, SnapshotHeader, Stall, Start, VERSION, Welcome,
 };
 use ironfield_protocol::limits::SERVER_FRAME_MAX;
 use ironfield_protocol::signal::Recipients;
@@ -240,9 +240,14 @@ fn version_2() -> Value {
         Aside::Signal { to: Recipients(to), payload },
         ServerMessage::Signal { from: Seat(2), payload },
     );
+    let stall = Stall { turn: 300, wait_ms: 164_000, ago_ms: 20 };
+    let asides = [Aside::WantPings, Aside::Stall(stall), Aside::Lag(200)];
+    let pings = ServerMessage::Pings(vec![SeatPing { round_trip_ms: 180, lag_turns: 3 }]);
     json!({
         "ping": client_vector(ClientMessage::Ping { token: SPEAKS_VERSION_2 }),
         "turns": chain(&write_log(&spec(), [events.map(Item::Event).to_vec()]))["turns"],
+        "smoothness_sent": asides.map(|it| json!({"message": it, "frame": hex_of(|out| it.put(out))})),
+        "pings_received": {"message": pings, "frame": hex_of(|out| frame::put(out, &pings))},
         "signal_sent": {"message": {"to": to, "payload": payload}, "frame": hex_of(|out| sent.put(out))},
         "signal_received": {"message": received, "frame": hex_of(|out| frame::put(out, &received))},
     })

@@ -5,6 +5,7 @@ mod inputs;
 mod long_path;
 mod rig;
 mod seats;
+mod smoothness;
 mod snapshots;
 mod standby;
 mod turns;

@@ -340,6 +340,7 @@ fn freeze_the_players_edge() -> (bool, bool) {
     let mut without = [2, 3].map(|seat| Player::spawn(command(seat).arg("--no-standby")));
 
     with.iter_mut().for_each(|player| player.await_said("standby", 1));
+    with.iter_mut().for_each(|player| player.await_said("ping", 1));
     // A standby would have been dialled within 5 s, which is 150 turns.
     for player in &mut without {
         player.await_said("turn", 180);

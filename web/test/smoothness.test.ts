@@ -1,0 +1,45 @@
+// What a client tells the servers of its stalls and its lag, and the pings that it gets in return.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Writer } from "../sdk/src/postcard.js";
+import { framed, isAside, items, scripted } from "./support/script.js";
+
+function playing(t: TestContext) {
+  const script = scripted(t);
+  const edge = script.newest().open().welcome();
+  script.play();
+  assert.ok(edge.heardAll().includes(framed({ kind: "want_pings" })[0]!));
+  const turnAfter = (ms: number, ...parts: Uint8Array[]) => {
+    for (; ms > 0; ms -= 50) (script.wait(50), edge.alive());
+    edge.turns(script.log.add(...parts));
+  };
+  turnAfter(0, items.started);
+  return { ...script, edge, turnAfter };
+}
+
+test("a stall is reported with the next message, and a pause is none", (t) => {
+  const { client, edge, turnAfter, play } = playing(t);
+  turnAfter(250, items.paused);
+  turnAfter(3000, items.resumed);
+  turnAfter(300);
+  turnAfter(100);
+  play();
+  assert.deepEqual(edge.heardAll().filter(isAside), []);
+  const sends = edge.sends;
+  client.send(Uint8Array.of(1));
+  const stall = framed({ kind: "stall", turn: 3, waitMs: 300, agoMs: 100 });
+  const heard = edge.heardAll();
+  assert.deepEqual(heard.filter(isAside), stall);
+  assert.equal(edge.sends - sends, heard.length - stall.length);
+});
+
+test("a game tells when it is behind, and reads every seat's ping and lag", (t) => {
+  const { client, edge, turnAfter } = playing(t);
+  for (let turn = 1; turn < 30; turn++) turnAfter(100);
+  client.send(Uint8Array.of(1));
+  assert.deepEqual(edge.heardAll().filter(isAside), framed({ kind: "lag", turns: 30 }));
+  edge.say(new Writer().u32(17).u32(2).u32(300).u32(30).u32(0).u32(0));
+  assert.deepEqual(client.seatStats(0), { pingMs: 300, lagMs: 3000 });
+  for (const seat of [1, 99]) assert.deepEqual(client.seatStats(seat), { pingMs: null, lagMs: 0 });
+});
