@@ -70,3 +70,10 @@ If our own machines crowd each other, 1,000 will be no better.
 Before that run, `rehearse` passed with this build at 30% of the load, and three times did not at full load, on a machine that other work was filling. One of those was cut short, and the other two
 broke promises about time and dropped 13 and 31 clients. In both, the first fault came before all the players were in. Side by side, this build had seated 935 players where 0098ee34 had 1,136,
 for an eighth less processor time. We did not find out why. On the 100 machines no client was dropped.
+
+## Going on to 1,000
+
+Written before the machines were borrowed. The run on 100 had not passed its gate: twice it met every condition but the command p99. The run on 1,000 was due regardless of the build, and we had no
+cure for stolen time. So we go on at 3ab95a5c, and expect to miss that bound again. The questions at the top of this page do not depend on it.
+
+`rehearse` ran first with that build: 10 hosts at full load on twelve cores, beside compilers on the others. Every promise held, and the command p99 was 142 ms.
