@@ -77,3 +77,6 @@ Written before the machines were borrowed. The run on 100 had not passed its gat
 cure for stolen time. So we go on at 3ab95a5c, and expect to miss that bound again. The questions at the top of this page do not depend on it.
 
 `rehearse` ran first with that build: 10 hosts at full load on twelve cores, beside compilers on the others. Every promise held, and the command p99 was 142 ms.
+
+On 8 January 2027 we asked for 1,000 machines, and were told that at most 500 could be had. We take those, each with its full share, and will ask for 1,000 again. First packets are slow among 500 too,
+so they answer the same questions at half the size, early enough to mend what breaks.
