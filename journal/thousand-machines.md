@@ -71,6 +71,48 @@ Before that run, `rehearse` passed with this build at 30% of the load, and three
 broke promises about time and dropped 13 and 31 clients. In both, the first fault came before all the players were in. Side by side, this build had seated 935 players where 0098ee34 had 1,136,
 for an eighth less processor time. We did not find out why. On the 100 machines no client was dropped.
 
+## The three runs on 100
+
+Times are in milliseconds.
+
+| Commit | [e87e2c4b](../benchmark-results/100-two-core-machines-run-3.json) ([rule](../benchmark-results/100-two-core-machines-run-3-under-the-rule.json)) | [0098ee34](../benchmark-results/100-two-core-machines-run-2.json) ([rule](../benchmark-results/100-two-core-machines-run-2-under-the-rule.json)) | [e598eb2](../benchmark-results/100-two-core-machines.json) ([rule](../benchmark-results/100-two-core-machines-under-the-rule.json)) |
+|---|---|---|---|
+| Seconds measured, and those after the last spectator joined | 300, 180 | 300, 180 | 180, 60 |
+| Matches | 30,000 | 30,000 | 30,000 |
+| Players and spectators counted | 146,543 and 18,801 | 146,543 and 18,803 | 146,535 and 19,226 |
+| Players who dialled their leader's machine and kept a standby | 10.2% | 10.2% | 10.2% |
+| Inputs, all delivered | 97.6 million | 97.6 million | 58.7 million |
+| Command p99 (bound 130) | **157** | **168** | 125 |
+| Failover gap: p99 in the worst fault (aim 300), longest (bound 2,000) | **519**, 519 | **549**, 549 | 253, 284 |
+| Join p99 (bound 2,000) | 229 | 222 | 226 |
+| Failed joins and dropped clients | 0 | 0 | 0 |
+| Keyed creates that named no cell: made, p99, failed or duplicated | 6,269, 210, 0 | 6,270, 237, 0 | None |
+| Smooth player-minutes | 92.6% | 92.0% | 98.6% |
+| Longest wait in the worst match | 587 | 1,467 | 359 |
+| Elections that no fault explains | 26 | 15 | 0 |
+| Faults that nobody injected: all, and in the measured time | 2, 0 | 6, 0 | 6, 0 |
+| Promises broken without the rule | **P10 twice, P12 5 times** | **P10 17 times, P12 6 times** | **P10 once** |
+| Promises broken under the rule | **The same** | **The same** | None |
+
+P10 and P12 bound how late a turn may come.
+
+| One machine: the median, and the worst | e87e2c4b | 0098ee34 | e598eb2 |
+|---|---|---|---|
+| Command p99 | 123, **287** | 127, **306** | 123, **179** |
+| Cores used by its server | 0.30, 0.40 | 0.33, 0.47 | 0.36, 0.46 |
+| Cores used by its bots | 0.17, 0.24 | 0.19, 0.26 | 0.21, 0.27 |
+| Busy, as it saw itself | 42%, 57% | 45%, 62% | 49%, 63% |
+| Time stolen by its hypervisor | 5%, 38% | 5%, 23% | 3%, 39% |
+| Its server's memory, MB | 241, 334 | 225, 295 | 180, 213 |
+
+A machine's latency followed the time that it lost. We chose these classes after the run at 0098ee34.
+
+| Seconds in which a fifth or more was stolen | Machines at e87e2c4b | Their command p99: median, worst | Machines at 0098ee34 | Theirs |
+|---|---|---|---|---|
+| Under 15 | 41 | 119, 134 | 43 | 122, 194 |
+| 15 to 44 | 34 | 126, 188 | 34 | 129, 242 |
+| 45 or more | 23 | 184, 287 | 21 | 210, 306 |
+
 ## Going on to 1,000
 
 Written before the machines were borrowed. The run on 100 had not passed its gate: twice it met every condition but the command p99. The run on 1,000 was due regardless of the build, and we had no
@@ -80,3 +122,15 @@ cure for stolen time. So we go on at 3ab95a5c, and expect to miss that bound aga
 
 On 8 January 2027 we asked for 1,000 machines, and were told that at most 500 could be had. We take those, each with its full share, and will ask for 1,000 again. First packets are slow among 500 too,
 so they answer the same questions at half the size, early enough to mend what breaks.
+
+## The run on 500
+
+[docs/league.md](../docs/league.md) has the figures. It took 975 s and 273 core-hours: 364 s to start the machines, 86 to copy the build and check every cell, 150 to seat the players, 300 measured,
+and 70 to fetch the results. Merging them took 23 s. Nothing was done by hand but fetching two large records again.
+
+- **Our fear of slow first packets was wrong,** at this size. The join p99 is that of 100 machines. Every host knew all 100 cells within 7 s of its start, and had made its first keyed create within 10.
+- **So was our guess that more machines would crowd each other more.** 18% were starved for 45 s or more, against 23% among 100. The p99 fell from 157 to 130.8 ms, and little of that is the build's doing.
+- The three listed breaches of P12 are spectators of machine 2, in a second of which 56% was stolen there.
+- Machine 453 lost 66 to 85% of its time for six seconds. Its own bots ran 2.5 s late, and the rule counts them as players who waited for a failover.
+  The other four machines of its cell saw gaps of 865 ms, where a dead host costs 200. A host that is nearly dead is thus worse than a dead one.
+- `return_gap_max_ms` is 1,639, but that gap was on machine 299, which was starved, and far from the machine that was returning.
