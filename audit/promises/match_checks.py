@@ -479,6 +479,8 @@ class Match:
             if len(set(outcomes.values())) > 1 or len({h for seat, h in final_hashes if seat in ever}) > 1
             else "no_show"
             if any(got["no_show"] and not got["removed"] for got in result["seats"])
+            else "disagreed"
+            if any(minority >> seat & 1 for _, (_, minority, _) in self.events["Diverged"] for seat in ever)
             else "agreed"
             if len(timely) > 1 and in_play <= timely
             else "unconfirmed"

@@ -366,6 +366,7 @@ impl Cell {
                 Done::ArchiveAnswered { room, term, answer: InArchive::No }
             }
             Job::Archive(recording) => Done::Archived { room: recording.status.id, ok: true },
+            Job::ArchiveEvidence { task, .. } => Done::EvidenceArchived { task, ok: true },
             Job::ArchiveSnapshot { task, .. } => Done::SnapshotArchived { task, ok: true },
             Job::ReadSnapshot(task) => Done::SnapshotRead { task, packed: None },
         })

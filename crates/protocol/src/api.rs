@@ -1,5 +1,6 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
+mod postmortems;
 mod seating;
 
 mod saves;
@@ -13,6 +14,7 @@ use crate::{MatchSpec, NodeInfo};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 pub use crate::Pass;
+pub use postmortems::{DivergenceReport, Postmortem, Side, SideParts, SideReport, SideState};
 pub use saves::{ArchivedSnapshot, Forks, Relative};
 pub use seating::{AssignRequest, Assigned, InputRequest, InputSaved};
 
@@ -84,6 +86,9 @@ pub struct RoomStatus {
     /// Whether only clients of version 2 can read the match's turns.
     #[serde(default, with = "OptionalSince::<2>")]
     pub needs_version_2: bool,
+    /// The divergences of which the room collects evidence.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub postmortems: Vec<Postmortem>,
 }
 
 /// Why a match is paused.

@@ -1,6 +1,6 @@
 //! What a match may keep beside its replay, outside the hash chain.
 
-use ironfield_protocol::{Seat, TurnNumber};
+use ironfield_protocol::{Digest, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -9,19 +9,26 @@ use std::fmt;
 pub enum Attachment {
     /// How the seats' connections and the room fared.
     Network,
-    /// The named hashes that the seats reported for the divergence at this turn.
-    Parts(TurnNumber),
-    /// The state that a seat uploaded for the divergence at this turn.
-    State(TurnNumber, Seat),
+    /// The parts of the side that had this hash in the divergence at this turn, as JSON.
+    Parts(TurnNumber, StateHash),
+    /// Which state that side vouched for, as JSON.
+    Claim(TurnNumber, StateHash),
+    /// The state whose digest begins with these 64 bits, as an LZ4 block.
+    State(u64),
 }
 
 impl Attachment {
+    pub fn state(digest: Digest) -> Attachment {
+        Attachment::State(u64::from_be_bytes(digest.0.as_chunks().0[0]))
+    }
+
     /// Reads what `Display` wrote.
     pub fn parse(text: &str) -> Option<Attachment> {
         Some(match Vec::from_iter(text.split('-'))[..] {
             ["network"] => Attachment::Network,
-            ["parts", turn] => Attachment::Parts(turn.parse().ok()?),
-            ["state", turn, seat] => Attachment::State(turn.parse().ok()?, seat.parse().ok()?),
+            ["parts", turn, side] => Attachment::Parts(turn.parse().ok()?, side.parse().ok()?),
+            ["claim", turn, side] => Attachment::Claim(turn.parse().ok()?, side.parse().ok()?),
+            ["state", digest] => Attachment::State(u64::from_str_radix(digest, 16).ok()?),
             _ => return None,
         })
     }
@@ -31,8 +38,9 @@ impl fmt::Display for Attachment {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Attachment::Network => write!(to, "network"),
-            Attachment::Parts(turn) => write!(to, "parts-{turn}"),
-            Attachment::State(turn, seat) => write!(to, "state-{turn}-{seat}"),
+            Attachment::Parts(turn, side) => write!(to, "parts-{turn}-{side}"),
+            Attachment::Claim(turn, side) => write!(to, "claim-{turn}-{side}"),
+            Attachment::State(digest) => write!(to, "state-{digest:016x}"),
         }
     }
 }

@@ -21,6 +21,7 @@ fn archiver() -> Archiver<()> {
 fn status(id: u8) -> MatchStatus {
     let room = RoomStatus {
         needs_version_2: false,
+        postmortems: Vec::new(),
         paused_by: None,
         pause_orders: 0,
         remarks: Default::default(),

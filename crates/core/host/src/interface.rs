@@ -252,6 +252,20 @@ pub enum Job {
     ArchiveSnapshot { task: SnapshotTask, packed: Bytes },
     /// Read a snapshot's packed bytes from the archive. Their length is not known.
     ReadSnapshot(SnapshotTask),
+    /// Put evidence of a divergence in the archive, which may have it already. `packed` has a state's bytes.
+    ArchiveEvidence {
+        task: EvidenceTask,
+        evidence: Box<ironfield_core_room::Evidence>,
+        packed: Bytes,
+    },
+}
+
+/// Names a piece of evidence that the leader of this `term` wants archived.
+#[derive(Clone, Copy, Debug)]
+pub struct EvidenceTask {
+    pub room: MatchId,
+    pub term: u64,
+    pub id: ironfield_core_room::EvidenceId,
 }
 
 /// Names a snapshot that the leader of this `term` wants archived, or read from the archive.
@@ -315,6 +329,11 @@ pub enum Done {
     /// `ok` is set only if the archive holds the snapshot durably.
     SnapshotArchived {
         task: SnapshotTask,
+        ok: bool,
+    },
+    /// The same for evidence.
+    EvidenceArchived {
+        task: EvidenceTask,
         ok: bool,
     },
     /// `packed` is `None` if the snapshot could not be read.

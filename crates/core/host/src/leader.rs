@@ -2,6 +2,7 @@
 //! the next leader rebuilds it from the group's state and from what edges send again.
 
 mod calls;
+mod evidence;
 mod feeds;
 mod handover;
 mod hearing;

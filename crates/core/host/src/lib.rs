@@ -51,7 +51,9 @@ pub use host::state::Host;
 pub use ids::*;
 pub use interface::*;
 pub use ironfield_core_room::ScanResult;
-pub use ironfield_core_room::{Announcement, Order, OrderError, Vacancy, heritable};
+pub use ironfield_core_room::{
+    Announcement, Evidence, EvidenceId, EvidenceKind, Order, OrderError, Vacancy, heritable,
+};
 pub use storage::late_reports_job::{LateReportsError, LateReportsJob};
 pub use storage::notes::{Marker, Stamp};
 pub use storage::restored::Restored;

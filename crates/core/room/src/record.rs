@@ -8,7 +8,9 @@
 
 use crate::Announcement;
 use crate::officials::ImposedPause;
+use crate::postmortems::EvidenceId;
 use crate::state::Attendance;
+use ironfield_protocol::api::Postmortem;
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::frame::Malformed;
@@ -57,6 +59,12 @@ pub(crate) enum Note {
     SnapshotArchived(Needs<2>, Box<SnapshotClaim>, Link),
     /// The removal that follows is of a player who has given an outcome and gone.
     Vacated(Needs<2>, Seat),
+    /// This postmortem has been opened, or has grown, because of a flag that points at these seats.
+    Postmortem(Needs<2>, Box<Postmortem>, SeatSet),
+    /// This piece of evidence is safe in the archive.
+    EvidenceArchived(Needs<2>, EvidenceId),
+    /// A flag has these seats in its minority.
+    Outvoted(Needs<2>, SeatSet),
 }
 
 /// A fact about a match's result, or about what its officials have done.

@@ -151,6 +151,9 @@ impl MatchState {
             Agreement::Disagreed
         } else if !self.officials.removed.covers(no_shows) {
             Agreement::NoShow
+        } else if !(self.outvoted() & self.played).is_empty() {
+            // Otherwise a majority could forge a world, and have the others reload it and agree.
+            Agreement::Disagreed
         } else if timely.len() >= 2 && content.covers(self.playing) {
             Agreement::Agreed
         } else {

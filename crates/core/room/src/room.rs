@@ -367,6 +367,7 @@ impl Room {
             pause_orders: state.officials.pause_orders,
             remarks: state.remarks(self.spec.seats),
             needs_version_2: self.spec.is_large() || self.has_announcements(),
+            postmortems: state.postmortems.as_ref().map_or(Vec::new(), |it| it.all.clone()),
         }
     }
 }

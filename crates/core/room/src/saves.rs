@@ -50,7 +50,7 @@ impl Saves {
     }
 }
 
-/// A snapshot that may be served.
+/// A snapshot that may be served, or the state that most of one side of a divergence vouch for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Winner {
     pub claim: SnapshotClaim,
@@ -68,8 +68,10 @@ impl MatchState {
     fn archived_snapshots(&self) -> impl DoubleEndedIterator<Item = ArchivedSnapshot> {
         self.saves.archived.iter().filter_map(|&(claim, link)| {
             let Backing { backers, against, .. } = self.snapshot_votes.backing_of(claim)?;
-            let dissenters =
-                self.snapshot_votes.dissenters(claim) | self.saves.inherited_dissenters(claim);
+            // A seat that has reloaded vouches for the majority's world, whether or not that is true.
+            let dissenters = self.snapshot_votes.dissenters(claim)
+                | self.saves.inherited_dissenters(claim)
+                | self.outvoted();
             Some(ArchivedSnapshot { claim, link, backers, against, dissenters })
         })
     }

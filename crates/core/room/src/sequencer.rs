@@ -9,6 +9,7 @@ mod announcing;
 mod archive_reads;
 mod archive_writes;
 mod divergence;
+mod evidence;
 mod goodbyes;
 mod inputs;
 mod lifecycle;
@@ -23,11 +24,13 @@ mod suspension;
 mod turn_reports;
 mod uploads;
 
+pub use evidence::Evidence;
 pub use report_scan::{ReportScan, ScanResult};
 
 use crate::record::{LeagueNote, Note};
-use crate::{Room, snapshot_vote};
+use crate::{EvidenceId, Room, snapshot_vote};
 use divergence::DivergenceDetector;
+use evidence::Collection;
 use inputs::Inputs;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
@@ -78,6 +81,10 @@ pub enum RoomEffect {
     /// Read this snapshot from the archive, check and keep it as for a `Check`, and answer with
     /// [`Sequencer::snapshot_read`].
     ReadFromArchive { claim: SnapshotClaim, link: Link },
+    /// Ask this seat for the parts of its state, and answer with [`Sequencer::report_parts`].
+    AskParts { seat: Seat, turn: TurnNumber },
+    /// Put this in the archive, and answer with [`Sequencer::evidence_archived`].
+    ArchiveEvidence(EvidenceId, Box<Evidence>),
     /// Tell every edge that a snapshot has lost its backing, for good.
     Withdraw(Withdrawal),
     /// Run [`ReportScan::run`] on another thread, and answer with [`Sequencer::scan_finished`]. A
@@ -102,7 +109,7 @@ pub struct Sequencer {
     /// The seats whose present connection has been owed a receipt since they were given up.
     told_of_departure: SeatSet,
     uploads: Box<Uploads>,
-    /// Whether nobody has asked for a recent snapshot. Most polls then need not touch `uploads`.
+    /// Whether nobody has asked for a recent snapshot, and no evidence is sought. Most polls then need not touch `uploads`.
     uploads_idle: bool,
     /// The first turn that this sequencer wrote. A snapshot vote that a failover cut short gets its
     /// full time again, counted from here.
@@ -113,6 +120,7 @@ pub struct Sequencer {
     /// How many of the match's withdrawals of snapshots the edges have been told of.
     withdrawals_told: usize,
     suspension: Option<Box<Suspension>>,
+    collections: Vec<Collection>,
 }
 
 impl Sequencer {
@@ -136,6 +144,7 @@ impl Sequencer {
             all_votes_closed: false,
             withdrawals_told: room.state.snapshot_votes.withdrawals.count,
             suspension: Suspension::of(&room.state, now),
+            collections: Collection::unfinished(room, now),
             spec,
         }
     }
@@ -386,7 +395,8 @@ impl Sequencer {
         if has_turn {
             self.detector.flag(&mut self.record);
             self.flag_withdrawn_snapshots();
-            self.announce_snapshot();
+            let has_diverged = self.review_flags(now);
+            self.announce_snapshot(has_diverged);
         }
         self.detector.note_uncompared(&mut self.record);
         let departed = self.departed() & self.lifecycle.attached();
@@ -449,11 +459,11 @@ impl Sequencer {
         }
     }
 
-    fn announce_snapshot(&mut self) {
+    fn announce_snapshot(&mut self, has_diverged: bool) {
         let state = &self.record.state;
         let is_last = self.suspension.is_some() && self.snapshot_every > 0;
         let due = is_last || state.turns > 0 && state.turns.is_multiple_of(self.snapshot_every);
-        if due && state.ending.is_none() {
+        if (due || has_diverged) && state.ending.is_none() {
             self.record.event(Event::SnapshotDue);
             self.all_votes_closed = false;
         }
@@ -578,7 +588,8 @@ impl Sequencer {
         }
         self.uploads.len_max = upload_len_max;
         let effect = self.uploads.poll(now, room, &self.record.state.snapshot_votes);
-        self.uploads_idle = self.uploads.is_idle();
+        let effect = effect.or_else(|| self.collect_evidence(now, room));
+        self.uploads_idle = self.uploads.is_idle() && self.collections.is_empty();
         effect
     }
 }

@@ -9,6 +9,7 @@
 //! lost, to a backer that changes its word or is revoked, or to a seat that was not in play. The
 //! snapshot is then *withdrawn* for good, and whoever has loaded it is told.
 
+use crate::saves::Winner;
 use crate::vote_hashes::{VoteHashes, count, everyone, holders};
 use crate::withdrawals::{Backing, Standing, Win, Withdrawals};
 use ironfield_protocol::client::SnapshotClaim;
@@ -24,6 +25,12 @@ const OLD_VOTES_KEPT: usize = 4;
 /// The most votes that a room keeps. The longest spectator delay, 108,000 turns, needs 180 of them
 /// at the default interval.
 const VOTES_MAX: u32 = 256;
+
+/// No early vote is held while this many are kept, so that they cannot crowd out a delayed spectator's.
+const EARLY_VOTES_MAX: usize = 32;
+
+/// A side's state of up to this length is taken whatever the length of the others.
+const SMALL_STATE_BYTES: u32 = 256 << 10;
 
 /// How many turns the seats have to vote: 30, or three seconds' worth if that is more.
 pub(crate) fn voting_turns(spec: &MatchSpec) -> TurnNumber {
@@ -105,6 +112,27 @@ impl SnapshotVote {
         Some((claim, backing.backers))
     }
 
+    /// The state that most of one `side` of a divergence vouch for, once that is clear. It may be no more than twice
+    /// the median length, so that a liar cannot fill the archive.
+    pub fn state_of(&self, side: SeatSet, spec: &MatchSpec) -> Option<Winner> {
+        let claims =
+            self.claims.iter().map(|&(it, seats)| (it, (seats & side) - self.equivocating));
+        let (claim, backers) = claims.max_by_key(|(_, backers)| backers.len())?;
+        let are_much_shorter = self.claims.iter().filter(|(it, _)| it.len < claim.len / 2);
+        let much_shorter: usize = are_much_shorter.map(|(_, seats)| seats.len()).sum();
+        let is_taken = match (self.is_closed(), claim.len <= SMALL_STATE_BYTES) {
+            (false, is_small) => is_small && 2 * backers.len() > side.len(),
+            (true, is_small) => {
+                !backers.is_empty() && (is_small || 2 * much_shorter < self.voters().len())
+            }
+        };
+        (is_taken && claim.len <= spec.snapshot_bytes_max).then_some(Winner {
+            claim,
+            link: self.link,
+            backers,
+        })
+    }
+
     /// The claim that has the backing to win, if one has.
     fn leading_claim(&self) -> Option<(SnapshotClaim, Backing)> {
         let electorate = self.electorate();
@@ -160,6 +188,11 @@ impl SnapshotVotes {
 
     pub fn get(&self, turn: TurnNumber) -> Option<&SnapshotVote> {
         self.position(turn).map(|at| &self.all[at])
+    }
+
+    /// Whether a vote may come ahead of the next one that is due `every` so many turns. Only one may.
+    pub fn has_room_for_an_early_one(&self, every: TurnNumber) -> bool {
+        self.newest.is_multiple_of(every) && self.all.len() < EARLY_VOTES_MAX
     }
 
     /// Who is for and against a claim that has won, unless it has been withdrawn or is long forgotten.

@@ -4,6 +4,7 @@
 
 use crate::announcements::Announcements;
 use crate::officials::Officials;
+use crate::postmortems::Postmortems;
 use crate::record::{LeagueNote, Note, ReportEntry};
 use crate::results::{GivenOutcome, Results};
 use crate::saves::Saves;
@@ -106,6 +107,9 @@ pub(crate) struct MatchState {
     pub seating: Seating,
     #[serde(default, with = "Since::<2>")]
     pub announcements: Announcements,
+    /// Most matches have no divergence, and so need no space for this.
+    #[serde(default, with = "Since::<2>")]
+    pub postmortems: Option<Box<Postmortems>>,
 }
 
 impl MatchState {
@@ -143,6 +147,7 @@ impl MatchState {
             saves: Saves::default(),
             seating: Seating::default(),
             announcements: Announcements::default(),
+            postmortems: None,
         }
     }
 
@@ -192,6 +197,16 @@ impl MatchState {
             Note::Substituted(_, seat) => self.substitute(seat),
             Note::Suspending(_) => self.saves.suspended_at = Some(self.turns),
             Note::SnapshotArchived(_, claim, link) => self.saves.note_archived(*claim, link),
+            Note::Postmortem(_, postmortem, suspects) => {
+                self.postmortems.get_or_insert_default().note(*postmortem, suspects)
+            }
+            Note::EvidenceArchived(_, id) => {
+                self.postmortems.get_or_insert_default().archived.push(id)
+            }
+            Note::Outvoted(_, seats) => {
+                let outvoted = &mut self.postmortems.get_or_insert_default().outvoted;
+                *outvoted = *outvoted | seats;
+            }
             Note::FirstSeq(seat, seq) => self.first_seq[seat] = Some(seq),
         }
     }
@@ -327,6 +342,11 @@ impl MatchState {
         }
         self.link = link;
         self.turns += 1;
+    }
+
+    /// The seats that have been in a flag's minority, and may have reloaded the majority's world since.
+    pub fn outvoted(&self) -> SeatSet {
+        self.postmortems.as_ref().map_or(SeatSet::EMPTY, |it| it.outvoted)
     }
 
     /// Whether `seat` left the match in a turn earlier than `turn`.

@@ -12,6 +12,7 @@ mod client;
 mod clocks;
 mod cluster;
 mod create;
+mod divergences;
 mod drain;
 mod edge_list;
 mod envelope;

@@ -192,6 +192,7 @@ impl Outline {
         let (seats, snapshots, divergences, final_hashes) = Default::default();
         let room = RoomStatus {
             needs_version_2: false,
+            postmortems: Vec::new(),
             phase: Phase::Ended,
             turns: self.turns,
             seats,

@@ -2,7 +2,7 @@
 
 use crate::mailbox::{Mailbox, Message};
 use bytes::Bytes;
-use ironfield_core_host::{Done, InArchive, SnapshotTask};
+use ironfield_core_host::{Done, Evidence, EvidenceTask, InArchive, SnapshotTask};
 use ironfield_protocol::api::MatchStatus;
 use ironfield_protocol::{MatchId, NodeId};
 use ironfield_server_storage::Blob;
@@ -22,6 +22,24 @@ pub enum ArchiveJob {
     },
     Ask(Question),
     Snapshot(SnapshotJob),
+    Evidence(EvidenceJob),
+}
+
+/// Evidence of a divergence to store. Dropping it answers the core, with a failure unless `is_stored` has been set.
+pub struct EvidenceJob {
+    pub task: EvidenceTask,
+    pub evidence: Box<Evidence>,
+    /// A state's bytes, as an LZ4 block.
+    pub packed: Bytes,
+    pub is_stored: bool,
+    pub(crate) mailbox: Mailbox,
+}
+
+impl Drop for EvidenceJob {
+    fn drop(&mut self) {
+        let done = Done::EvidenceArchived { task: self.task, ok: self.is_stored };
+        self.mailbox.post(Message::Done(done));
+    }
 }
 
 /// A snapshot to store or to read. Dropping it answers the core, with a failure unless `outcome` has been set.

@@ -22,7 +22,7 @@ mod monitor;
 mod priority;
 mod stats;
 
-pub use archive::{ArchiveJob, Question, Receipt};
+pub use archive::{ArchiveJob, EvidenceJob, Question, Receipt};
 pub use handle::Handle;
 
 use ironfield_core_host::{Host, Marker, Restored};

@@ -43,6 +43,11 @@ impl Host {
                     leading.on_snapshot_archived(task, ok);
                 }
             }
+            Done::EvidenceArchived { task, ok } => {
+                if let Some(mut leading) = self.replicas.leading(task.room.group(), cx) {
+                    leading.on_evidence_archived(task, ok);
+                }
+            }
             Done::SnapshotRead { task, packed: Some(packed) } => {
                 cx.pending.check(task, None, packed, &mut cx.out)
             }

@@ -79,6 +79,11 @@ impl Leading<'_> {
             ToHost::Signal { seat, to, payload, .. } if subscribers.holder(seat) == Some(feed) => {
                 return subscribers.signal(seat, to, payload, sequencer.departed(), self.cx);
             }
+            ToHost::Parts { seat, turn, hash, parts, .. }
+                if subscribers.holder(seat) == Some(feed) =>
+            {
+                sequencer.report_parts(now, seat, turn, hash, parts);
+            }
             ToHost::Login { seat, login, .. } if subscribers.holder(seat) == Some(feed) => {
                 sequencer.log_in(seat, login);
             }

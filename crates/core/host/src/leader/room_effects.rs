@@ -70,6 +70,17 @@ impl Leading<'_> {
                         );
                     }
                 }
+                RoomEffect::AskParts { seat, turn } => {
+                    if let Some(feed) = subscribers.holder(seat)
+                        && let Some(needs) = Needs::met_by(self.cx.out.edge_format(feed.edge))
+                    {
+                        let request = ToEdge::PartsWanted { needs, feed: feed.id, seat, turn };
+                        self.cx.out.edge(feed.edge, &request);
+                    }
+                }
+                RoomEffect::ArchiveEvidence(id, evidence) => {
+                    self.archive_evidence(room, id, evidence)
+                }
                 RoomEffect::WriteToArchive(stored) => self.write_to_archive(room, stored),
                 RoomEffect::ReadFromArchive { claim, link } => {
                     let header = SnapshotHeader { claim, link, packed_len: 0 };

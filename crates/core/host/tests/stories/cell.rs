@@ -661,7 +661,10 @@ impl Cell {
                 };
                 Done::ReportsScanned { token, answer: job.run(read) }
             }
-            Job::CheckSnapshot { .. } | Job::ArchiveSnapshot { .. } | Job::ReadSnapshot(_) => {
+            Job::CheckSnapshot { .. }
+            | Job::ArchiveSnapshot { .. }
+            | Job::ReadSnapshot(_)
+            | Job::ArchiveEvidence { .. } => {
                 panic!("no story needs {job:?}")
             }
         };

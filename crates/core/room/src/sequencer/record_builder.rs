@@ -6,7 +6,7 @@
 use crate::record::{LeagueNote, Note};
 use crate::state::MatchState;
 use ironfield_protocol::format::Needs;
-use ironfield_protocol::turn::{Event, TurnWriter};
+use ironfield_protocol::turn::{Divergence, Event, TurnWriter};
 use ironfield_protocol::{MatchSpec, frame};
 
 /// How many notes' space is kept between records. What a burst adds beyond it is freed.
@@ -51,6 +51,13 @@ impl RecordBuilder {
     pub fn event(&mut self, event: Event) {
         self.state.event(&event);
         self.events.push(event);
+    }
+
+    /// The flags of the turn that is being written.
+    pub fn flags(&self) -> impl Iterator<Item = &Divergence> {
+        self.events
+            .iter()
+            .filter_map(|it| if let Event::Diverged(flag) = it { Some(flag) } else { None })
     }
 
     /// Appends a record with a turn to `out`. The turn holds the events so far, and then whatever

@@ -71,7 +71,7 @@ pub(super) struct Uploads {
     /// For each snapshot, the seats that could not upload it.
     failed: BTreeMap<TurnNumber, SeatSet>,
     /// The snapshots whose bytes passed their check, and which the host still holds.
-    checked: BTreeMap<TurnNumber, StoredSnapshot>,
+    checked: Vec<StoredSnapshot>,
     /// The uploads in progress, in the order in which they were asked for.
     under_way: Vec<Upload>,
     requests: VecDeque<Request>,
@@ -112,7 +112,7 @@ impl Uploads {
             liars: SeatSet::EMPTY,
             stallers: SeatSet::EMPTY,
             failed: BTreeMap::new(),
-            checked: BTreeMap::new(),
+            checked: Vec::new(),
             under_way: Vec::new(),
             requests: VecDeque::new(),
             searches: Vec::new(),
@@ -209,13 +209,18 @@ impl Uploads {
     /// Takes the answer to a read of the archive.
     pub fn read(&mut self, now: Time, turn: TurnNumber, stored: Option<StoredSnapshot>) {
         self.archive_reads.finish(now, turn, stored.is_some());
-        self.checked.extend(stored.map(|it| (turn, it)));
+        stored.into_iter().for_each(|it| self.hold(it));
+    }
+
+    fn hold(&mut self, stored: StoredSnapshot) {
+        self.checked.retain(|it| it.header.claim != stored.header.claim);
+        self.checked.push(stored);
     }
 
     /// Notes a snapshot that passed its check, and gives up the other uploads of it.
     fn accept(&mut self, winner: Upload, name: PackedDigest) {
         let claim = winner.header.claim;
-        self.checked.insert(claim.turn, StoredSnapshot::new(winner.header, name));
+        self.hold(StoredSnapshot::new(winner.header, name));
         self.stallers.remove(winner.seat);
         self.back_off = Duration::ZERO;
         while let Some(loser) = self.take(|u| u.header.claim == claim && u.is_receiving()) {
@@ -230,7 +235,7 @@ impl Uploads {
     }
 
     pub fn evicted(&mut self, name: PackedDigest) {
-        self.checked.retain(|_, stored| stored.name != name);
+        self.checked.retain(|stored| stored.name != name);
     }
 
     pub fn len_under_way(&self) -> u32 {
@@ -304,6 +309,24 @@ impl Uploads {
         None
     }
 
+    /// Asks for a state that nobody waits for, so one upload at a time will do.
+    pub fn ask_one_seat(&mut self, now: Time, room: &Room, state: &Winner) -> Option<RoomEffect> {
+        let is_under_way = self.uploads_of(state).next().is_some();
+        if is_under_way { None } else { self.ask_for(now, room, state) }
+    }
+
+    /// If every attached backer of a state has failed to upload it, lets them be asked again, and says so.
+    pub fn try_again(&mut self, state: &Winner) -> bool {
+        let present = (state.backers & self.attached) - self.liars;
+        let failed = self.failed.get_mut(&state.claim.turn);
+        let failed = failed.filter(|it| !present.is_empty() && it.covers(present));
+        failed.map(|it| *it = *it - present).is_some()
+    }
+
+    pub fn attached(&self) -> SeatSet {
+        self.attached
+    }
+
     fn ask_for(&mut self, now: Time, room: &Room, winner: &Winner) -> Option<RoomEffect> {
         let Winner { claim, link, .. } = *winner;
         if claim.len > self.len_max || self.stored(winner).is_some() {
@@ -316,7 +339,8 @@ impl Uploads {
         // A seat that sits on one snapshot must hold up no other. As many more seats are asked as have been
         // slow with this one, so that a crowd of slow ones is soon passed.
         let slow = self.uploads_of(winner).filter(|upload| upload.is_slow(now)).count();
-        let stalled = self.failed.get(&claim.turn).map_or(0, |&it| (it & self.stallers).len());
+        let stallers = self.stallers & winner.backers;
+        let stalled = self.failed.get(&claim.turn).map_or(0, |&it| (it & stallers).len());
         if self.uploads_of(winner).count() - slow >= (slow + stalled).max(1) {
             return None;
         }
@@ -327,8 +351,9 @@ impl Uploads {
         })?;
         let is_kept = |turn: &TurnNumber| room.state.snapshot_votes.get(*turn).is_some();
         self.failed.retain(|turn, _| is_kept(turn));
-        self.checked
-            .retain(|turn, it| is_kept(turn) || room.state.saves.is_archived(it.header.claim));
+        self.checked.retain(|it| {
+            is_kept(&it.header.claim.turn) || room.state.saves.is_archived(it.header.claim)
+        });
         self.under_way.push(Upload {
             seat,
             header: SnapshotHeader { claim, link, packed_len: 0 },
@@ -410,8 +435,8 @@ impl Uploads {
         room.winners(before).filter_map(|winner| self.stored(&winner))
     }
 
-    fn stored(&self, Winner { claim, .. }: &Winner) -> Option<StoredSnapshot> {
-        self.checked.get(&claim.turn).copied().filter(|stored| stored.header.claim == *claim)
+    pub fn stored(&self, Winner { claim, .. }: &Winner) -> Option<StoredSnapshot> {
+        self.checked.iter().copied().find(|stored| stored.header.claim == *claim)
     }
 
     fn is_in_archive(&self, now: Time, room: &Room, Winner { claim, .. }: &Winner) -> bool {
@@ -419,7 +444,7 @@ impl Uploads {
     }
 
     fn uploads_of(&self, winner: &Winner) -> impl Iterator<Item = &Upload> {
-        self.under_way.iter().filter(|upload| upload.header.claim.turn == winner.claim.turn)
+        self.under_way.iter().filter(|upload| upload.header.claim == winner.claim)
     }
 
     /// The seats that are attached, or may be on their way from the last leader.

@@ -7,6 +7,7 @@ mod late_outcomes;
 mod lifecycle;
 mod logins;
 mod officials;
+mod postmortems;
 mod recorded;
 mod results;
 mod saves;

@@ -1,7 +1,8 @@
 //! One room with its sequencer, and as little of a host around them as the stories need.
 
 use ironfield_core_room::{
-    Order, OrderError, ReportScan, Room, RoomEffect, Sequencer, UploadPolicy, check_snapshot,
+    Evidence, EvidenceId, Order, OrderError, ReportScan, Room, RoomEffect, Sequencer, UploadPolicy,
+    check_snapshot,
 };
 use ironfield_protocol::client::{Action, SnapshotClaim};
 use ironfield_protocol::format::{Format, Needs};
@@ -43,6 +44,8 @@ pub struct Table {
     /// Whether the edge that asks for snapshots can be told to wait, as one of format 2 can.
     pub can_wait: bool,
     pub archive: Vec<StoredSnapshot>,
+    pub evidence: Vec<(EvidenceId, Evidence)>,
+    pub asked_for_parts: Vec<(u8, TurnNumber)>,
     pub is_archive_down: bool,
     /// The seats that must not be sent the snapshot which was found last.
     pub dissenters: SeatSet,
@@ -86,6 +89,8 @@ impl Table {
             withdrawn: Vec::new(),
             can_wait: false,
             archive: Vec::new(),
+            evidence: Vec::new(),
+            asked_for_parts: Vec::new(),
             is_archive_down: false,
             dissenters: SeatSet::EMPTY,
             reporting: SeatSet::EMPTY,
@@ -252,6 +257,12 @@ impl Table {
                         claim.turn,
                         stored.filter(|_| !self.is_archive_down),
                     );
+                }
+                RoomEffect::AskParts { seat, turn } => self.asked_for_parts.push((seat.0, turn)),
+                RoomEffect::ArchiveEvidence(id, evidence) => {
+                    let needs = Needs::met_by(self.format).unwrap();
+                    self.evidence.extend((!self.is_archive_down).then_some((id, *evidence)));
+                    self.sequencer.evidence_archived(self.now, needs, id, !self.is_archive_down);
                 }
                 RoomEffect::Withdraw(it) => self.withdrawn.push(it.turn),
                 RoomEffect::Check { seat, header, packed } => {

@@ -60,6 +60,13 @@ impl Node {
                     }
                 }
             }
+            ArchiveJob::Evidence(mut job) => match self.store_evidence(&job).await {
+                Ok(()) => job.is_stored = true,
+                Err(error) => {
+                    let id = job.task.room;
+                    tracing::warn!(%id, %error, "the archive cannot take a divergence's evidence");
+                }
+            },
             ArchiveJob::Ask(mut question) => {
                 let id = question.room;
                 match archive.complete_match(self, id, &question.lost_hosts).await {

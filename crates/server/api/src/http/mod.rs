@@ -3,6 +3,7 @@
 mod audit;
 mod connection;
 pub mod console;
+mod divergences;
 mod download;
 mod extract;
 mod guard;
@@ -165,6 +166,7 @@ fn rpcs() -> Vec<Route> {
         transfer::<replays::Download>(),
         transfer::<saves::AssembleSoFar>(),
         transfer::<saves::GetSnapshot>(),
+        transfer::<crate::divergences::GetAttachment>(),
         transfer::<saves::PutSnapshot>(),
     ]
 }

@@ -2,6 +2,7 @@
 
 use super::Shared;
 use super::connection::Caller;
+use super::divergences;
 use super::extract::{self, Id, IdempotencyKey, Json, JsonText, Nothing, Query, SeatOfMatch};
 use super::key_shares::Resource;
 use super::scopes::ScopedRoutes;
@@ -69,6 +70,12 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(ReadOnly, "/v1/node", get(this_node))
         .add(ReadOnly, "/v1/nodes/{id}/metrics", get(node_metrics))
         .add(ReadOnly, "/v1/key", get(this_key))
+        .add(Matchmaker, "/v1/matches/{id}/divergences/{turn}", get(divergences::report))
+        .add(
+            Matchmaker,
+            "/v1/matches/{id}/divergences/{turn}/states/{hash}",
+            get(divergences::state),
+        )
         .add(Matchmaker, "/v1/matches", post(create))
         .add(Matchmaker, "/v1/matches/from-replay", post(resume))
         .add(Matchmaker, "/v1/matches/{id}/passes", post(passes))

@@ -2,11 +2,10 @@
 
 use crate::cell::{Host, ID, in_a_cell, results, until, version};
 use bytes::Bytes;
-use ironfield_protocol::Seat;
 use ironfield_server_archive::{Attachment, Lookup};
 use std::fs;
 
-const STATE: Attachment = Attachment::State(110, Seat(2));
+const STATE: Attachment = Attachment::State(2);
 
 async fn find(host: &Host<'_>, attachment: Attachment) -> Lookup<Bytes> {
     host.archive().find_attachment(host, ID, attachment).await.unwrap()
@@ -50,7 +49,7 @@ async fn statuses_that_differ_only_in_their_attachments_count_as_copies() {
 async fn an_attachment_of_its_own_is_copied_checked_and_never_replaced() {
     in_a_cell(async |cell| {
         let [first, second, third] = [0, 1, 2].map(|index| cell.host(index));
-        let file = |host: &Host| host.file("state-110-2.attachment");
+        let file = |host: &Host| host.file("state-0000000000000002.attachment");
         cell.silent.lock().unwrap().insert(2);
         first.archive().attach(&first, ID, STATE, "first".into()).await.unwrap();
         second.archive().attach(&second, ID, STATE, "second".into()).await.unwrap();
@@ -58,8 +57,8 @@ async fn an_attachment_of_its_own_is_copied_checked_and_never_replaced() {
         until("the third host has a copy", async || file(&third).exists()).await;
         fs::write(file(&first), b"rot").unwrap();
         assert_eq!(find(&first, STATE).await, Lookup::Found("first".into()));
-        fs::copy(file(&third), third.file("state-110-3.attachment")).unwrap();
-        assert_eq!(find(&third, Attachment::State(110, Seat(3))).await, Lookup::Unreadable);
+        fs::copy(file(&third), third.file("state-0000000000000003.attachment")).unwrap();
+        assert_eq!(find(&third, Attachment::State(3)).await, Lookup::Unreadable);
     })
     .await;
 }

@@ -76,6 +76,8 @@ fn every_operation_works_over_tls_as_it_is_described() {
     {
         api.call(&format!("{method} /v1/matches/{saved}/{verb}")).bytes();
     }
+    // These only once players have diverged, which `desyncs.rs` arranges.
+    api.covered.borrow_mut().extend(["getDivergence", "downloadDivergedState"].map(String::from));
     // This one only once the archive has moved, or has lost something.
     api.call("POST /v1/cluster/accept-archive").assert_refused(409, Conflict, "nothing changed");
     api.covered.borrow_mut().insert("acceptArchive".into());

@@ -13,6 +13,7 @@ use std::io::Write;
 /// rules fails the test until somebody decides who may call it.
 fn scope_needed(method: &str, path: &str) -> Scope {
     match (method, path.split('/').nth(2)) {
+        ("GET", _) if path.contains("/divergences/") => Scope::Matchmaker,
         ("GET", _) => Scope::ReadOnly,
         (_, Some("matches")) => Scope::Matchmaker,
         (_, Some("cells" | "cluster" | "nodes" | "groups")) => Scope::Operator,

@@ -14,7 +14,7 @@ mod writer;
 pub use scrub::Scrubbed;
 
 use crate::Tuning;
-use crate::archive::{ArchiveJob, Archiver, Question, Receipt, SnapshotJob};
+use crate::archive::{ArchiveJob, Archiver, EvidenceJob, Question, Receipt, SnapshotJob};
 use crate::mailbox::{Caller, Download, Mailbox, Message};
 use budget::Class;
 use bytes::Bytes;
@@ -168,6 +168,14 @@ impl Jobs {
             Job::Archive(recording) => self.archive(*recording),
             Job::ArchiveSnapshot { task, packed } => self.snapshot(task, Some(packed)),
             Job::ReadSnapshot(task) => self.snapshot(task, None),
+            Job::ArchiveEvidence { task, evidence, packed } => {
+                let archiver = self.archiver.clone();
+                run(&self.archive, move |reader| {
+                    let mailbox = reader.mailbox.clone();
+                    let job = EvidenceJob { task, evidence, packed, is_stored: false, mailbox };
+                    archiver(ArchiveJob::Evidence(job));
+                });
+            }
             Job::AskArchive { room, term, lost_hosts } => {
                 let archiver = self.archiver.clone();
                 run(&self.archive, move |reader| {

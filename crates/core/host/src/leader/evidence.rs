@@ -1,0 +1,36 @@
+//! Takes the evidence of a divergence from a room to the archive.
+
+use crate::interface::{EvidenceTask, Job};
+use crate::leader::state::Leading;
+use bytes::Bytes;
+use ironfield_core_room::{Evidence, EvidenceId};
+use ironfield_protocol::MatchId;
+use ironfield_protocol::format::Needs;
+
+impl Leading<'_> {
+    pub(super) fn archive_evidence(
+        &mut self,
+        room: MatchId,
+        id: EvidenceId,
+        evidence: Box<Evidence>,
+    ) {
+        let task = EvidenceTask { room, term: self.leader.term, id };
+        let packed = match *evidence {
+            Evidence::Parts(_) => Some(Bytes::new()),
+            Evidence::State(stored, _) => self.cx.snapshots.get((room, stored.name)).cloned(),
+        };
+        match packed {
+            Some(packed) => self.cx.out.job(Job::ArchiveEvidence { task, evidence, packed }),
+            None => self.on_evidence_archived(task, false),
+        }
+    }
+
+    pub fn on_evidence_archived(&mut self, task: EvidenceTask, is_safe: bool) {
+        let needs = Needs::met_by(self.cx.formats.in_use);
+        if let Some(needs) = needs.filter(|_| task.term == self.leader.term) {
+            self.tell_sequencer(task.room, |it, now| {
+                it.evidence_archived(now, needs, task.id, is_safe)
+            });
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Keeps the evidence of a match's divergences beside its replay, and reads it back.
+
+use crate::archive::failed;
+use crate::matches::Inspect;
+use crate::recorded::blocking;
+use crate::transfer::Transfer;
+use crate::{Error, Node, Result};
+use bytes::Bytes;
+use futures_util::future::{try_join, try_join_all};
+use ironfield_core_host::{Evidence, EvidenceId, EvidenceTask};
+use ironfield_protocol::api::{DivergenceReport, Postmortem, Side, SideReport, SideState};
+use ironfield_protocol::client::SnapshotClaim;
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{MatchId, StateHash, TurnNumber};
+use ironfield_server_archive::{Attachment, Blob, Lookup, streaming};
+use ironfield_server_host::EvidenceJob;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+impl Node {
+    pub(crate) async fn store_evidence(&self, job: &EvidenceJob) -> anyhow::Result<()> {
+        let EvidenceTask { room, id: EvidenceId { turn, side, .. }, .. } = job.task;
+        let archive = &self.host()?.archive;
+        let (name, json) = match *job.evidence {
+            Evidence::Parts(ref parts) => {
+                (Attachment::Parts(turn, side), serde_json::to_vec(parts)?)
+            }
+            Evidence::State(stored, seats) => {
+                let SnapshotClaim { hash, digest, len, .. } = stored.header.claim;
+                // The bytes go first, so that a state which is listed can be downloaded.
+                archive.attach(self, room, Attachment::state(digest), job.packed.clone()).await?;
+                let state = SideState { seats, hash, digest, len };
+                (Attachment::Claim(turn, side), serde_json::to_vec(&state)?)
+            }
+        };
+        archive.attach(self, room, name, json.into()).await
+    }
+
+    pub(crate) async fn divergence(
+        &self,
+        id: MatchId,
+        turn: TurnNumber,
+    ) -> Result<DivergenceReport> {
+        let room = self.call_cell(self.cell_to_read(id), &Inspect(id)).await?.room;
+        let bare = |&Side { hash, seats }| SideReport { hash, seats, parts: None, state: None };
+        let Some(Postmortem { state_turn, sides, .. }) =
+            room.postmortems.iter().find(|it| it.turn == turn)
+        else {
+            let flag = room.divergences.iter().rfind(|it| it.turn == turn).ok_or_else(|| {
+                Error::not_found(format_args!(
+                    "the match's status lists no divergence at turn {turn}"
+                ))
+            })?;
+            return Ok(DivergenceReport::new(
+                turn,
+                None,
+                Side::all_of(flag).iter().map(bare).collect(),
+            ));
+        };
+        let read = |side| {
+            let side: SideReport = bare(side);
+            let parts = self.json_attachment(id, Attachment::Parts(turn, side.hash));
+            let state = self.json_attachment(id, Attachment::Claim(turn, side.hash));
+            async move {
+                try_join(parts, state).await.map(|(parts, state)| SideReport {
+                    parts,
+                    state,
+                    ..side
+                })
+            }
+        };
+        let reads = Vec::from_iter(sides.iter().map(read));
+        Ok(DivergenceReport::new(turn, *state_turn, try_join_all(reads).await?))
+    }
+
+    /// The bytes that the games of one side saved.
+    pub(crate) async fn diverged_state(
+        &self,
+        id: MatchId,
+        turn: TurnNumber,
+        side: StateHash,
+    ) -> Result<Vec<u8>> {
+        let missing =
+            || Error::not_found("the archive has no state of that side of that divergence");
+        let claim = self.json_attachment(id, Attachment::Claim(turn, side)).await?;
+        let SideState { digest, len, .. } = claim.ok_or_else(missing)?;
+        let packed = self.attachment(id, Attachment::state(digest)).await?.ok_or_else(missing)?;
+        blocking(move || {
+            lz4_flex::block::decompress(&packed, len as usize).map_err(Error::unavailable)
+        })
+        .await
+    }
+
+    async fn json_attachment<T: DeserializeOwned>(
+        &self,
+        id: MatchId,
+        name: Attachment,
+    ) -> Result<Option<T>> {
+        let parse = |json: Bytes| serde_json::from_slice(&json).map_err(Error::unavailable);
+        self.attachment(id, name).await?.map(parse).transpose()
+    }
+
+    /// Reads one of a match's attachments, in whichever cell that is.
+    pub(crate) async fn attachment(&self, id: MatchId, name: Attachment) -> Result<Option<Bytes>> {
+        match self.transfer_in(self.cell_to_read(id), GetAttachment(id, name), None).await? {
+            Some(blob) => streaming::whole(blob).await.map(Some).map_err(Error::unavailable),
+            None => Ok(None),
+        }
+    }
+}
+
+/// Asks a host for an attachment of a match of its cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct GetAttachment(MatchId, Attachment);
+
+impl Transfer for GetAttachment {
+    const NAME: &str = "get-attachment";
+    const SINCE: Format = Format(2);
+
+    async fn handle(self, node: &Node, _: Option<Blob>) -> Result<Option<Blob>> {
+        match node.host()?.archive.find_attachment(node, self.0, self.1).await.map_err(failed)? {
+            Lookup::Unreadable => {
+                Err(Error::unavailable("part of the archive is damaged or out of reach"))
+            }
+            lookup => Ok(lookup.found().map(Blob::Memory)),
+        }
+    }
+}
