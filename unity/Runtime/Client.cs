@@ -1,4 +1,5 @@
 using System;
+using System.Runtime.InteropServices;
 
 namespace Ironfield
 {
@@ -17,7 +18,7 @@ namespace Ironfield
         {
             options = options ?? new Options();
             var native = options.ToNative();
-            uint flags = options.Standby ? 0 : Native.NoStandby;
+            uint flags = (options.Standby ? 0 : Native.NoStandby) | (options.Resync ? 0 : Native.NoResync);
             handle = Native.ironfield_connect_with_flags(Native.ToCString(passJson), ref native, flags);
             if (handle.IsInvalid) throw new IronfieldException(Native.LastError());
         }
@@ -95,6 +96,21 @@ namespace Ironfield
         /// <summary>Answers a <c>Hash</c> request with the world's hash after that turn.</summary>
         public void Report(uint turn, ulong hash) => Native.ironfield_report(handle, turn, hash);
 
+        /// <summary>
+        /// Adds named hashes for the parts of the world that has this hash, beside <see cref="Report"/> or
+        /// <see cref="Save"/>. This is optional. They are sent only after a divergence, and the HTTP API then
+        /// names the first that differs. There may be 200, with different names of 1 to 64 bytes.
+        /// </summary>
+        /// <exception cref="IronfieldException">The parts are not valid.</exception>
+        public void ReportParts(uint turn, ulong hash, string[] names, ulong[] hashes)
+        {
+            if (names.Length != hashes.Length) throw new IronfieldException("each part needs one name and one hash");
+            IntPtr[] texts = Array.ConvertAll(names, Marshal.StringToCoTaskMemUTF8);
+            byte kept = Native.ironfield_report_parts(handle, turn, hash, texts, hashes, (UIntPtr)texts.Length);
+            Array.ForEach(texts, Marshal.FreeCoTaskMem);
+            if (kept == 0 && !Status.IsOver) throw new IronfieldException(Native.LastError());
+        }
+
         /// <summary>Answers a <c>Save</c> request with the world's hash and bytes.</summary>
         public void Save(uint turn, ulong hash, byte[] state) =>
             Native.ironfield_save(handle, turn, hash, state, (UIntPtr)state.Length);
@@ -155,6 +171,9 @@ namespace Ironfield
         /// unnoticed. Without it a failover takes about a second.
         /// </summary>
         public bool Standby { get; set; } = true;
+
+        /// <summary>Whether to load the majority's snapshot once it has outvoted this game's hash, and play on.</summary>
+        public bool Resync { get; set; } = true;
 
         internal Native.Options ToNative() => new Native.Options
         {

@@ -25,6 +25,7 @@ namespace Ironfield
         private const string Library = "ironfield_c";
 
         public const uint NoStandby = 1;
+        public const uint NoResync = 2;
 
         // A C `bool` is one byte, but .NET marshals `bool` as four, so this file uses `byte`.
 
@@ -108,6 +109,10 @@ namespace Ironfield
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern void ironfield_report(ClientHandle client, uint turn, ulong hash);
+
+        [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
+        public static extern byte ironfield_report_parts(
+            ClientHandle client, uint turn, ulong hash, IntPtr[] names, ulong[] hashes, UIntPtr count);
 
         [DllImport(Library, CallingConvention = CallingConvention.Cdecl)]
         public static extern void ironfield_save(

@@ -35,6 +35,8 @@ namespace Ironfield
         CutOff,
         /// <summary>The backend has suspended the match, and can give out passes for a fork of it. <c>Ended</c> follows.</summary>
         Suspended,
+        /// <summary>Follows <c>OutOfSync</c> if a majority has another hash. Play on: the client will load their world, and give <c>CaughtUp</c>.</summary>
+        Resyncing,
     }
 
     /// <summary>News for the game's user interface.</summary>

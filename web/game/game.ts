@@ -1,7 +1,7 @@
 // Adapts the demo game to the SDK's `Game` interface.
 
 import type { Game } from "ironfield";
-import { decodeWorld, encodeWorld, hashWorld } from "./state.js";
+import { decodeWorld, encodeWorld, hashWorld, partsOfWorld } from "./state.js";
 import { newWorld, step, type World } from "./world.js";
 
 export const referenceGame: Game<World> = {
@@ -10,4 +10,5 @@ export const referenceGame: Game<World> = {
   hash: hashWorld,
   save: encodeWorld,
   load: decodeWorld,
+  parts: partsOfWorld,
 };

@@ -14,8 +14,23 @@ const RUN_BYTES = 512;
 const FOE_SHIFT = 26;
 
 export function hashWorld(world: World): bigint {
+  return hashWords(wordsOf(world));
+}
+
+/** The hashes of the world's parts, which show where two worlds differ. */
+export function partsOfWorld(world: World): [string, bigint][] {
+  const [words, units] = [wordsOf(world), 6 + 3 * world.players.length];
+  return [
+    ["clock", hashWords(words.slice(0, 4))],
+    ["players", hashWords(words.slice(6, units))],
+    ["units", hashWords(words.slice(units))],
+    ["history", hashWords(words.slice(4, 6))],
+  ];
+}
+
+function hashWords(words: number[]): bigint {
   const mix: Mix = [...MIX_START];
-  for (const word of wordsOf(world)) absorb(mix, word);
+  for (const word of words) absorb(mix, word);
   return (BigInt(scramble(mix[0])) << 32n) | BigInt(scramble(mix[1]));
 }
 

@@ -125,6 +125,7 @@ test("a replay of version 2 has the result, and names the duellist who lied", as
     honest: [0],
     dishonest: [1],
     forfeits: [1],
+    recovered: [],
     resumeFrom: null,
     formerOccupants: [],
   });

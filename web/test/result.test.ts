@@ -92,6 +92,7 @@ test("the turns after `ending` decide nothing, and make no liar of a seat that p
     honest: [0],
     dishonest: [],
     forfeits: [1],
+    recovered: [],
     resumeFrom: null,
     formerOccupants: [],
   });
@@ -128,6 +129,7 @@ test("the true outcome is kept though the game writes its memory again", () => {
     honest: [0],
     dishonest: [],
     forfeits: [],
+    recovered: [],
     resumeFrom: null,
     formerOccupants: [],
   });

@@ -4,6 +4,7 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { ReportedParts } from "../sdk/src/parts.js";
 import { decodeWorld, encodeWorld, hashWorld } from "../game/state.js";
 import { newWorld, step } from "../game/world.js";
 import { FrameSplitter } from "../sdk/src/frames.js";
@@ -99,6 +100,19 @@ test("every aside encodes to its frame", () => {
     const aside = variant(message, { Login: "first_seq", Played: "turns", Link: "link" });
     assert.equal(bytesToHex(encode(aside)), frame);
   });
+});
+
+test("a game's parts encode to their frames", () => {
+  const { has_parts, frame, message } = vectors.parts;
+  const given = message.parts.map(([name, hash]: string[]) => [name, BigInt(`0x${hash}`)]);
+  const [parts, sent] = [new ReportedParts(), [] as string[]];
+  parts.offer(() => assert.fail("it has no parts yet"));
+  parts.keep(message.turn, BigInt(`0x${message.hash}`), given, 10);
+  assert.throws(() => parts.keep(610, 0n, [given[0], given[0]], 10), /same name/);
+  assert.throws(() => parts.keep(610, 0n, [["金".repeat(22), 0n]], 10), /64 bytes/);
+  parts.offer((it) => sent.push(bytesToHex(encode(it))));
+  parts.answer(message.turn, (it) => sent.push(bytesToHex(encode(it))));
+  assert.deepEqual(sent, [has_parts, frame]);
 });
 
 test("every server frame decodes to its message, even a byte at a time", () => {

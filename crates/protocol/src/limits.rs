@@ -37,6 +37,11 @@ pub fn reports_per_turn(period: Duration) -> usize {
 /// The most turns that a player may play before it sends the hash report for an earlier one.
 pub const REPORT_DELAY_TURNS_MAX: u32 = 8;
 
+/// How many turns the seats have to vote on a snapshot: 30, or three seconds' worth if that is more.
+pub fn voting_turns(turn_hz: u8) -> u32 {
+    (3 * u32::from(turn_hz)).max(30)
+}
+
 /// How many of a match's withdrawn snapshots the room and the edge remember.
 pub const WITHDRAWALS_KEPT: usize = 512;
 

@@ -56,14 +56,20 @@ namespace Ironfield.Samples
                     break;
                 case RequestKind.Hash:
                     client.Report(request.Turn, world);
+                    ReportParts(request.Turn);
                     break;
                 case RequestKind.Save:
                     // The bytes are written one by one, so that every platform saves the same ones.
                     var state = Enumerable.Range(0, 8).Select(at => (byte)(world >> (56 - 8 * at)));
                     client.Save(request.Turn, world, state.ToArray());
+                    ReportParts(request.Turn);
                     break;
             }
         }
+
+        // This is optional. After a divergence, the API names the first part that differs.
+        private void ReportParts(uint turn) =>
+            client.ReportParts(turn, world, new[] { "high half", "low half" }, new[] { world >> 32, world & uint.MaxValue });
 
         private void Step(Request turn)
         {

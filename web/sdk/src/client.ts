@@ -6,6 +6,7 @@ import { OUTCOME_BYTES_MAX } from "./limits.js";
 import type { EdgeAddress } from "./messages.js";
 import { SendError, type Notice } from "./notice.js";
 import { claimOf } from "./packing.js";
+import type { Parts } from "./parts.js";
 import type { Request } from "./playback.js";
 import { checkU64 } from "./postcard.js";
 import { Session } from "./session.js";
@@ -46,6 +47,11 @@ export interface Options {
    * first edge. The default is true.
    */
   standby?: boolean;
+  /**
+   * Whether to load the majority's snapshot once it has outvoted this game's hash, and play on from
+   * that. The default is true, but a client that plays `fromSeed` never does.
+   */
+  resync?: boolean;
   /**
    * The function that opens a WebSocket. In Node, give your own to trust a private certificate
    * authority.
@@ -96,9 +102,21 @@ export class Client {
 
   /** Starts joining the match. The notice `connected` says when that has worked. */
   constructor(pass: Pass, options: Options = {}) {
-    const { jitterBuffer = true, fromSeed = false, standby = true, dial = dialDefault } = options;
+    const {
+      jitterBuffer = true,
+      fromSeed = false,
+      standby = true,
+      resync = true,
+      dial = dialDefault,
+    } = options;
     this.passFor = { matchId: pass.match_id, seat: pass.seat ?? null };
-    this.session = new Session(this.passFor.seat, { jitterBuffer, fromSeed, standby, dial });
+    this.session = new Session(this.passFor.seat, {
+      jitterBuffer,
+      fromSeed,
+      standby,
+      resync,
+      dial,
+    });
     this.renew(pass);
   }
 
@@ -111,11 +129,7 @@ export class Client {
   nextRequest(): Request | null {
     const { session } = this;
     if (session.stage === "ended") return null;
-    const { desync } = this.playback;
-    this.playback.desync = null;
-    if (desync && !(desync.discreditsSnapshot && session.distrustSnapshot())) {
-      session.notify({ kind: "out_of_sync", turn: desync.turn });
-    }
+    session.keepInSync();
     const { playback } = this;
     if (!session.caughtUp && playback.isBetweenTurns && playback.played >= playback.goal) {
       session.caughtUp = true;
@@ -150,9 +164,22 @@ export class Client {
     playback.remember(turn, hash);
     const awaited = playback.ending === turn;
     if (!spec || this.seat === null || (!awaited && turn + RECENT_TURNS < playback.goal)) return;
+    // After a reload one report is left out. The room then flags anew a world that goes wrong again at once.
+    if (!awaited && turn < session.resync.spokenBelow + spec.hashEveryTurns) return;
     const delay = awaited ? 0 : Math.min(PIGGYBACK_TURNS * periodMs(spec), PIGGYBACK_MS_MAX);
     session.outbox.pushReport({ kind: "report", turn, hash }, performance.now() + delay);
     session.flush();
+  }
+
+  /**
+   * Adds named hashes for the parts of the world that has this `hash`, beside a `report` or a `save`.
+   * This is optional. They are sent only after a divergence, and the HTTP API then names the first
+   * that differs. It throws unless there are at most 200, with different names of 1 to 64 bytes.
+   */
+  reportParts(turn: number, hash: bigint, parts: Parts): void {
+    checkU64(hash);
+    const { spec } = this.session;
+    if (spec && this.seat !== null) this.session.parts.keep(turn, hash, parts, spec.turnHz);
   }
 
   /**
@@ -163,6 +190,7 @@ export class Client {
     checkU64(hash);
     const { session, spec } = this;
     if (!spec || this.seat === null) return;
+    if (turn < session.resync.spokenBelow) return this.report(turn, hash);
     if (state.length > spec.snapshotBytesMax) {
       session.notify({ kind: "state_too_large", turn });
       return this.report(turn, hash);

@@ -6,6 +6,7 @@ export { checkDeterminism } from "./determinism.js";
 export type { CloseReason, EdgeAddress, Refusal } from "./messages.js";
 export { whileHidden } from "./hidden.js";
 export { Failure, SendError, type Notice } from "./notice.js";
+export type { Parts } from "./parts.js";
 export type { Request } from "./playback.js";
 export { Malformed } from "./postcard.js";
 export { readReplay, type Replay } from "./replay.js";

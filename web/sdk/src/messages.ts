@@ -49,7 +49,9 @@ export type Aside =
   | { kind: "want_pings" }
   | { kind: "stall"; turn: number; waitMs: number; agoMs: number }
   | { kind: "lag"; turns: number }
-  | { kind: "signal"; to: number[]; payload: Uint8Array };
+  | { kind: "signal"; to: number[]; payload: Uint8Array }
+  | { kind: "has_parts" }
+  | { kind: "parts"; turn: number; hash: bigint; names: string[]; hashes: BigUint64Array };
 
 export type ClientMessage =
   | { kind: "hello"; version: number; ticket: string; start: Start }
@@ -185,6 +187,12 @@ export function encode(message: ClientMessage): Uint8Array<ArrayBuffer> {
     const seats = new Uint8Array((Math.max(-1, ...message.to) >> 3) + 1);
     for (const seat of message.to) seats[seat >> 3]! |= 1 << (seat & 7);
     writeAside(to, new Writer().u32(3).bytes(seats).bytes(message.payload));
+  } else if (message.kind === "has_parts") {
+    writeAside(to, new Writer().u32(4));
+  } else if (message.kind === "parts") {
+    const parts = new Writer().u32(message.names.length);
+    message.names.forEach((name, at) => parts.string(name).hash(message.hashes[at]!));
+    writeAside(to, new Writer().u32(5).u32(message.turn).hash(message.hash).bytes(parts.finish()));
   } else {
     writeAction(to.u32(1), message);
   }

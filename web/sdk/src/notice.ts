@@ -26,6 +26,11 @@ export type Notice =
    */
   | { kind: "out_of_sync"; turn: number }
   /**
+   * Follows `out_of_sync` if a majority has another hash. Play on: the client will load their world
+   * from the next snapshot, usually in 3 s, and then gives `caught_up` again.
+   */
+  | { kind: "resyncing" }
+  /**
    * The client still has its seat. The game called `leave` while its rivals were dropped or had not
    * come, and they were back before that reached the room, so this player would have been the quitter.
    * Play on, or call `leave` again.

@@ -8,8 +8,8 @@ import { usefulTurns } from "./uploads.js";
 /**
  * Something that the game must do to stay in sync. Requests must be carried out in order.
  *
- * The first request is `begin` or `restore`. Either may come again if a snapshot turns out to be
- * wrong, and it then replaces the world.
+ * The first request is `begin` or `restore`. Either may come again if the world turns out to be
+ * wrong, and then replaces it.
  */
 export type Request =
   /** Make the world from the match's seed and setup. */
@@ -42,13 +42,18 @@ const BEHIND_TURNS = 10;
 const REMEMBERED_TURNS = 128;
 
 /** A turn for which the players' hashes differ, and this game's hash has no majority. */
-interface Desync {
+export interface Desync {
   turn: number;
   /**
    * Whether a snapshot that the game came from is the likely cause: another hash has a majority, or
    * the dispute is about that very snapshot. Otherwise nobody can tell which game is wrong.
    */
   discreditsSnapshot: boolean;
+  /**
+   * Whether another hash has a majority. For a player the event must also list its seat with this
+   * game's hash, so that no seat takes over the majority's world unless that is on the record.
+   */
+  isOutvoted: boolean;
 }
 
 export class Playback {
@@ -70,6 +75,10 @@ export class Playback {
    * a `started` would show it to be about the players of a recorded log.
    */
   private oldDesync: Desync | null = null;
+  /** The turn of the last flag, if that did not outvote this game. */
+  upheld: number | null = null;
+  /** The last turn that held `snapshot_due`. */
+  snapshotDue = -1;
   lagging: number[] = [];
   /** Whether the queue is so long that further turns should wait on the server. */
   isFull = false;
@@ -160,6 +169,7 @@ export class Playback {
     worthSaving: boolean,
   ): void {
     if (event.kind === "snapshot_due") {
+      this.snapshotDue = turn;
       this.request = { kind: worthSaving ? "save" : "hash", turn };
     } else if (event.kind === "ending") {
       this.request ??= { kind: "hash", turn };
@@ -199,14 +209,19 @@ export class Playback {
       const count = backers(hash).length;
       return count >= 2 && 2 * count > seats.length;
     };
-    if (own === undefined || hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
-    // If one turn has several `diverged` events, one with a majority is the most informative.
-    const isOutvoted = votes.some(({ hash }) => hasMajority(hash));
+    if (own === undefined) return;
+    const isOutvoted = !hasMajority(own) && votes.some(({ hash }) => hasMajority(hash));
+    if (!isOutvoted) this.upheld = turn;
+    if (hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
     // A rival cannot take a player's own snapshot from it by changing its word.
     const stands =
       backers(own).some((backer) => backer === seat) &&
       seats.every((voter) => votesOf(voter).some((vote) => vote.hash === own));
     const discreditsSnapshot = isOutvoted || (restored !== null && !stands);
-    if (discreditsSnapshot || !this.desync) this.desync = { turn, discreditsSnapshot };
+    const isListed = seat === null || votesOf(seat).some(({ hash }) => hash === own);
+    // If one turn has several `diverged` events, one with a majority is the most informative.
+    if (discreditsSnapshot || !this.desync) {
+      this.desync = { turn, discreditsSnapshot, isOutvoted: isOutvoted && isListed };
+    }
   }
 }

@@ -90,6 +90,11 @@ export interface Ruling {
   /** The seats that gave a false outcome or a false hash, by a lie or by a bug in the game. */
   dishonest: number[];
   /**
+   * Those of them whose final hash was true, and whose outcome was not false, as after a reload. A
+   * cheat can bring that about too, so they still forfeit.
+   */
+  recovered: number[];
+  /**
    * The seats that lose whatever `outcome` says: the dishonest ones, the no-shows and, if the game
    * was never decided, those that quit it. A seat that an official removed is neither a no-show nor
    * a quitter.
@@ -195,6 +200,7 @@ export function adjudicate<World>(
   const [spoke, lied] = [new Set<number>(), new Set<number>()];
   const [mistaken, formerLiars] = [new Set<number>(), new Set<Occupant>()];
   let outcome: Uint8Array | null = null;
+  const rightAtTheEnd = new Set<number>();
   let [decidedAt, forgedAt] = [Infinity, Infinity];
   for (const turn of turns) {
     game.step(world, turn);
@@ -204,6 +210,10 @@ export function adjudicate<World>(
     const hashes = reported.get(turn.number);
     if (!hashes) continue;
     const truth = game.hash(world);
+    if (hasEvent(turn, "ending")) {
+      for (const { seat } of hashes) rightAtTheEnd.add(seat);
+      for (const { seat, hash } of hashes) if (hash !== truth) rightAtTheEnd.delete(seat);
+    }
     for (const { seat, hash } of hashes) {
       const former = formerOccupant(result, seat, turn.number);
       const isLie = hash !== truth && turn.number < forgedAt;
@@ -219,6 +229,7 @@ export function adjudicate<World>(
     spoke.add(seat);
     const wasDecided = decidedAt < (turnsAtOutcome ?? 0);
     if (outcome === null || !wasDecided || !equalBytes(said, outcome)) {
+      rightAtTheEnd.delete(seat);
       (forgedAt < (turnsAtOutcome ?? 0) ? mistaken : lied).add(seat);
     }
   }
@@ -230,6 +241,7 @@ export function adjudicate<World>(
     .filter((it) => !lied.has(it) && !mistaken.has(it))
     .sort((a, b) => a - b);
   const dishonest = [...lied].sort((a, b) => a - b);
+  const recovered = dishonest.filter((seat) => rightAtTheEnd.has(seat));
   const [gone, lastToGo] = quitters(turns, result);
   // Whoever is away from a suspended match may return to its fork.
   const quit = outcome === null && !isSuspended ? gone : [];
@@ -252,7 +264,7 @@ export function adjudicate<World>(
         return { seat, player: it.player, dishonest, forfeits: dishonest || isAbsent };
       }),
   );
-  return { outcome, honest, dishonest, forfeits, resumeFrom, formerOccupants };
+  return { outcome, honest, dishonest, recovered, forfeits, resumeFrom, formerOccupants };
 }
 
 /** The occupant who had the seat at `turn`, unless that is the last. */

@@ -1,6 +1,7 @@
 // Carries out a client's requests for any game that implements the five functions of `Game`.
 
 import type { Client } from "./client.js";
+import type { Parts } from "./parts.js";
 import type { Request } from "./playback.js";
 import type { MatchSpec } from "./spec.js";
 import { isRequestedEnding, type Turn } from "./turn.js";
@@ -17,6 +18,8 @@ export interface Game<World> {
   save(world: World): Uint8Array;
   /** Deserialises a world. It must throw if `state` is not something that `save` returned. */
   load(state: Uint8Array): World;
+  /** Optional. Hashes each part of the world, so that the API can name the first that diverged. */
+  parts?(world: World): Parts;
 }
 
 /** How long a hidden page spends on requests at a time, so that it goes on reading its sockets. */
@@ -66,9 +69,12 @@ export class Runner<World> {
       case "play":
         return game.step(world, request.turn);
       case "hash":
-        return client.report(request.turn, game.hash(world));
-      case "save":
-        return client.save(request.turn, game.hash(world), game.save(world));
+      case "save": {
+        const [{ turn }, hash] = [request, game.hash(world)];
+        if (request.kind === "hash") client.report(turn, hash);
+        else client.save(turn, hash, game.save(world));
+        if (game.parts && client.seat !== null) client.reportParts(turn, hash, game.parts(world));
+      }
     }
   }
 }

@@ -9,7 +9,9 @@ import type { ClientMessage, EdgeAddress, ServerMessage, Start, Welcome } from "
 import { versionFor } from "./messages.js";
 import { Failure, type Notice } from "./notice.js";
 import { Outbox } from "./outbox.js";
+import { ReportedParts } from "./parts.js";
 import { Malformed } from "./postcard.js";
+import { Resync } from "./resync.js";
 import { PROBE_TOKEN, Route, type EdgeConnection } from "./route.js";
 import { Signals } from "./signals.js";
 import { Smoothness } from "./smoothness.js";
@@ -65,6 +67,7 @@ export interface Settings {
   jitterBuffer: boolean;
   fromSeed: boolean;
   standby: boolean;
+  resync: boolean;
   dial: Dial;
 }
 
@@ -81,6 +84,8 @@ export class Session {
   readonly outbox = new Outbox((notice) => this.notify(notice));
   readonly uploads = new Uploads();
   readonly signals = new Signals();
+  readonly parts = new ReportedParts();
+  readonly resync: Resync;
   readonly smoothness = new Smoothness();
   readonly jitter = new Jitter();
   readonly route: Route;
@@ -95,7 +100,7 @@ export class Session {
   private ticket = "";
   /** A player's login, which is named with each `hello` once it has one. */
   private login: number | null = null;
-  /** The most turns that a world has played which was given up for a bad snapshot. */
+  /** The most turns that a world has played which was given up. */
   playedBefore = 0;
   /** If the match was cut off, how many turns were kept. The game is told once it has played all that came. */
   private cutOffAt: number | null = null;
@@ -110,6 +115,7 @@ export class Session {
     private readonly settings: Settings,
   ) {
     this.stream = new Stream(settings.fromSeed ? FROM_SEED : FROM_NEWEST);
+    this.resync = new Resync(settings.resync && !settings.fromSeed);
     this.route = new Route({
       hasStandby: () => this.seat !== null && this.standby.ready !== null,
       makeWayFor: (url) => this.standby.makeWayFor(url),
@@ -197,8 +203,29 @@ export class Session {
     if (this.stream.isFlowing) this.outbox.flush(now, send, this.stream.received, this.head);
     const standby = this.standby.ready?.connection;
     if (standby && this.hedge.isActive(now)) this.outbox.hedgeInputs((copy) => standby.send(copy));
+    this.parts.offer(send);
     this.uploads.flush(now, send);
     if (now >= this.lastSent + PING_AFTER_MS) send({ kind: "ping", token: 0 });
+  }
+
+  /** Acts on what the last turn has shown of the others' worlds. */
+  keepInSync(): void {
+    const { resync, spec } = this;
+    const { playback } = this.stream;
+    if (!spec) return;
+    const { desync, upheld } = playback;
+    [playback.desync, playback.upheld] = [null, null];
+    if (resync.callOff(upheld)) this.caughtUp = false;
+    if (desync) {
+      const { mayReload, blamesSnapshot } = resync.judge(desync, playback, spec);
+      if (blamesSnapshot && this.distrustSnapshot()) return;
+      this.notify({ kind: "out_of_sync", turn: desync.turn });
+      if (mayReload && resync.plan(desync.turn)) this.notify({ kind: "resyncing" });
+    }
+    if (this.stage === "receiving" && !this.outbox.isLeaving && resync.takeDue(playback, spec)) {
+      // A later snapshot could skip a turn that holds one of our inputs.
+      this.giveUpWorld({ kind: "snapshot", before: this.stream.received });
+    }
   }
 
   /** If the world came from a snapshot, starts again from before it. Returns whether it did. */
@@ -227,11 +254,16 @@ export class Session {
 
   /** Gives up the snapshot of `turn`, and starts again from one of a turn below `before`. */
   private reject(turn: number, before = turn): void {
-    this.playedBefore = Math.max(this.playedBefore, this.stream.playback.played);
     const another = ++this.rejections < REJECTIONS_MAX;
-    this.stream = new Stream(another ? { kind: "snapshot", before } : FROM_SEED);
-    this.caughtUp = false;
     this.notify({ kind: "snapshot_rejected", turn });
+    this.giveUpWorld(another ? { kind: "snapshot", before } : FROM_SEED);
+  }
+
+  private giveUpWorld(start: Start): void {
+    this.playedBefore = Math.max(this.playedBefore, this.stream.playback.played);
+    this.stream = new Stream(start);
+    this.caughtUp = false;
+    this.resync.forgetWorld();
     if (this.stage === "failed") return;
     this.stop("failed");
     this.start();
@@ -354,6 +386,7 @@ export class Session {
     this.seatedFrom = Math.min(this.seatedFrom, head);
     this.outbox.rewind();
     this.uploads.rewind();
+    this.parts.isOffered = false;
     this.askForDeparture(conn);
     const patience = this.route.downloadPatienceMs * (this.stream.isDownloading ? 2 : 1);
     this.route.downloadPatienceMs = Math.min(
@@ -406,6 +439,8 @@ export class Session {
         return this.outbox.takeReceipt(message.reports);
       case "refused":
         return this.outbox.refused(now, message.seq, message.why);
+      case "parts_wanted":
+        return this.parts.answer(message.turn, (answer) => conn.connection.send(answer));
       case "upload_wanted":
         return this.uploads.wanted(message.turn);
       case "pong":

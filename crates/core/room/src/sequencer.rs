@@ -35,7 +35,7 @@ use inputs::Inputs;
 use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::api::Phase;
 use ironfield_protocol::client::{Action, SnapshotClaim, SnapshotHeader};
-use ironfield_protocol::limits::OUTCOME_BYTES_MAX;
+use ironfield_protocol::limits::{OUTCOME_BYTES_MAX, voting_turns};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::upstream::{Epoch, StoredSnapshot, Withdrawal};
 use ironfield_protocol::{
@@ -477,7 +477,7 @@ impl Sequencer {
             self.all_votes_closed = open.peek().is_none();
             let complete = open.find(|vote| {
                 let waited = state.turns - vote.turn.max(self.first_turn);
-                vote.voters().covers(electorate) || waited > snapshot_vote::voting_turns(&self.spec)
+                vote.voters().covers(electorate) || waited > voting_turns(self.spec.turn_hz)
             });
             let Some(turn) = complete.map(|vote| vote.turn) else { return };
             drop(open);

@@ -14,6 +14,7 @@ use crate::vote_hashes::{VoteHashes, count, everyone, holders};
 use crate::withdrawals::{Backing, Standing, Win, Withdrawals};
 use ironfield_protocol::client::SnapshotClaim;
 use ironfield_protocol::format::Since;
+use ironfield_protocol::limits::voting_turns;
 use ironfield_protocol::upstream::Withdrawal;
 use ironfield_protocol::{Link, MatchSpec, Seat, SeatSet, StateHash, TurnNumber, WonSnapshot};
 use serde::{Deserialize, Serialize};
@@ -32,15 +33,10 @@ const EARLY_VOTES_MAX: usize = 32;
 /// A side's state of up to this length is taken whatever the length of the others.
 const SMALL_STATE_BYTES: u32 = 256 << 10;
 
-/// How many turns the seats have to vote: 30, or three seconds' worth if that is more.
-pub(crate) fn voting_turns(spec: &MatchSpec) -> TurnNumber {
-    (3 * TurnNumber::from(spec.turn_hz)).max(30)
-}
-
 /// The age, in turns, up to which every vote is kept. A younger vote may still be open, or be ahead
 /// of a delayed spectator, who will need it later.
 fn young_turns(spec: &MatchSpec) -> TurnNumber {
-    spec.spectator_delay_turns.max(voting_turns(spec))
+    spec.spectator_delay_turns.max(voting_turns(spec.turn_hz))
 }
 
 /// The number of turns between votes, or 0 if the match has no snapshots. It is what the match asks

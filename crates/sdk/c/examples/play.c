@@ -29,6 +29,13 @@ static void play(const IronfieldRequest *request) {
     printf("turn %" PRIu32 "\n", request->turn);
 }
 
+/* Optional: after a divergence, the API names the first part that differs. */
+static void report_parts(IronfieldClient *client, uint32_t turn) {
+    const char *names[] = {"high half", "low half"};
+    uint64_t hashes[] = {world >> 32, (uint32_t)world};
+    ironfield_report_parts(client, turn, world, names, hashes, 2);
+}
+
 static void perform(IronfieldClient *client, const IronfieldRequest *request) {
     uint8_t state[8];
     switch (request->kind) {
@@ -45,11 +52,13 @@ static void perform(IronfieldClient *client, const IronfieldRequest *request) {
         break;
     case IRONFIELD_REQUEST_KIND_HASH:
         ironfield_report(client, request->turn, world);
+        report_parts(client, request->turn);
         break;
     case IRONFIELD_REQUEST_KIND_SAVE:
         /* Byte by byte, so that every platform saves the same bytes. */
         for (int at = 0; at < 8; at++) state[at] = (uint8_t)(world >> (56 - 8 * at));
         ironfield_save(client, request->turn, world, state, sizeof state);
+        report_parts(client, request->turn);
         break;
     }
 }

@@ -18,6 +18,10 @@
 // returns to its first edge.
 #define IRONFIELD_NO_STANDBY 1
 
+// A flag for `ironfield_connect_with_flags`: keep this game's own world even once a majority has
+// outvoted its hash, instead of loading their snapshot.
+#define IRONFIELD_NO_RESYNC 2
+
 // The kinds of thing that a game must do to stay in sync.
 typedef enum IronfieldRequestKind {
   // Create the world from `seats`, `seed` and the match's setup, which is in `bytes`. This
@@ -102,6 +106,9 @@ typedef enum IronfieldNoticeKind {
   // The backend has suspended the match, and can give out passes for a fork that goes on from here.
   // `ENDED` follows.
   IRONFIELD_NOTICE_KIND_SUSPENDED,
+  // Follows `OUT_OF_SYNC` if a majority has another hash. Play on: the client will load their world
+  // from the next snapshot, usually in 3 s, and then gives `CAUGHT_UP` again.
+  IRONFIELD_NOTICE_KIND_RESYNCING,
 } IronfieldNoticeKind;
 
 // The result of `ironfield_send`. Only `QUEUED` is a success.
@@ -244,7 +251,8 @@ extern "C" {
 struct IronfieldClient *ironfield_connect(const char *pass_json,
                                           const struct IronfieldOptions *options);
 
-// The same as `ironfield_connect`, with further settings. `flags` is 0 or `IRONFIELD_NO_STANDBY`.
+// The same as `ironfield_connect`, with further settings. `flags` is 0, or
+// `IRONFIELD_NO_STANDBY` and `IRONFIELD_NO_RESYNC` joined with `|`.
 //
 // # Safety
 // Every string ends with a zero.
@@ -343,6 +351,23 @@ bool ironfield_has_standby(const struct IronfieldClient *client);
 
 // Returns the client's current state and measurements.
 struct IronfieldStatus ironfield_status(const struct IronfieldClient *client);
+
+// Adds named hashes for the parts of the world that has this `hash`, beside `ironfield_report` or
+// `ironfield_save`. This is optional. They are sent only after a divergence, and the HTTP API then names
+// the first that differs.
+//
+// There may be 200 parts, with different names of 1 to 64 bytes of UTF-8. Otherwise it returns false, and
+// `ironfield_error` says why.
+//
+// # Safety
+//
+// `names` must point to `count` strings that end with a zero, and `hashes` to `count` hashes.
+bool ironfield_report_parts(struct IronfieldClient *client,
+                            uint32_t turn,
+                            uint64_t hash,
+                            const char *const *names,
+                            const uint64_t *hashes,
+                            size_t count);
 
 // Whether `seat` is one of `seats`.
 bool ironfield_has_seat(const struct IronfieldSeats *seats, uint8_t seat);

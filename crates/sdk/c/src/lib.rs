@@ -8,11 +8,13 @@
 
 mod error;
 mod notice;
+mod parts;
 mod request;
 mod seats;
 mod signal;
 
 pub use notice::{IronfieldNotice, IronfieldNoticeKind, IronfieldSend, IronfieldStatus};
+pub use parts::ironfield_report_parts;
 pub use request::{IronfieldItem, IronfieldItemKind, IronfieldRequest, IronfieldRequestKind};
 pub use seats::{IronfieldSeatStats, IronfieldSeats, ironfield_has_seat, ironfield_seat_stats};
 pub use signal::{IronfieldSignal, ironfield_next_signal, ironfield_signal};
@@ -86,6 +88,12 @@ pub struct IronfieldOptions {
 // (journal/standby.md).
 pub const IRONFIELD_NO_STANDBY: u32 = 1;
 
+/// A flag for `ironfield_connect_with_flags`: keep this game's own world even once a majority has
+/// outvoted its hash, instead of loading their snapshot.
+// It trusts no majority: a rule, with no gain to measure. Off by default, since a player whose game
+// has a bug would play on in a wrong world. Turn it on to debug that world (journal/desyncs.md).
+pub const IRONFIELD_NO_RESYNC: u32 = 2;
+
 /// # Safety
 /// `text` is null, or ends with a zero.
 unsafe fn read_text<'a>(text: *const c_char) -> Option<&'a [u8]> {
@@ -142,7 +150,8 @@ pub unsafe extern "C" fn ironfield_connect(
     unsafe { ironfield_connect_with_flags(pass_json, options, 0) }
 }
 
-/// The same as `ironfield_connect`, with further settings. `flags` is 0 or `IRONFIELD_NO_STANDBY`.
+/// The same as `ironfield_connect`, with further settings. `flags` is 0, or
+/// `IRONFIELD_NO_STANDBY` and `IRONFIELD_NO_RESYNC` joined with `|`.
 ///
 /// # Safety
 /// Every string ends with a zero.
@@ -156,13 +165,14 @@ pub unsafe extern "C" fn ironfield_connect_with_flags(
     let (pass, options) =
         unsafe { (read_text(pass_json), options.map(|given| read_options(given))) };
     let connect = || {
-        if flags & !IRONFIELD_NO_STANDBY != 0 {
+        if flags & !(IRONFIELD_NO_STANDBY | IRONFIELD_NO_RESYNC) != 0 {
             return Err(format!(
                 "the flags {flags:#x} include one that this library does not know"
             ));
         }
         let mut options = options.transpose()?.unwrap_or_default();
         options.config.standby = flags & IRONFIELD_NO_STANDBY == 0;
+        options.config.resync = flags & IRONFIELD_NO_RESYNC == 0;
         Client::connect(read_pass(pass)?, options).map_err(|error| error.to_string())
     };
     match catch_panic(connect).flatten().map_err(set_error) {

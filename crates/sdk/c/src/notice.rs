@@ -38,6 +38,9 @@ pub enum IronfieldNoticeKind {
     /// The backend has suspended the match, and can give out passes for a fork that goes on from here.
     /// `ENDED` follows.
     Suspended,
+    /// Follows `OUT_OF_SYNC` if a majority has another hash. Play on: the client will load their world
+    /// from the next snapshot, usually in 3 s, and then gives `CAUGHT_UP` again.
+    Resyncing,
 }
 
 /// News for the game's user interface.
@@ -65,6 +68,7 @@ impl From<Notice> for IronfieldNotice {
             Notice::Ended => (Kind::Ended, 0),
             Notice::Failed(Failure::CutOff { turns }) => (Kind::CutOff, turns),
             Notice::Failed(_) => (Kind::Failed, 0),
+            Notice::Resyncing => (Kind::Resyncing, 0),
             Notice::Suspended => (Kind::Suspended, 0),
             Notice::LeaveRefused => (Kind::LeaveRefused, 0),
         };

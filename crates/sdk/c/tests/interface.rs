@@ -59,12 +59,27 @@ fn bad_arguments_give_an_error_that_says_why() {
             assert!(ironfield_connect(pass, options.as_ref()).is_null());
             assert!(error().starts_with(message), "{}", error());
         }
-        assert!(ironfield_connect_with_flags(pass.as_ptr(), None, 2).is_null());
+        assert!(ironfield_connect_with_flags(pass.as_ptr(), None, 1 << 31).is_null());
         assert!(error().starts_with("the flags"), "{}", error());
         let client = ironfield_connect(pass.as_ptr(), None);
         assert!(ironfield_next_notice(&mut *client, &mut MaybeUninit::uninit()));
         assert_eq!(error(), "the pass lists no edge");
         assert_eq!(ironfield_send(&mut *client, null(), 0, None), IronfieldSend::Over);
+        for (name, message) in
+            [(c"units".as_ptr(), "the same name"), (null(), "1 to 64"), (c"\xff".as_ptr(), "UTF-8")]
+        {
+            let (names, hashes) = ([c"units".as_ptr(), name], [1, 2]);
+            assert!(!ironfield_report_parts(
+                &mut *client,
+                0,
+                0,
+                names.as_ptr(),
+                hashes.as_ptr(),
+                2
+            ));
+            assert!(error().contains(message), "{}", error());
+        }
+        assert!(ironfield_report_parts(&mut *client, 0, 0, null(), null(), 0));
         assert!(ironfield_renew(&mut *client, pass.as_ptr()));
         let other =
             cr#"{"match_id":"00000000000000000000000000000001","seat":0,"ticket":"","edges":[]}"#;

@@ -22,6 +22,9 @@ pub struct Ruling {
     /// The seats that gave a false outcome or a false hash. That may be a bug in the game, and no
     /// lie: [`check_determinism`](crate::check_determinism) finds some of those.
     pub dishonest: SeatSet,
+    /// Those of them whose final hash was true, and whose outcome was not false, as after a reload. A cheat can
+    /// bring that about too, so they still forfeit.
+    pub recovered: SeatSet,
     /// The seats that lose whatever `outcome` says: the dishonest ones, the no-shows and, if the
     /// game was never decided, those that quit it. A seat that an official removed is neither a
     /// no-show nor a quitter.
@@ -81,11 +84,18 @@ pub fn adjudicate<G: Game>(
     let (mut decided, mut forged_at) = (None, None);
     let (mut spoke, mut mistaken, mut dishonest) = (SeatSet::EMPTY, SeatSet::EMPTY, SeatSet::EMPTY);
     let mut former_liars = BTreeSet::new();
+    let mut recovered = SeatSet::EMPTY;
     for turn in replay.turns() {
         world.step(&turn);
         decided = decided.or_else(|| Some((turn.number(), Outcome(outcome_of(&world)?))));
         if let Some(hashes) = reported.get(&turn.number()) {
             let truth = world.hash();
+            if turn.events().any(|it| matches!(it, Event::Ending { .. })) {
+                let who = |is_true| {
+                    hashes.iter().filter(move |it| (it.1 == truth) == is_true).map(|it| it.0)
+                };
+                recovered = SeatSet::from_iter(who(true)) - who(false).collect();
+            }
             for &(seat, hash) in hashes {
                 let is_lie = hash != truth && forged_at.is_none();
                 match former_occupant(result, seat, turn.number()) {
@@ -118,6 +128,7 @@ pub fn adjudicate<G: Game>(
                 outcome == given && Some(*turn) < said.turns_at_outcome
             };
             if !decided.as_ref().is_some_and(is_true) {
+                recovered.remove(seat);
                 let may_be_misled = forged_at.is_some() && forged_at < said.turns_at_outcome;
                 if may_be_misled { &mut mistaken } else { &mut dishonest }.insert(seat);
             }
@@ -150,6 +161,7 @@ pub fn adjudicate<G: Game>(
         outcome,
         honest: spoke - mistaken - dishonest,
         dishonest,
+        recovered: recovered & dishonest,
         forfeits: dishonest | absent,
         resume_from,
         former_occupants,

@@ -122,6 +122,21 @@ impl Client {
         self.call(|session, now| session.report(now, turn, hash.into()));
     }
 
+    /// Adds named hashes for the parts of the world that has this `hash`, beside a `report` or a `save`. This is
+    /// optional. They are sent only after a divergence, and the HTTP API then names the first that differs.
+    ///
+    /// # Errors
+    ///
+    /// There may be 200 parts, with different names of 1 to 64 bytes.
+    pub fn report_parts(
+        &mut self,
+        turn: TurnNumber,
+        hash: impl Into<StateHash>,
+        parts: &[(impl AsRef<str>, StateHash)],
+    ) -> Result<(), crate::PartsError> {
+        self.session.report_parts(turn, hash.into(), parts)
+    }
+
     /// Answers [`Request::Save`] with the world's hash and bytes.
     pub fn save(
         &mut self,

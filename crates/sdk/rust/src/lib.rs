@@ -36,6 +36,7 @@ mod upload;
 pub use adjudication::{AdjudicationError, FormerOccupant, Ruling, adjudicate};
 pub use client::{Client, Options};
 pub use determinism::{Game, Nondeterminism, check_determinism};
+pub use ironfield_protocol::parts::PartsError;
 pub use ironfield_transport_tls::trust::Trust;
 pub use notice::{Failure, Notice, SendError, Stats, WrongPass};
 pub use output::{ConnId, Effect};

@@ -62,6 +62,9 @@ pub enum Notice {
     LeaveRefused,
     /// The backend has suspended the match, and can give out passes for a fork that goes on from here. `Ended` follows.
     Suspended,
+    /// Follows `OutOfSync` if a majority has another hash. Play on: the client will load their world from the next
+    /// snapshot, usually in 3 s, and then gives `CaughtUp` again.
+    Resyncing,
 }
 
 /// The reason why a client has stopped trying to connect. `renew` makes it try again.

@@ -36,6 +36,9 @@ pub(crate) struct Desync {
     /// Whether a snapshot that the game came from is the likely cause: another hash has a majority,
     /// or the dispute is about that very snapshot. Otherwise nobody can tell which game is wrong.
     pub discredits_snapshot: bool,
+    /// Whether another hash has a majority. For a player the event must also list its seat with this game's hash,
+    /// so that no seat takes over the majority's world unless that is on the record.
+    pub is_outvoted: bool,
 }
 
 /// Where the game's world has come from, if it has one yet.
@@ -76,6 +79,10 @@ pub(crate) struct Playback {
     /// The first desync in the turns below `goal`. It is kept until a later turn has been played, since
     /// a `Started` would show it to be about the players of a recorded log.
     old_desync: Option<Desync>,
+    /// The turn of the last flag, if that did not outvote this game.
+    pub upheld: Option<TurnNumber>,
+    /// The last turn that held `SnapshotDue`.
+    pub snapshot_due: Option<TurnNumber>,
     pub lagging: SeatSet,
     hashes: VecDeque<(TurnNumber, StateHash)>,
 }
@@ -175,6 +182,9 @@ impl Playback {
     }
 
     fn observe(&mut self, turn: TurnNumber, event: Event, seat: Option<Seat>, worth_saving: bool) {
+        if event == Event::SnapshotDue {
+            self.snapshot_due = Some(turn);
+        }
         match event {
             Event::SnapshotDue if worth_saving => self.request = Some(Request::Save { turn }),
             Event::SnapshotDue => _ = self.request.get_or_insert(Request::Hash { turn }),
@@ -231,16 +241,21 @@ impl Playback {
             let count = backers(hash).len();
             count >= 2 && 2 * count > seats_of(&|_| true).len()
         };
+        let is_outvoted = !has_majority(own) && votes.iter().any(|vote| has_majority(vote.1));
+        if !is_outvoted {
+            self.upheld = Some(turn);
+        }
         if votes.iter().any(|vote| vote.1 != own) && !has_majority(own) {
             // If one turn has several `Diverged` events, one with a majority is the most
             // informative.
-            let is_outvoted = votes.iter().any(|vote| has_majority(vote.1));
             // A rival cannot take a player's own snapshot from it by changing its word.
             let stands = seat.is_some_and(|seat| backers(own).contains(seat))
                 && seats_of(&|it| it == own) == seats_of(&|_| true);
             let discredits_snapshot = is_outvoted || (restored.is_some() && !stands);
             if discredits_snapshot || self.desync.is_none() {
-                self.desync = Some(Desync { turn, discredits_snapshot });
+                let is_outvoted =
+                    is_outvoted && seat.is_none_or(|seat| votes.contains(&(seat, own)));
+                self.desync = Some(Desync { turn, discredits_snapshot, is_outvoted });
             }
         }
     }

@@ -25,5 +25,6 @@ pub mod limits {
     pub use ironfield_protocol::limits::{
         INPUT_BYTES_MAX, OUTCOME_BYTES_MAX, SEATS_MAX, SEATS_MIN, SETUP_BYTES_MAX, TURN_HZ_MAX,
     };
+    pub use ironfield_protocol::parts::{PART_NAME_BYTES_MAX, PARTS_MAX};
     pub use ironfield_protocol::signal::SIGNAL_BYTES_MAX;
 }

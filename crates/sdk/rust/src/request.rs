@@ -5,8 +5,8 @@ use ironfield_protocol::{MatchSpec, TurnNumber};
 
 /// Something that the game must do to stay in sync. Requests must be carried out in order.
 ///
-/// The first request is `Begin` or `Restore`. Either may come again if a snapshot turns out to be
-/// wrong, and it then replaces the world.
+/// The first request is `Begin` or `Restore`. Either may come again if the world turns out to be
+/// wrong, and then replaces it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Make the world from the match's seed and setup.

@@ -99,6 +99,7 @@ fn a_seat_is_honest_only_if_its_outcome_and_every_hash_of_its_are_true() {
             outcome,
             honest,
             dishonest,
+            recovered: if case == 4 { dishonest } else { SeatSet::EMPTY },
             forfeits: dishonest,
             resume_from: None,
             former_occupants: vec![],
@@ -114,6 +115,7 @@ fn claiming_an_outcome_before_the_game_is_decided_is_dishonest() {
         outcome: None,
         honest,
         dishonest,
+        recovered: SeatSet::EMPTY,
         forfeits: dishonest,
         resume_from: None,
         former_occupants: vec![],
@@ -138,6 +140,7 @@ fn the_turns_after_ending_decide_nothing_and_make_no_liar_of_a_seat_that_plays_t
     events.insert(4, Event::SnapshotDue);
     let (honest, forfeits) = (SeatSet::from_bits(0b01), SeatSet::from_bits(0b10));
     let expected = Ruling {
+        recovered: SeatSet::EMPTY,
         outcome: None,
         honest,
         dishonest: SeatSet::EMPTY,

@@ -97,6 +97,7 @@ fn optional_server_messages() -> Vec<Value> {
         ServerMessage::Departure { turn: 600 },
         ServerMessage::Advice { is_congested: true, down: vec![NodeId(2), NodeId(300)] },
         ServerMessage::LeaveRefused,
+        ServerMessage::PartsWanted { turn: 600 },
     ]
     .map(vector)
     .into()
@@ -253,6 +254,17 @@ fn version_2() -> Value {
     })
 }
 
+/// The asides of a game that reports parts.
+fn parts() -> Value {
+    let (list, mut parts) = (vec![("units", HASH), ("金", StateHash([0xee; 8]))], Vec::new());
+    frame::put_value(&mut parts, &list);
+    json!({
+        "has_parts": hex_of(|out| Aside::HasParts.put(out)),
+        "message": {"turn": 600, "hash": HASH, "parts": list},
+        "frame": hex_of(|out| Aside::Parts { turn: 600, hash: HASH, parts: &parts }.put(out)),
+    })
+}
+
 fn chain(log: &[Vec<u8>]) -> Value {
     let turns = log.iter().map(|bytes| {
         let turn = Turn::parse(bytes).unwrap();
@@ -327,6 +339,7 @@ fn the_published_vectors_are_what_the_code_does() {
         "chain": chain(&log),
         "wide_events": chain(&write_log(&spec(), every_kind_of_wide_event()))["turns"],
         "version_2": version_2(),
+        "parts": parts(),
         "snapshot": {
             "state": hex::encode(STATE),
             "packed": hex::encode(lz4_flex::block::compress(STATE)),

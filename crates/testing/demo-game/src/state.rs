@@ -26,7 +26,19 @@ impl World {
     pub fn hash(&self) -> StateHash {
         let mut mix = Mix::START;
         self.each_word(|word| mix.absorb(word));
-        (u64::from(scramble(mix.0)) << 32 | u64::from(scramble(mix.1))).into()
+        finish(mix)
+    }
+
+    /// The hashes of the world's parts, which show where two worlds differ.
+    pub fn parts(&self) -> [(&'static str, StateHash); 4] {
+        let (mut mixes, mut at) = ([Mix::START; 4], 0);
+        let ends = [4, 6, 6 + 3 * self.seats];
+        self.each_word(|word| {
+            mixes[ends.partition_point(|&end| end <= at)].absorb(word);
+            at += 1;
+        });
+        let [clock, history, players, units] = mixes.map(finish);
+        [("clock", clock), ("players", players), ("units", units), ("history", history)]
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -72,6 +84,10 @@ impl World {
             put(u32::from_le_bytes([unit.health, task, unit.foe as u8, unit.timer]));
         }
     }
+}
+
+fn finish(Mix(high, low): Mix) -> StateHash {
+    (u64::from(scramble(high)) << 32 | u64::from(scramble(low))).into()
 }
 
 fn point_word(point: Point) -> u32 {

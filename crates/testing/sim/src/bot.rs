@@ -94,8 +94,14 @@ pub struct Bot {
 fn join(pass: &Pass, world: &mut World) -> Session {
     let rng = &mut world.events.rng;
     let (seed, jitter_buffer, from_seed) = (rng.u64(..), rng.bool(), rng.u32(..5) == 0);
-    let config =
-        Config { seed, jitter_buffer, from_seed, standby: world.scenario.standbys, trace: true };
+    let config = Config {
+        seed,
+        jitter_buffer,
+        from_seed,
+        standby: world.scenario.standbys,
+        resync: true,
+        trace: true,
+    };
     Session::new(world.events.now, pass.clone(), config)
 }
 

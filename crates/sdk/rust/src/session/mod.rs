@@ -6,8 +6,10 @@
 mod failover;
 #[cfg(feature = "test-hooks")]
 mod hooks;
+mod parts;
 mod play;
 mod receive;
+mod resync;
 mod signals;
 mod smoothness;
 
@@ -55,6 +57,9 @@ pub struct Config {
     /// Keep a second, idle connection to another machine, so that a failover goes unnoticed.
     /// Without it a failover takes about a second, and the client never returns to its first edge.
     pub standby: bool,
+    /// Whether to load the majority's snapshot once it has outvoted this game's hash, and play on from
+    /// that. The default is true, but a client that plays `from_seed` never does.
+    pub resync: bool,
     /// Whether to keep a record for [`Session::next_trace`].
     // It lets the load tester and the simulator check what a client saw. Off by default, since the
     // record grows until it is read; its cost was not measured. Turn it on only in such a tool.
@@ -70,6 +75,7 @@ impl Default for Config {
             jitter_buffer: true,
             from_seed: false,
             standby: true,
+            resync: true,
             #[cfg(feature = "test-hooks")]
             trace: false,
         }
@@ -116,7 +122,7 @@ pub struct Session {
     /// A `Left` of this seat in an earlier turn may be a former occupant's.
     seated_from: TurnNumber,
     caught_up: bool,
-    /// The most turns that a world has played which was given up for a bad snapshot.
+    /// The most turns that a world has played which was given up.
     played_before: TurnNumber,
     held: bool,
     welcomes: u32,
@@ -134,6 +140,8 @@ pub struct Session {
     saved_states: SavedStates,
     uploads: Uploads,
     signals: signals::Signals,
+    parts: parts::Parts,
+    resync: resync::Resync,
     smoothness: smoothness::Smoothness,
     out: Output,
 }
@@ -183,6 +191,8 @@ impl Session {
             saved_states: SavedStates::default(),
             uploads: Uploads::default(),
             signals: Default::default(),
+            parts: Default::default(),
+            resync: Default::default(),
             smoothness: Default::default(),
             out: Output::default(),
         };
@@ -347,6 +357,7 @@ impl Session {
         self.hedge_inputs(now);
         self.route.probe(now, &mut self.out);
         let Some(conn) = self.player_conn() else { return };
+        self.parts.offer(now, conn, &mut self.out);
         self.uploads.flush(now, conn, &self.saved_states, &mut self.out);
         if now >= self.out.last_sent + PING_AFTER {
             self.out.send(now, conn, ClientMessage::Ping { token: IDLE_TOKEN });

@@ -2,7 +2,7 @@
 
 use super::{Position, Session, SessionState};
 use crate::outbox::Report;
-use crate::playback::{Desync, Playback, World};
+use crate::playback::{Playback, World};
 use crate::saved_states::claim;
 use crate::trace::Trace;
 use crate::{Failure, Notice, Request, SavedState, SendError};
@@ -27,11 +27,7 @@ const REJECTIONS_MAX: u8 = 3;
 impl Session {
     /// Returns the next thing that the game must do. Once a frame, call it until it returns `None`.
     pub fn next_request(&mut self, now: Time) -> Option<Request> {
-        if let Some(Desync { turn, discredits_snapshot }) = self.playback.desync.take()
-            && !(discredits_snapshot && self.distrust_snapshot(now))
-        {
-            self.out.notify(Notice::OutOfSync { turn });
-        }
+        self.keep_in_sync(now);
         if self.has_just_caught_up() {
             (self.caught_up, self.outbox.intents.ready) = (true, true);
             self.out.notify(Notice::CaughtUp);
@@ -56,8 +52,7 @@ impl Session {
 
     /// When `next_request` should next be called, unless bytes arrive first.
     pub fn next_request_at(&self) -> Time {
-        let at_once =
-            self.playback.desync.is_some() || self.has_just_caught_up() || self.is_played_out();
+        let at_once = self.has_news_of_sync() || self.has_just_caught_up() || self.is_played_out();
         if at_once { Time::ZERO } else { self.playback.next_at() }
     }
 
@@ -106,6 +101,12 @@ impl Session {
         } else {
             Start::Turn(0)
         };
+        self.out.notify(Notice::SnapshotRejected { turn });
+        self.give_up_world(now, start);
+    }
+
+    pub(super) fn give_up_world(&mut self, now: Time, start: Start) {
+        self.resync.forget_world();
         self.position = Position::Undecided { start, download: None };
         self.played_before = self.played_before.max(self.playback.played);
         self.playback = Playback::default();
@@ -115,7 +116,6 @@ impl Session {
         }
         self.out.loaded(None);
         self.out.trace(now, || Trace::Restarted);
-        self.out.notify(Notice::SnapshotRejected { turn });
         self.reconnect(now);
     }
 
@@ -123,10 +123,13 @@ impl Session {
     pub fn report(&mut self, now: Time, turn: TurnNumber, hash: StateHash) {
         self.playback.remember(turn, hash);
         let Some(spec) = self.seat.and(self.spec.as_ref()) else { return };
+        // After a reload one report is left out. The room then flags anew a world that goes wrong again at once.
+        let is_said =
+            self.resync.spoken_below > 0 && turn < self.resync.spoken_below + spec.hash_every_turns;
         if self.playback.ending == Some(turn) {
             self.outbox.push_report(Report::Hash(turn, hash), now);
             self.flush(now);
-        } else if turn.saturating_add(RECENT_TURNS) >= self.playback.goal {
+        } else if turn.saturating_add(RECENT_TURNS) >= self.playback.goal && !is_said {
             let delay = PIGGYBACK_MAX.min(spec.period() * PIGGYBACK_TURNS);
             self.outbox.push_report(Report::Hash(turn, hash), now + delay);
         }
@@ -148,6 +151,9 @@ impl Session {
     /// Keeps `state`, and sends `claim` to the room as this seat's vote for a snapshot.
     pub(super) fn save_with_claim(&mut self, now: Time, claim: SnapshotClaim, state: SavedState) {
         let Some(spec) = self.seat.and(self.spec.as_ref()) else { return };
+        if claim.turn < self.resync.spoken_below {
+            return self.report(now, claim.turn, claim.hash);
+        }
         if claim.len > spec.snapshot_bytes_max {
             self.out.notify(Notice::StateTooLarge { turn: claim.turn });
             return self.report(now, claim.turn, claim.hash);

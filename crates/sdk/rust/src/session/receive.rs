@@ -106,6 +106,9 @@ impl Session {
                 self.outbox.refused(now, seq, why, &mut self.out);
             }
             ServerMessage::UploadWanted { turn } if welcomed => self.uploads.wanted(turn),
+            ServerMessage::PartsWanted { turn } if welcomed => {
+                self.parts.answer(now, conn, turn, &mut self.out)
+            }
             ServerMessage::Receipt { reports } if welcomed => self.outbox.take_receipt(reports),
             ServerMessage::LeaveRefused if welcomed => self.outbox.leave_refused(&mut self.out),
             ServerMessage::Signal { from, payload } if welcomed => {

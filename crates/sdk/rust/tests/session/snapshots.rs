@@ -11,7 +11,7 @@ fn spectator() -> Rig {
 }
 
 /// Serves `state` on the newest connection under a claim of `hash` and of the bytes `claimed`.
-fn serve(rig: &mut Rig, turn: usize, hash: StateHash, claimed: &[u8], state: &[u8]) {
+pub fn serve(rig: &mut Rig, turn: usize, hash: StateHash, claimed: &[u8], state: &[u8]) {
     let (conn, packed) = (rig.newest(), lz4_flex::block::compress(state));
     let (claim, link) = (claim(turn as u32, hash, claimed), rig.link_before(turn + 1));
     rig.welcome(conn);
@@ -241,7 +241,8 @@ fn every_player_outside_a_majority_is_told_even_if_there_is_none_or_the_flag_is_
     for turns_later in [0, 300] {
         for votes in [&[1, 2][..], &[1, 2, 3], &[1, 1, 2, 2], &[1, 1, 2, 3], &[2, 1, 2]] {
             let notices = notices_of_a_split(votes, turns_later);
-            assert_eq!(notices, [Notice::OutOfSync { turn: 10 }], "{votes:?}");
+            let told = [Notice::OutOfSync { turn: 10 }, Notice::Resyncing];
+            assert_eq!(notices, told[..1 + usize::from(votes == [2, 1, 2])], "{votes:?}");
         }
         assert_eq!(notices_of_a_split(&[1, 1, 2], turns_later), []);
     }

@@ -62,6 +62,13 @@ fn play(mut client: Client, seat: Seat, length: TurnNumber, shared: &Arc<Shared>
     let (mut world, mut is_wrong, mut played_at) = (None, false, None::<Instant>);
     while !client.is_over() && Arc::strong_count(shared) > 1 {
         while let Some(request) = client.next_request() {
+            if let (Request::Hash { turn } | Request::Save { turn }, Some(world)) =
+                (&request, &world)
+            {
+                client
+                    .report_parts(*turn, World::hash(world), &World::parts(world))
+                    .expect("they are valid");
+            }
             match (request, &mut world) {
                 (Request::Begin { spec }, world) => *world = Some(World::new(&spec)),
                 (Request::Restore { state, .. }, world) => {

@@ -12,6 +12,7 @@ mod bad_buckets;
 mod cells;
 mod cheats;
 mod defaults;
+mod desyncs;
 mod feed_gaps;
 mod fixture;
 mod floods;

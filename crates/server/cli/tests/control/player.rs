@@ -44,7 +44,10 @@ pub fn sit(pass: &Pass, options: Options, is_honest: bool) -> impl FnOnce() -> S
                     client.restored(Some(world.hash()));
                 }
                 Some(Request::Play(saved)) => world.step(&saved.turn()),
-                Some(Request::Hash { turn }) => client.report(turn, world.hash()),
+                Some(Request::Hash { turn }) => {
+                    client.report(turn, world.hash());
+                    client.report_parts(turn, world.hash(), &world.parts()).unwrap();
+                }
                 Some(Request::Save { turn }) => client.save(turn, world.hash(), world.encode()),
                 None => client.wait(Duration::from_millis(50)),
             }

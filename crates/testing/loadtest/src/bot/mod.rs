@@ -70,6 +70,8 @@ impl Bot {
             jitter_buffer: false,
             from_seed: seat.is_some() && incarnation == 0,
             standby: context.plan.workload.cluster.standby,
+            // The workload says for how long a bot's world is wrong.
+            resync: false,
             trace: recorder.is_some(),
         };
         let roams = seat.is_some() && config.standby && pass.edges.len() > 1;

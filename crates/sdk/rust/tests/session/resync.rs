@@ -1,0 +1,111 @@
+//! A game whose world goes wrong: its parts, and its reload.
+
+use crate::rig::{Rig, SEAT};
+use crate::snapshots::serve;
+use ironfield_client::{Notice, PartsError};
+use ironfield_protocol::client::{Action, Aside, ServerMessage, Start};
+use ironfield_protocol::turn::{Divergence, Event};
+use ironfield_protocol::{Seat, SeatSet, StateHash, parts};
+
+/// Spoils the world, and plays to the next hash turn. Returns that turn, the true hash and the game's own.
+fn go_wrong(rig: &mut Rig) -> (u32, StateHash, StateHash) {
+    rig.world.as_mut().unwrap().corrupt();
+    let turn = rig.log.len().next_multiple_of(10);
+    rig.live(rig.newest(), (turn + 1 - rig.log.len()) as u32);
+    (turn as u32, rig.world_after(turn).hash(), rig.world.as_ref().unwrap().hash())
+}
+
+fn flag(turn: u32, hashes: &[StateHash]) -> Event {
+    let hashes = (0..).map(Seat).zip(hashes.iter().copied()).collect();
+    Event::Diverged(Divergence { turn, minority: SeatSet::EMPTY, hashes })
+}
+
+fn serve_the_truth(rig: &mut Rig, turn: usize) {
+    let world = rig.world_after(turn);
+    serve(rig, turn, world.hash(), &world.encode(), &world.encode());
+}
+
+/// It was outvoted at turn 10, and has loaded the snapshot of turn 11.
+fn reloaded() -> Rig {
+    let mut rig = Rig::playing(5);
+    let (turn, truth, own) = go_wrong(&mut rig);
+    rig.turn(0, &[], &[flag(turn, &[truth, own, truth]), Event::SnapshotDue]);
+    assert!(rig.notices.ends_with(&[Notice::OutOfSync { turn }, Notice::Resyncing]));
+    assert!(rig.conns[0].actions().iter().any(|it| matches!(it, Action::Vouch(_))));
+    rig.live(0, 30);
+    rig.send(b"meanwhile");
+    rig.say(0, ServerMessage::Receipt { reports: 6 });
+    assert_eq!(rig.conns.len(), 1, "the vote may still be open");
+    rig.live(0, 1);
+    assert_eq!(rig.conns[1].start(), Start::Snapshot { before: 43 });
+    serve_the_truth(&mut rig, 11);
+    rig
+}
+
+#[test]
+fn an_outvoted_player_reloads_keeps_its_inputs_and_gives_no_second_hash() {
+    let mut rig = reloaded();
+    rig.live(1, 30);
+    assert_eq!(
+        (rig.notices.last(), &rig.world),
+        (Some(&Notice::CaughtUp), &Some(rig.world_after(72)))
+    );
+    assert_eq!((rig.conns[1].input_seqs(), rig.conns[1].reported_turns()), (vec![500], vec![60]));
+    rig.say(1, ServerMessage::UploadWanted { turn: 11 });
+    assert!(matches!(rig.conns[1].actions().last(), Some(Action::Upload { turn: 11, .. })));
+}
+
+#[test]
+fn a_world_that_goes_wrong_again_waits_for_a_newer_snapshot() {
+    let mut rig = reloaded();
+    let (turn, truth, own) = go_wrong(&mut rig);
+    rig.turn(1, &[], &[flag(turn, &[truth, own, truth])]);
+    rig.live(1, 100);
+    assert_eq!(rig.conns.len(), 2);
+    rig.turn(1, &[], &[Event::SnapshotDue]);
+    rig.live(1, 31);
+    serve_the_truth(&mut rig, 152);
+    assert_eq!(rig.world, Some(rig.world_after(183)));
+}
+
+#[test]
+fn nobody_reloads_in_a_duel_or_off_the_record_or_for_a_majority_that_was_only_quick() {
+    for case in 0..3 {
+        let mut rig = Rig::playing(5);
+        let (turn, other, own) = go_wrong(&mut rig);
+        let flags: &[&[_]] = match case {
+            0 => &[&[other, own]],
+            1 => &[&[other, other, other]],
+            _ => &[&[other, own, other], &[other, own, other, own, own]],
+        };
+        flags.iter().for_each(|it| rig.turn(0, &[], &[flag(turn, it), Event::SnapshotDue]));
+        rig.live(0, 100);
+        assert!(rig.notices.contains(&Notice::OutOfSync { turn }));
+        assert_eq!(rig.conns.len(), 1, "case {case}");
+        assert_ne!(rig.notices.last(), Some(&Notice::Resyncing));
+    }
+}
+
+#[test]
+fn parts_are_sent_only_when_the_room_asks() {
+    let mut rig = Rig::new(Some(SEAT));
+    rig.welcome(0);
+    rig.live(0, 20);
+    assert_eq!(rig.conns[0].asides()[1..], []);
+    for turn in [10, 20] {
+        let given = [("Einheiten ⚔", u64::from(turn).into()), ("map", 2.into())];
+        rig.session.report_parts(turn, 7.into(), &given).unwrap();
+        rig.live(0, 1);
+    }
+    assert_eq!(rig.session.report_parts(30, 7.into(), &[("", 0.into())]), Err(PartsError::BadName));
+    assert_eq!(rig.conns[0].asides()[1..], [Aside::HasParts]);
+    rig.hang_up(0);
+    rig.welcome(1);
+    [0, 10].into_iter().for_each(|turn| rig.say(1, ServerMessage::PartsWanted { turn }));
+    let [.., Aside::HasParts, Aside::Parts { turn: 10, parts, .. }] = rig.conns[1].asides()[..]
+    else {
+        panic!("{:?}", rig.conns[1].asides())
+    };
+    let sent = parts::decode(parts).unwrap();
+    assert_eq!((&*sent[0].name, sent[0].hash, sent.len()), ("Einheiten ⚔", 10.into(), 2));
+}
