@@ -2,13 +2,14 @@
 //! and its batch of the results feed.
 
 use crate::copies::{Copies, Step};
-use crate::feed::FeedWriter;
-use crate::{Keeper, Name, Storage, with_failure_domains};
+use crate::feed::{Begun, FeedWriter};
+use crate::heads::hearers;
+use crate::{Head, Keeper, Name, Storage, with_failure_domains};
 use bytes::Bytes;
 use ironfield_protocol::NodeId;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use serde::Serialize;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Names one call of [`Archiver::archive`] or [`Archiver::announce_divergences`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +44,8 @@ pub enum Effect<R> {
     Write { write: WriteId, name: Name, content: Content<R> },
     /// An object is on enough machines. If that is fewer than are wanted, repair should add more.
     Stored { name: Name, holders: Vec<NodeId> },
+    /// Tell `host`, which may be this one, how far the stream has got, and call [`Archiver::on_told`] exactly once.
+    Tell { host: NodeId, stream: u64, head: Head },
     /// A request is complete. Its match may be released only if `is_safe`, and otherwise the driver
     /// submits it again later.
     Finished { request: RequestId, is_safe: bool },
@@ -79,6 +82,8 @@ pub struct Archiver<R> {
     keepers: Vec<Keeper>,
     unix_s: u64,
     feed: FeedWriter,
+    /// The hosts that are being told of the newest batch, while its requests wait for one of them to hear.
+    hearers: BTreeSet<NodeId>,
     objects: BTreeMap<u64, Object<R>>,
     last_id: u64,
     effects: VecDeque<Effect<R>>,
@@ -95,6 +100,7 @@ impl<R: Clone> Archiver<R> {
             keepers: Vec::new(),
             unix_s: 0,
             feed: FeedWriter::new(stream),
+            hearers: BTreeSet::new(),
             objects: BTreeMap::new(),
             last_id: 0,
             effects: VecDeque::new(),
@@ -149,6 +155,16 @@ impl<R: Clone> Archiver<R> {
         self.take_step(write.object, object, step);
     }
 
+    pub fn on_told(&mut self, host: NodeId, head: Head, has_heard: bool) {
+        if head == self.feed.head().1
+            && self.hearers.remove(&host)
+            && (has_heard || self.hearers.is_empty())
+        {
+            self.hearers.clear();
+            self.finish_batch(has_heard);
+        }
+    }
+
     fn take_step(&mut self, id: u64, object: Object<R>, step: Step) {
         match step {
             Step::WriteTo(hosts) => self.write(id, object, &hosts),
@@ -186,7 +202,10 @@ impl<R: Clone> Archiver<R> {
                 });
                 self.announce(request, events);
             }
-            Purpose::Batch => self.finish_batch(true),
+            Purpose::Batch => {
+                self.feed.on_stored(self.unix_s);
+                self.tell_of_head();
+            }
             Purpose::Alone(request) => self.finish(request, true),
         }
     }
@@ -206,13 +225,30 @@ impl<R: Clone> Archiver<R> {
     }
 
     fn begin_batch(&mut self) {
-        if let Some((name, batch)) = self.feed.begin_batch() {
-            self.store(name, Content::Json(json(&batch)), Purpose::Batch);
+        match self.feed.begin_batch() {
+            Some(Begun::Write(name, batch)) => {
+                self.store(name, Content::Json(json(&batch)), Purpose::Batch)
+            }
+            Some(Begun::AlreadyStored) => self.tell_of_head(),
+            None => {}
+        }
+    }
+
+    /// That wakes the readers who wait. With a bucket they also rely on it, in place of a listing.
+    fn tell_of_head(&mut self) {
+        let (stream, head) = self.feed.head();
+        let hosts = BTreeSet::from_iter(self.keepers.iter().map(|it| it.id).chain([self.me]));
+        self.effects.extend(hosts.into_iter().map(|host| Effect::Tell { host, stream, head }));
+        if self.storage == Storage::Bucket {
+            self.hearers = hearers(&self.keepers, self.me);
+        }
+        if self.hearers.is_empty() {
+            self.finish_batch(true);
         }
     }
 
     fn finish_batch(&mut self, is_stored: bool) {
-        for request in self.feed.finish_batch(is_stored, self.unix_s) {
+        for request in self.feed.finish_batch(is_stored) {
             self.finish(request, is_stored);
         }
         self.begin_batch();

@@ -3,7 +3,7 @@
 //! Each run of each host writes its own stream of numbered batches, one batch at a time. So no
 //! clock orders the feed, and no host has to agree with another.
 
-use crate::{Name, RequestId};
+use crate::{Head, Name, RequestId};
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use ironfield_protocol::{MatchId, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,12 @@ struct Pending {
     requests: Vec<RequestId>,
 }
 
+pub enum Begun {
+    Write(Name, Batch),
+    /// Its requests wait only for another host to hear of earlier batches.
+    AlreadyStored,
+}
+
 pub struct FeedWriter {
     stream: u64,
     /// The number of the next batch. No number is used twice, because a write that seemed to fail
@@ -42,6 +48,9 @@ pub struct FeedWriter {
     next_number: u64,
     /// The last batch that was stored, and when.
     last_stored: Option<(u64, u64)>,
+    head: Option<Head>,
+    /// The statuses that are in stored batches of which no other host has yet heard.
+    unheard: BTreeSet<Name>,
     queued: Pending,
     writing: Option<Pending>,
     announced: BTreeSet<(MatchId, TurnNumber)>,
@@ -53,6 +62,8 @@ impl FeedWriter {
             stream,
             next_number: 0,
             last_stored: None,
+            head: None,
+            unheard: BTreeSet::new(),
             queued: Pending::default(),
             writing: None,
             announced: BTreeSet::new(),
@@ -73,32 +84,53 @@ impl FeedWriter {
     }
 
     pub fn enqueue(&mut self, request: RequestId, events: Vec<FeedEvent>) {
-        self.queued.events.extend(events);
+        let is_new =
+            |event: &FeedEvent| status_in(event).is_none_or(|it| !self.unheard.contains(&it));
+        self.queued.events.extend(events.into_iter().filter(is_new));
         self.queued.requests.push(request);
     }
 
     /// Puts all that is queued in one batch, unless a batch is being written.
-    pub fn begin_batch(&mut self) -> Option<(Name, Batch)> {
+    pub fn begin_batch(&mut self) -> Option<Begun> {
         if self.writing.is_some() || self.queued.requests.is_empty() {
             return None;
         }
         let events = self.writing.insert(std::mem::take(&mut self.queued)).events.iter().cloned();
+        if events.len() == 0 {
+            return Some(Begun::AlreadyStored);
+        }
         let (cut_offs, events) = events.partition(|it| matches!(it, FeedEvent::CutOff { .. }));
         let name = Name::Batch { stream: self.stream, number: self.next_number };
         let (previous, stored_at) = self.last_stored.unzip();
         let previous_unix_s = stored_at.unwrap_or_default();
-        Some((name, Batch { name: Some(name), previous, previous_unix_s, events, cut_offs }))
+        self.next_number += 1;
+        Some(Begun::Write(
+            name,
+            Batch { name: Some(name), previous, previous_unix_s, events, cut_offs },
+        ))
+    }
+
+    /// Notes that the batch which is being written has been stored.
+    pub fn on_stored(&mut self, unix_s: u64) {
+        let events = std::mem::take(&mut self.writing.as_mut().expect("a batch was begun").events);
+        let number = self.next_number - 1;
+        self.last_stored = Some((number, unix_s));
+        self.head = Some(Head::after(self.head, number, unix_s));
+        self.unheard.extend(events.iter().filter_map(status_in));
+        self.note_announced(&events);
+    }
+
+    /// The stream and its head, once a batch has been stored.
+    pub fn head(&self) -> (u64, Head) {
+        (self.stream, self.head.expect("a batch has been stored"))
     }
 
     /// Returns the requests that were waiting for the batch.
-    pub fn finish_batch(&mut self, is_stored: bool, unix_s: u64) -> Vec<RequestId> {
-        let Pending { events, requests } = self.writing.take().expect("a batch was begun");
-        if is_stored {
-            self.last_stored = Some((self.next_number, unix_s));
-            self.note_announced(&events);
+    pub fn finish_batch(&mut self, is_safe: bool) -> Vec<RequestId> {
+        if is_safe {
+            self.unheard.clear();
         }
-        self.next_number += 1;
-        requests
+        self.writing.take().expect("a batch was begun").requests
     }
 
     fn note_announced(&mut self, events: &[FeedEvent]) {
@@ -110,5 +142,14 @@ impl FeedWriter {
                 self.announced.insert((*match_id, divergence.turn));
             }
         }
+    }
+}
+
+fn status_in(event: &FeedEvent) -> Option<Name> {
+    match event {
+        FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
+            Some(Name::of_match(status)[1])
+        }
+        FeedEvent::Divergence { .. } => None,
     }
 }

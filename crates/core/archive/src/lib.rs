@@ -5,6 +5,8 @@
 //! a result can fetch the replay. A match that was cut off is stored in the same way, under names
 //! that leave room for a longer prefix, or for its true result, to turn up later.
 //!
+//! It also decides what a reader of the feed must list (`heads`) and fetch (`page`).
+//!
 //! This crate does no I/O and reads no clock. The server (`ironfield-server-archive`) and the
 //! simulator both drive an [`Archiver`]: they carry out its [`Effect`]s and tell it how each write
 //! went.
@@ -18,7 +20,9 @@ mod attachment;
 mod copies;
 mod covers;
 mod feed;
+mod heads;
 mod name;
+mod page;
 mod quorum;
 mod spread;
 
@@ -27,6 +31,8 @@ pub use attachment::Attachment;
 pub use copies::{COPIES_NEEDED, COPIES_WANTED, Keeper, Storage, with_failure_domains};
 pub use covers::Covers;
 pub use feed::Batch;
+pub use heads::{FinishedStreams, Head, Heads, HeadsReport, Reliable, Stream, Unread};
 pub use name::Name;
+pub use page::{BatchId, FETCHES_MAX, PAGE_EVENTS, PageReader, Positions};
 pub use quorum::is_majority;
 pub use spread::missing_copies;

@@ -86,7 +86,7 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
                 }
                 archiver.on_written(write, !fails(name, write.host.0));
             }
-            Effect::Stored { .. } => {}
+            Effect::Stored { .. } | Effect::Tell { .. } => {}
             Effect::Finished { request, is_safe } => outcome.verdicts.push((request, is_safe)),
         }
     }

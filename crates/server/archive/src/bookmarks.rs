@@ -5,7 +5,7 @@
 //!
 //! Any reader can cause one, so each is named by its contents, and a host saves few of them for each key.
 
-use crate::{Archive, COPIES_NEEDED, Cell, Lookup, Name, Result, checksum, read_json};
+use crate::{Archive, COPIES_NEEDED, Cell, Lookup, Name, Positions, Result, checksum, read_json};
 use anyhow::{bail, ensure};
 use futures_util::future::join_all;
 use ironfield_protocol::{CellId, frame};
@@ -38,9 +38,6 @@ impl Allowance {
         *whole_at.entry(key.into()).or_insert(now) += PERIOD;
     }
 }
-
-/// The next batch to read in each stream.
-pub type Positions = BTreeMap<u64, u64>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Bookmark {

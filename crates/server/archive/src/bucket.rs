@@ -10,6 +10,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, HeaderMap, HeaderValue, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, RetryConfig};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -19,7 +20,11 @@ const PART_BYTES: usize = 5 << 20;
 /// The most large objects that are uploaded at once. Each upload holds one part in memory.
 const LARGE_UPLOADS_MAX: usize = 4;
 
-/// A request fails after this much silence. A large object may take far longer as a whole. A caller
+/// An upload fails once it has taken longer than if all of this host's together had this rate. Its silence cannot be
+/// timed, since buffers on the way hide how far it has got.
+const UPLOAD_BYTES_PER_S_MIN: usize = 32 << 10;
+
+/// Any other request fails after this much silence. A large object may take far longer as a whole. A caller
 /// of the API allows 30 s, which must also cover the search for a leader.
 const SILENCE_MAX: Duration = Duration::from_secs(20);
 
@@ -30,6 +35,10 @@ pub struct Bucket {
     pub objects: PrefixStore<AmazonS3>,
     /// The service that it is reached at, or nothing for Amazon's.
     pub endpoint: String,
+    /// A client that has no timeouts of its own.
+    patient: PrefixStore<AmazonS3>,
+    /// Each upload that is under way holds a copy.
+    uploads: Arc<()>,
     /// A client that puts the condition on every request. `object_store` has no other way to put it
     /// on the request that completes an upload in parts.
     conditional: PrefixStore<AmazonS3>,
@@ -46,13 +55,16 @@ impl Bucket {
         condition.insert("if-none-match", HeaderValue::from_static("*"));
         let endpoint = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
         let settings = AmazonS3Builder::from_env();
+        let timed = ClientOptions::new().with_read_timeout(SILENCE_MAX);
         Ok(Bucket {
             endpoint: endpoint
                 .iter()
                 .find_map(|key| settings.get_config_value(key))
                 .unwrap_or_default(),
-            objects: client(place, ClientOptions::new())?,
-            conditional: client(place, ClientOptions::new().with_default_headers(condition))?,
+            objects: client(place, timed.clone())?,
+            patient: client(place, ClientOptions::new())?,
+            uploads: Arc::default(),
+            conditional: client(place, timed.with_default_headers(condition))?,
             large_uploads: Semaphore::new(LARGE_UPLOADS_MAX),
             probe,
             honours_condition: OnceCell::new(),
@@ -94,8 +106,29 @@ impl Bucket {
     pub async fn create(&self, path: &Path, blob: Blob) -> Result<()> {
         self.ensure_writable().await?;
         let Blob::Memory(bytes) = blob else { return self.create_in_parts(path, blob).await };
-        self.objects.put_opts(path, bytes.into(), PutMode::Create.into()).await?;
-        Ok(())
+        let put = self.patient.put_opts(path, bytes.clone().into(), PutMode::Create.into());
+        self.upload(bytes.len(), put).await.map(drop)
+    }
+
+    /// Makes a request that sends this many bytes.
+    async fn upload<T>(
+        &self,
+        mut bytes: usize,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        let counted = self.uploads.clone();
+        let overdue = async {
+            let share = || UPLOAD_BYTES_PER_S_MIN.div_ceil(Arc::strong_count(&counted) - 1);
+            while let Some(left) = bytes.checked_sub(share()) {
+                bytes = left;
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            tokio::time::sleep(SILENCE_MAX).await;
+        };
+        tokio::select! {
+            answer = request => Ok(answer?),
+            () = overdue => bail!("an upload timed out"),
+        }
     }
 
     async fn create_in_parts(&self, path: &Path, blob: Blob) -> Result<()> {
@@ -105,7 +138,8 @@ impl Bucket {
             let (mut parts, mut sent) =
                 (pin!(streaming::chunks_of(blob.reader(), PART_BYTES)), vec![]);
             while let Some(part) = parts.try_next().await? {
-                sent.push(self.objects.put_part(path, &upload, sent.len(), part.into()).await?);
+                let put = self.patient.put_part(path, &upload, sent.len(), part.clone().into());
+                sent.push(self.upload(part.len(), put).await?);
             }
             anyhow::Ok(self.conditional.complete_multipart(path, &upload, sent).await.map(drop)?)
         };
@@ -136,9 +170,9 @@ pub fn cause_of(error: &anyhow::Error) -> String {
 
 fn client(place: &str, options: ClientOptions) -> Result<PrefixStore<AmazonS3>> {
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-    let options = options.with_timeout_disabled().with_read_timeout(SILENCE_MAX);
-    // The options go in first, because they would replace those that the variables set.
-    let mut s3 = AmazonS3Builder::new().with_client_options(options);
+    let options = options.with_timeout_disabled();
+    // The options go in first, because they would replace those that the variables set. Not every service deletes in bulk.
+    let mut s3 = AmazonS3Builder::new().with_client_options(options).with_disable_bulk_delete(true);
     for (name, value) in std::env::vars_os() {
         if let (Some(name), Some(value)) = (name.to_str(), value.to_str())
             && name.starts_with("AWS_")

@@ -4,9 +4,9 @@ use crate::{
     Blob, Checksum, Difference, Inquiry, Lookup, Name, News, Probe, ProbeAnswer, Result, Summary,
     Whereabouts,
 };
-use ironfield_core_archive::Keeper;
+use ironfield_core_archive::{Head, HeadsReport, Keeper};
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{CellId, MatchId, NodeId};
+use ironfield_protocol::{CellId, Digest, MatchId, NodeId};
 
 /// Each call runs the method that its comment names on `host`, which may be this host.
 pub trait Cell: Sync {
@@ -67,6 +67,17 @@ pub trait Cell: Sync {
 
     /// [`Archive::news_for`](crate::Archive::news_for) this host.
     fn news(&self, host: NodeId) -> impl Future<Output = Result<News>> + Send;
+
+    /// [`Archive::hear_head`](crate::Archive::hear_head).
+    fn tell_head(
+        &self,
+        host: NodeId,
+        stream: u64,
+        head: Head,
+    ) -> impl Future<Output = Result<()>> + Send;
+
+    /// [`Archive::report_heads`](crate::Archive::report_heads).
+    fn heads(&self, host: NodeId, own: Digest) -> impl Future<Output = Result<HeadsReport>> + Send;
 
     /// [`Store::compare`](crate::Store::compare).
     fn compare(

@@ -144,16 +144,23 @@ impl Archive {
                     FEED => self.advance_feed_expiry(cell)?,
                     _ => self.cutoff(cell, section)?,
                 };
-                let mut deleted = 0;
-                for owner in [self.store.cell].into_iter().chain(cell.inherited()) {
-                    deleted += self.store.expire(section, owner, cutoff).await?;
+                let mut deleted = anyhow::Ok(0);
+                for owner in self.cells(cell) {
+                    let more = self.store.expire(section, owner, cutoff).await;
+                    let failures = u64::from(more.is_err());
+                    metrics::counter!("ironfield_archive_expiry_failures_total")
+                        .increment(failures);
+                    deleted = deleted.and_then(|so_far| Ok(so_far + more?));
                 }
-                anyhow::Ok(deleted)
+                deleted
             };
             match sweep.await {
                 Ok(0) => {}
                 Ok(deleted) => tracing::info!(section, deleted, "expired old parts of the archive"),
                 Err(error) => tracing::warn!(section, %error, "cannot expire the archive"),
+            }
+            if section == FEED {
+                self.feed.doubt();
             }
         }
     }

@@ -15,6 +15,7 @@ mod backups;
 mod exposure;
 mod failures;
 mod news;
+mod renewal;
 mod restores;
 mod roster;
 mod verdict;
@@ -121,6 +122,9 @@ struct State {
     failures: Failures,
     /// Whether this process has looked in the archive for an earlier founding of its cell.
     has_checked_founding: bool,
+    /// Whether the bucket's record of the present one may have been deleted since.
+    has_lost_founding: bool,
+    renewal: renewal::Renewal,
     absence: Absence,
     /// Whether the folder has the cell's mark, and counts as having none since it is not the last that was written to.
     is_earlier_copy: bool,
@@ -196,6 +200,8 @@ impl Identity {
             failures: Failures::default(),
             is_earlier_copy: false,
             has_checked_founding: false,
+            has_lost_founding: false,
+            renewal: Default::default(),
             absence: Absence::default(),
             empty_at: None,
         };
@@ -320,7 +326,7 @@ impl Archive {
         let is_unrecorded = self.identity.state().saved.is_none();
         let look = async {
             let before = self.store.in_folder(Folder::volume).await.ok();
-            let mark = self.store.read_mark().await?;
+            let mark = self.read_renewed_mark().await?;
             let needs_id = mark.is_none() && self.store.is_folder();
             let id = if needs_id { self.store.in_folder(Folder::id).await.ok() } else { None };
             // If the volume goes in between, it is the one that had the mark.
@@ -438,6 +444,7 @@ impl Archive {
             .values()
             .for_each(|it| self.identity.note_feed_expired_before(it.feed_expired_before));
         self.check_founding(cell, &hosts).await;
+        self.restore_founding(cell).await;
         let empty_folder = if is_empty { self.folder_that_stays_empty(cell).await } else { None };
         let is_readable = self.identity.state().own.mark != Lookup::Unreadable;
         let is_unwritable =

@@ -56,33 +56,48 @@ impl Archive {
 
     pub(crate) async fn keep_ingesting(&self, cell: &impl Cell) {
         let mut submissions = self.ingest.receiver.lock().await;
-        let mut core = Archiver::new(cell.me(), self.store.storage(), crate::random());
+        let mut core = Archiver::new(cell.me(), self.store.storage(), self.feed.writing.0);
+        let mut tellings = FuturesUnordered::new();
         let (mut writes, mut replies) = (FuturesUnordered::new(), BTreeMap::new());
         let mut last_failure = String::from("there is no other machine to keep a copy");
         loop {
             tokio::select! {
-                            Some((request, reply)) = submissions.recv() => {
-                                core.set_keepers(cell.keepers());
-                                let id = match request {
-                                    Request::Archive(ended) => core.archive(*ended),
-                                    Request::AnnounceDivergences(all) => core.announce_divergences(&all),
-            Request::StoreOne(name, file) => core.store_one(name, file),
-                                };
-                                replies.insert(id, reply);
-                            }
-                            Some((write, result)) = writes.next() => {
-                                let result: Result<()> = result;
-                                core.set_time(self.latest_unix_s());
-                                core.on_written(write, result.is_ok());
-                                if let Err(error) = result {
-                                    last_failure = format!("host {}: {error:#}", write.host);
-                                }
-                            }
-                        }
+                Some((request, reply)) = submissions.recv() => {
+                    core.set_keepers(cell.keepers());
+                    let id = match request {
+                        Request::Archive(ended) => core.archive(*ended),
+                        Request::AnnounceDivergences(all) => core.announce_divergences(&all),
+                        Request::StoreOne(name, file) => core.store_one(name, file),
+                    };
+                    replies.insert(id, reply);
+                }
+                Some((write, result)) = writes.next() => {
+                    let result: Result<()> = result;
+                    core.set_time(self.latest_unix_s());
+                    core.on_written(write, result.is_ok());
+                    if let Err(error) = result {
+                        last_failure = format!("host {}: {error:#}", write.host);
+                    }
+                }
+                Some((host, head, result)) = tellings.next() => {
+                    let result: Result<()> = result;
+                    core.on_told(host, head, result.is_ok());
+                    if let (Err(error), false) = (result, self.store.is_folder()) {
+                        last_failure = format!("cannot tell host {host} of the result: {error:#}");
+                    }
+                }
+            }
             while let Some(effect) = core.poll() {
                 match effect {
                     Effect::Write { write, name, content } => writes.push(async move {
                         (write, self.write(cell, write.host, name, content).await)
+                    }),
+                    Effect::Tell { host, stream, head } if host == cell.me() => {
+                        self.hear_head(stream, head);
+                        core.on_told(host, head, true);
+                    }
+                    Effect::Tell { host, stream, head } => tellings.push(async move {
+                        (host, head, cell.tell_head(host, stream, head).await)
                     }),
                     Effect::Stored { name, holders } => self.note_stored(cell, name, &holders),
                     Effect::Finished { request, is_safe } => {

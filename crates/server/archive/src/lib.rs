@@ -11,7 +11,7 @@
 //!
 //! With either kind, `identity` makes sure that every host uses the cell's own archive, and `gaps`
 //! keeps the feed's readers from passing a batch that is missing before its time. `read_back` checks
-//! every object once after a move.
+//! every object once after a move. `heads` spares those readers a bucket's listings, and `page` reads for them.
 //!
 //! An object is written once: only a damaged copy is ever replaced. `matches` makes a match that is
 //! offered twice agree with what is stored, and `cut_offs` ranks the prefixes of one that was cut off.
@@ -31,6 +31,7 @@ mod cut_offs;
 mod expiry;
 mod folder;
 mod gaps;
+mod heads;
 mod identity;
 mod ingest;
 mod inventory;
@@ -39,6 +40,7 @@ mod lookup;
 mod matches;
 mod monitor;
 mod pacer;
+mod page;
 mod read_back;
 mod saves;
 mod scrub;
@@ -49,21 +51,23 @@ pub mod streaming;
 mod watchdog;
 
 pub use attachments::Attachments;
-pub use bookmarks::{Bookmark, Positions};
+pub use bookmarks::Bookmark;
 pub use cell::Cell;
 pub use checksum::{Checksum, read_json};
 pub use cut_offs::Part;
+pub use heads::Backlog;
 pub use identity::{Comparers, Home, Inquiry, News, OldDisk, Versions, Whereabouts};
 pub use inventory::{Difference, Summary};
 pub use ironfield_core_archive::{
-    Attachment, Batch, COPIES_NEEDED, Keeper, Name, with_failure_domains,
+    Attachment, Batch, COPIES_NEEDED, Head, HeadsReport, Keeper, Name, PAGE_EVENTS, Positions,
+    with_failure_domains,
 };
 pub use ironfield_server_storage::Blob;
 pub use lookup::Lookup;
 pub use monitor::{Epoch, Probe, ProbeAnswer, Reliance, Testimony};
 pub use pacer::Pacer;
 pub use saves::SnapshotFile;
-pub use store::{Location, Store};
+pub use store::{Location, NextBatches, Store};
 
 use anyhow::Result;
 use std::time::Duration;
@@ -72,6 +76,9 @@ use std::time::Duration;
 pub struct Archive {
     store: Store,
     identity: identity::Identity,
+    feed: heads::Knowledge,
+    /// Limits the batches and statuses that all readers together fetch at once, since each may take a connection.
+    small_reads: tokio::sync::Semaphore,
     gaps: gaps::Gaps,
     bookmarks: bookmarks::Allowance,
     ingest: ingest::Queue,
@@ -86,7 +93,20 @@ impl Archive {
         store.settle_in(&home);
         let identity = identity::Identity::new(&store, home, retention);
         let (gaps, bookmarks, ingest, monitor, clock, obstacle) = Default::default();
-        Archive { store, identity, gaps, bookmarks, ingest, monitor, clock, obstacle }
+        let feed = heads::Knowledge::new(store.cell);
+        let small_reads = tokio::sync::Semaphore::new(ironfield_core_archive::FETCHES_MAX);
+        Archive {
+            store,
+            identity,
+            feed,
+            small_reads,
+            gaps,
+            bookmarks,
+            ingest,
+            monitor,
+            clock,
+            obstacle,
+        }
     }
 
     /// How long this host keeps replays. `None` is for ever.
@@ -99,11 +119,17 @@ impl Archive {
         &self.store
     }
 
+    /// This cell, and the retired ones whose objects it has taken over.
+    pub fn cells(&self, cell: &impl Cell) -> Vec<ironfield_protocol::CellId> {
+        [vec![self.store.cell], cell.inherited()].concat()
+    }
+
     /// Does all of the archive's background work, and never returns.
     pub async fn run(&self, cell: &impl Cell) {
         tokio::join!(
             self.keep_identifying(cell),
             self.keep_ingesting(cell),
+            self.keep_looking_at_feed(cell),
             self.keep_monitoring(cell),
             self.keep_watching_folder(),
             self.keep_scrubbing(cell),

@@ -1,36 +1,33 @@
 //! The objects that one host can reach by itself: its folder, or the cell's bucket.
 
+mod feed;
 mod foundings;
+mod sweep;
 mod tokens;
 mod writes;
 
-use crate::bookmarks::BOOKMARKS;
+pub use feed::NextBatches;
+
 use crate::bucket::Bucket;
 use crate::folder::Folder;
-use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition, REPLAYS};
+use crate::layout::{self, FEED, Partition, REPLAYS};
 use crate::watchdog::Watchdog;
 use crate::{
     Blob, Checksum, Difference, Home, Lookup, Name, Result, Summary, blocking, checksum, streaming,
 };
 use anyhow::{Context, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::TryStreamExt;
 use ironfield_core_archive::Storage;
 use ironfield_protocol::api::Relative;
 use ironfield_protocol::{CellId, MatchId, NodeId};
 use ironfield_server_net::{Faults, Traffic};
 use object_store::{ObjectStore, ObjectStoreExt};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
 
 const FOLDER_THREADS: usize = 16;
-
-/// Each run of each host leaves a stream of the feed, so there can be thousands. They are listed this
-/// many at a time, and for no longer than leaves a request the time to be answered.
-const LISTINGS_AT_ONCE: usize = 32;
-const LISTING_TIME: Duration = Duration::from_secs(10);
 
 enum Place {
     Folder(Folder, Watchdog),
@@ -151,6 +148,11 @@ impl Store {
         Ok(&self.place)
     }
 
+    fn bucket(&self) -> Result<&Bucket> {
+        let Place::Bucket(bucket) = self.reach()? else { bail!("this archive is not a bucket") };
+        Ok(bucket)
+    }
+
     /// Fails unless the store can be reached, and is known to be the cell's archive.
     pub(crate) fn reach_own(&self) -> Result<()> {
         self.reach()?;
@@ -163,13 +165,30 @@ impl Store {
     }
 
     pub(crate) async fn read_mark(&self) -> Result<Option<String>> {
-        let Place::Bucket(Bucket { objects, .. }) = self.reach()? else {
-            return Ok(self.in_folder(Folder::read_mark).await?.map(String::from));
+        Ok(match self.reach()? {
+            Place::Folder(..) => self.in_folder(Folder::read_mark).await?.map(String::from),
+            Place::Bucket(_) => self.read_dated_mark().await?.map(|(mark, _)| mark),
+        })
+    }
+
+    /// A bucket's mark, and when that was written.
+    pub(crate) async fn read_dated_mark(&self) -> Result<Option<(String, u64)>> {
+        let found = match self.bucket()?.objects.get(&layout::mark_path(self.cell).into()).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            found => found?,
         };
-        match objects.get(&layout::mark_path(self.cell).into()).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(None),
-            found => Ok(Some(String::from_utf8_lossy(&found?.bytes().await?).into())),
+        let unix_s = found.meta.last_modified.timestamp() as u64;
+        Ok(Some((String::from_utf8_lossy(&found.bytes().await?).into(), unix_s)))
+    }
+
+    /// Writes a bucket's foundings and its mark again, as they are.
+    pub(crate) async fn renew_mark(&self, mark: String) -> Result<()> {
+        let (objects, foundings) = (&self.bucket()?.objects, layout::foundings_path(self.cell));
+        for founding in self.list_numbers(foundings.clone(), "").await? {
+            objects.put(&format!("{foundings}/{founding}").into(), "".into()).await?;
         }
+        objects.put(&layout::mark_path(self.cell).into(), mark.into()).await?;
+        Ok(())
     }
 
     /// Marks the store. A bucket that has a mark keeps it, and a folder's mark has no text.
@@ -322,62 +341,6 @@ impl Store {
         Ok(blocking(move || Ok(summary.difference(&names))).await?)
     }
 
-    /// The streams of a cell's feed, in order.
-    pub async fn streams(&self, cell: CellId) -> Result<Vec<u64>> {
-        let streams = self.numbers_in(format!("{FEED}/{cell}"), "").await?;
-        let standing = self.standing().clone();
-        if let Standing::Filling { only_id } = standing {
-            let is_whole = only_id == Some(self.in_folder(Folder::id).await?);
-            ensure!(is_whole, "this folder is still being filled");
-        } else if streams.is_empty() || self.is_folder() {
-            ensure!(self.is_in_place().await?, "the archive is not in its place");
-        }
-        Ok(streams)
-    }
-
-    /// The numbers of a stream's batches from `from` on: at least `enough` of them, or all.
-    pub async fn batches(
-        &self,
-        cell: CellId,
-        stream: u64,
-        from: u64,
-        enough: usize,
-    ) -> Result<Vec<u64>> {
-        let (path, mut numbers) = (Partition::Stream(cell, stream).path(), Vec::new());
-        for shelf in self.numbers_in(path.clone(), "").await? {
-            if shelf >= from / BATCHES_PER_SHELF && numbers.len() < enough {
-                let shelved = self.numbers_in(format!("{path}/{shelf}"), ".json").await?;
-                numbers.extend(shelved.into_iter().filter(|&number| number >= from));
-            }
-        }
-        Ok(numbers)
-    }
-
-    /// Every stream of `cells`, with the next few of its batches from its place in `cursor` on. Those are `None`
-    /// if time ran out. The order is random, so that the next call reaches others.
-    pub async fn next_batches(
-        &self,
-        cells: &[CellId],
-        cursor: &BTreeMap<u64, u64>,
-        enough: usize,
-    ) -> Result<Vec<((u64, CellId), Option<Vec<u64>>)>> {
-        let mut streams = Vec::new();
-        for &cell in cells {
-            streams.extend(self.streams(cell).await?.into_iter().map(|stream| (stream, cell)));
-        }
-        streams.retain(|&(stream, _)| stream != BOOKMARKS);
-        fastrand::shuffle(&mut streams);
-        let deadline = tokio::time::Instant::now() + LISTING_TIME;
-        let list = |(stream, cell): (u64, CellId)| async move {
-            if tokio::time::Instant::now() >= deadline {
-                return Ok(((stream, cell), None));
-            }
-            let from = cursor.get(&stream).copied().unwrap_or(0);
-            Ok(((stream, cell), Some(self.batches(cell, stream, from, enough).await?)))
-        };
-        stream::iter(streams).map(list).buffer_unordered(LISTINGS_AT_ONCE).try_collect().await
-    }
-
     /// The objects of a match's cut-offs, sound or not. Its result's status is listed too, if it is here.
     pub async fn cut_offs(&self, id: MatchId) -> Result<Vec<Name>> {
         let mut names = self.names_in(layout::CUT_OFFS, id).await?;
@@ -429,30 +392,5 @@ impl Store {
         let mut numbers: Vec<u64> = names.iter().filter_map(number).collect();
         numbers.sort_unstable();
         Ok(numbers)
-    }
-
-    /// Deletes what `cell` put under `section` before that time, and counts the objects.
-    pub(crate) async fn expire(
-        &self,
-        section: &str,
-        cell: CellId,
-        before_unix_s: u64,
-    ) -> Result<usize> {
-        self.reach_own()?;
-        let objects: &dyn ObjectStore = match &self.place {
-            Place::Folder(..) => &self.in_folder(Folder::objects).await?,
-            Place::Bucket(bucket) => &bucket.objects,
-        };
-        let mut deleted = 0;
-        let mut listing = objects.list(Some(&format!("{section}/{cell}").into()));
-        while let Some(object) = listing.try_next().await? {
-            if object.last_modified.timestamp() < before_unix_s as i64 {
-                match objects.delete(&object.location).await {
-                    Ok(()) | Err(object_store::Error::NotFound { .. }) => deleted += 1,
-                    Err(error) => return Err(error.into()),
-                }
-            }
-        }
-        Ok(deleted)
     }
 }

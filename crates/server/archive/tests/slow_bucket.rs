@@ -1,7 +1,7 @@
 //! The archive on a bucket that is slow, in simulated time.
 
 use ironfield_protocol::{CellId, MatchId, NodeId};
-use ironfield_server_archive::{Location, Name, Store};
+use ironfield_server_archive::{Blob, Location, Name, Store};
 use ironfield_server_net::Faults;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 const STREAMS: u64 = 100;
 const LISTING_TIME: Duration = Duration::from_millis(500);
 
-/// Answers one request. A replay takes 100 s, a status never comes, and each stream has nothing new.
+/// Answers one request. A replay takes 100 s either way, a status never comes, and each stream has nothing new.
 async fn answer(mut socket: TcpStream) -> std::io::Result<()> {
     let mut request = Vec::new();
     while !request.ends_with(b"\r\n\r\n") {
@@ -21,6 +21,15 @@ async fn answer(mut socket: TcpStream) -> std::io::Result<()> {
     let request = String::from_utf8(request).unwrap().replace("%2F", "/");
     if request.contains(".json") {
         std::future::pending::<()>().await;
+    }
+    if !request.starts_with("GET") {
+        let length =
+            request.lines().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+        socket.read_exact(&mut vec![0; length.unwrap_or(0)]).await?;
+        let (status, seconds) = if request.contains(".replay") { (200, 100) } else { (412, 0) };
+        sleep(Duration::from_secs(seconds)).await;
+        let head = format!("HTTP/1.1 {status} -\r\netag: 1\r\nconnection: close\r\n\r\n");
+        return socket.write_all(head.as_bytes()).await;
     }
     let (body, pause) = if request.contains(".replay") {
         let covered = [7; 68];
@@ -78,6 +87,15 @@ async fn a_long_download_succeeds_and_many_streams_are_listed_in_time() {
     let (took, replay) = (began.elapsed(), store.get(Name::Replay(MatchId::default())).await);
     let is_downloaded = replay.is_ok_and(|replay| replay.found().is_some());
     assert_eq!((listed, took < Duration::from_secs(30), is_downloaded), (STREAMS, true, true));
+
+    // Together these go at 0.3 Mbit/s. A small one that takes as long has stalled.
+    let upload = async |len| {
+        let covered = vec![8; len];
+        let file = [&covered[..], blake3::hash(&covered).as_bytes()].concat();
+        store.put(Name::Replay(MatchId::default()), Blob::Memory(file.into()), 0).await
+    };
+    futures_util::future::try_join_all([1_000_000; 4].map(&upload)).await.unwrap();
+    assert!(upload(1000).await.is_err());
 
     // A caller allows 30 s, of which the search for a leader may take 8. The bucket's client limits its
     // retries by the real clock, so here it makes all three attempts, and not one.

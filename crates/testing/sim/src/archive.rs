@@ -8,22 +8,30 @@ use crate::sim::World;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_core_archive::{
-    Archiver, Content, Effect, Ended, Keeper, Name, RequestId, Storage, WriteId,
+    Archiver, Content, Effect, Ended, Head, Keeper, Name, RequestId, Storage, WriteId,
 };
 use ironfield_core_host::{Done, SnapshotTask};
-use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::{MatchId, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The most write failures that a host meets. Each may cost a retry, and the run has a time limit.
 const WRITE_FAILURES_MAX: u32 = 2;
 
-/// One write to the archive. In the simulator, a replay is just the match's framed turns.
-pub struct Write {
-    id: WriteId,
-    name: Name,
-    content: Content<Bytes>,
+/// One write to the archive, or to what another host knows of it.
+pub enum Write {
+    /// In the simulator, a replay is just the match's framed turns.
+    Object {
+        id: WriteId,
+        name: Name,
+        content: Content<Bytes>,
+    },
+    Head {
+        host: NodeId,
+        stream: u64,
+        head: Head,
+    },
 }
 
 /// What the host's driver must do next.
@@ -108,7 +116,21 @@ impl ArchiveDriver {
         }
     }
 
-    pub fn perform(&mut self, Write { id, name, content }: Write, world: &mut World) {
+    pub fn perform(&mut self, write: Write, world: &mut World) {
+        match write {
+            Write::Object { id, name, content } => self.write(id, name, content, world),
+            Write::Head { host, stream, head } => {
+                let target = machine_of(host);
+                let arrives = target == self.machine || world.net.reaches(self.machine, target);
+                if arrives && target != self.machine {
+                    world.oracle.on_head_heard(stream, head);
+                }
+                self.core.on_told(host, head, arrives);
+            }
+        }
+    }
+
+    fn write(&mut self, id: WriteId, name: Name, content: Content<Bytes>, world: &mut World) {
         let (target, is_local) = (machine_of(id.host), id.host == node(self.machine));
         let arrives = !world.archive_down && (is_local || world.net.reaches(self.machine, target));
         let write_failure = self.write_failure.as_ref().filter(|write_failure| {
@@ -127,7 +149,13 @@ impl ArchiveDriver {
             match self.core.poll()? {
                 Effect::Write { write, name, content } => {
                     let takes = Duration::from_millis(self.rng.u64(..30));
-                    return Some(Next::Write(takes, Write { id: write, name, content }));
+                    return Some(Next::Write(takes, Write::Object { id: write, name, content }));
+                }
+                Effect::Tell { host, stream, head } => {
+                    return Some(Next::Write(
+                        Duration::from_millis(1),
+                        Write::Head { host, stream, head },
+                    ));
                 }
                 Effect::Stored { .. } => {}
                 Effect::Finished { request, is_safe } => {
@@ -135,6 +163,9 @@ impl ArchiveDriver {
                     self.write_failure = None;
                     return Some(Next::Finished(match job {
                         Job::Match(room) => {
+                            if is_safe && storage(world.scenario.seed) == Storage::Bucket {
+                                world.oracle.check_is_heard_of(room);
+                            }
                             world.oracle.on_archive_verdict(room, is_safe);
                             Done::Archived { room, ok: is_safe }
                         }

@@ -8,10 +8,10 @@ use crate::{Error, Node, Result};
 use futures_util::future::try_join_all;
 use ironfield_core_host::Call;
 use ironfield_protocol::format::Format;
-use ironfield_protocol::{CellId, FoundingId, MatchId, NodeId, NodeInfo};
+use ironfield_protocol::{CellId, Digest, FoundingId, MatchId, NodeId, NodeInfo};
 use ironfield_server_archive::{
-    Blob, Cell, Checksum, Difference, Inquiry, Keeper, Lookup, Name, News, ProbeAnswer, Summary,
-    Versions, Whereabouts,
+    Blob, Cell, Checksum, Difference, Head, HeadsReport, Inquiry, Keeper, Lookup, Name, News,
+    ProbeAnswer, Summary, Versions, Whereabouts,
 };
 use ironfield_server_membership::machines::apart_in_a_trial;
 use serde::{Deserialize, Serialize};
@@ -85,6 +85,17 @@ impl Cell for Node {
 
     async fn news(&self, host: NodeId) -> anyhow::Result<News> {
         Ok(self.call(&self.keeper(host)?, &NewsFor(self.info.id)).await?)
+    }
+
+    async fn tell_head(&self, host: NodeId, stream: u64, head: Head) -> anyhow::Result<()> {
+        // Every reader lists the feed until every host has been upgraded.
+        let to = self.target(&self.keeper(host)?)?;
+        self.call_unless_too_old(&to, &HearHead(stream, head)).await?;
+        Ok(())
+    }
+
+    async fn heads(&self, host: NodeId, own: Digest) -> anyhow::Result<HeadsReport> {
+        Ok(self.call(&self.keeper(host)?, &ReportHeads(own)).await?)
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> anyhow::Result<Difference> {
@@ -181,6 +192,32 @@ impl Rpc for NewsFor {
 
     async fn handle(self, node: &Node) -> Result<News> {
         Ok(node.host()?.archive.news_for(self.0))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HearHead(u64, Head);
+
+impl Rpc for HearHead {
+    const NAME: &str = "feed-head";
+    const SINCE: Format = Format(2);
+    type Response = ();
+
+    async fn handle(self, node: &Node) -> Result<()> {
+        node.host().map(|host| host.archive.hear_head(self.0, self.1))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReportHeads(Digest);
+
+impl Rpc for ReportHeads {
+    const NAME: &str = "feed-heads";
+    const SINCE: Format = Format(2);
+    type Response = HeadsReport;
+
+    async fn handle(self, node: &Node) -> Result<HeadsReport> {
+        Ok(node.host()?.archive.report_heads(node, self.0))
     }
 }
 

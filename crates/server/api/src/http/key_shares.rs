@@ -24,6 +24,8 @@ pub enum Resource {
     ForwardedCall,
     /// A question that this host is putting to every other, as for a listing.
     Survey,
+    /// A read of the feed that may wait for news.
+    Wait,
     Upload,
     Download,
     /// An audit line about a request that was refused.
@@ -31,9 +33,9 @@ pub enum Resource {
 }
 
 impl Resource {
-    const ALL: [Resource; 8] = {
+    const ALL: [Resource; 9] = {
         use Resource::*;
-        [Connection, Request, CoreCall, ForwardedCall, Survey, Upload, Download, RefusalLine]
+        [Connection, Request, CoreCall, ForwardedCall, Survey, Wait, Upload, Download, RefusalLine]
     };
 
     fn max_for_one_key(self) -> usize {
@@ -45,7 +47,7 @@ impl Resource {
             // A core takes 2,048 in all.
             Resource::CoreCall => 512,
             // A connection between two nodes carries 1,024 at once, and the rest wait in one queue.
-            Resource::ForwardedCall => 256,
+            Resource::ForwardedCall | Resource::Wait => 256,
             Resource::Survey => 32,
             // Each takes about 4 MiB of memory, and as much disk as its size. One that was compressed
             // with a larger Zstandard window needs that much memory too, up to 128 MiB.

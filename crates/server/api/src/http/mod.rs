@@ -153,6 +153,8 @@ fn rpcs() -> Vec<Route> {
         route::<peers::ChecksumOf>(),
         route::<peers::Compare>(),
         route::<peers::CutOffsOf>(),
+        route::<peers::HearHead>(),
+        route::<peers::ReportHeads>(),
         route::<peers::Locate>(),
         route::<peers::Probe>(),
         route::<removal::Testify>(),

@@ -13,7 +13,7 @@ use crate::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
 use crate::members::RunOf;
 use crate::recorded::{Recorded, Resumed, blocking};
-use crate::results::ReadResults;
+use crate::results::FeedQuery;
 use crate::rpc::Rpc;
 use crate::saves::ForkRequest;
 use crate::seed::Seed;
@@ -358,29 +358,12 @@ async fn download(
     Ok(super::download::respond(node.replay(id, packing.codec, with_result).await?, slot))
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ResultsQuery {
-    cell: Option<CellId>,
-    #[serde(default)]
-    cursor: String,
-    search: Option<String>,
-    /// Whether the reader knows the event `cut_off`.
-    #[serde(default)]
-    cut_off: bool,
-}
-
 async fn results(
     State(node): Shared,
     Extension(key): Extension<KeyName>,
-    Query(query): Query<ResultsQuery>,
+    Query(query): Query<FeedQuery>,
 ) -> Result<impl IntoResponse> {
-    let cell = query.cell.unwrap_or(node.info.cell);
-    let request = ReadResults::from_cursor(cell, &query.cursor, key.to_string(), query.cut_off)?;
-    let mut page = node.call_cell(node.membership.view().heir_of(cell), &request).await?;
-    if let Some(search) = query.search {
-        page = crate::results::narrow(&page, &search)?;
-    }
+    let page = node.read_feed(query, key.to_string()).await?;
     Ok(([(header::CONTENT_TYPE, "application/json")], page))
 }
 

@@ -9,5 +9,7 @@
 
 mod cursor;
 mod read;
+mod request;
 
-pub use read::{ListBatches, ReadResults, Survey, narrow};
+pub use read::{ListBatches, ReadResults, Survey};
+pub use request::FeedQuery;

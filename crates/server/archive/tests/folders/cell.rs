@@ -5,7 +5,7 @@ use futures_util::future::join_all;
 use ironfield_protocol::api::{FeedEvent, MatchStatus};
 use ironfield_protocol::replay::{Codec, Header, Replay};
 use ironfield_protocol::turn::TurnWriter;
-use ironfield_protocol::{CellId, MatchId, MatchSpec, NodeId};
+use ironfield_protocol::{CellId, Digest, MatchId, MatchSpec, NodeId};
 use ironfield_server_archive::*;
 use ironfield_server_net::Faults;
 use serde_json::json;
@@ -249,6 +249,14 @@ impl ironfield_server_archive::Cell for Host<'_> {
 
     async fn news(&self, host: NodeId) -> Result<News> {
         Ok(self.reach(host)?.news_for(self.me()))
+    }
+
+    async fn tell_head(&self, host: NodeId, stream: u64, head: Head) -> Result<()> {
+        self.reach(host).map(|archive| archive.hear_head(stream, head))
+    }
+
+    async fn heads(&self, host: NodeId, own: Digest) -> Result<HeadsReport> {
+        Ok(self.reach(host)?.report_heads(self, own))
     }
 
     async fn compare(&self, host: NodeId, summary: &Summary) -> Result<Difference> {

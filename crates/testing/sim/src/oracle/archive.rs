@@ -4,7 +4,7 @@
 
 use super::Oracle;
 use bytes::Bytes;
-use ironfield_core_archive::{Batch, Content, Name, Storage};
+use ironfield_core_archive::{Batch, Content, Head, Name, Storage};
 use ironfield_core_host::Host;
 use ironfield_protocol::api::FeedEvent;
 use ironfield_protocol::{MatchId, MatchResult, TurnNumber};
@@ -26,6 +26,8 @@ type Version = (MatchId, Option<TurnNumber>);
 pub struct Archived {
     holders: BTreeMap<(Version, Part), BTreeSet<usize>>,
     batches: BTreeMap<Name, Bytes>,
+    /// The matches that are in a batch of which a host besides its writer has heard.
+    heard_of: BTreeSet<MatchId>,
     results: BTreeMap<MatchId, Option<MatchResult>>,
     without_replay: BTreeSet<MatchId>,
     pub snapshots: BTreeMap<Name, Snapshot>,
@@ -125,6 +127,21 @@ impl Oracle {
         self.archived.without_replay.insert(id);
         let is_accepted = self.causes.given_up.contains(&id.group());
         self.expect("P18", is_accepted, || "a match was given up though nobody accepted a loss");
+    }
+
+    pub fn on_head_heard(&mut self, stream: u64, head: Head) {
+        let [first, last] = [0, head.newest].map(|number| Name::Batch { stream, number });
+        let batches = self.archived.batches.range(first..=last);
+        for (name, json) in Vec::from_iter(batches.map(|(&name, json)| (name, json.clone()))) {
+            let versions = self.events_in(name, &json);
+            self.archived.heard_of.extend(versions.into_iter().map(|(id, _)| id));
+        }
+    }
+
+    /// A bucket's readers list only the streams that some host knows to have moved.
+    pub fn check_is_heard_of(&mut self, id: MatchId) {
+        let is_heard_of = self.archived.heard_of.contains(&id);
+        self.expect("feed", is_heard_of, || format!("only its writer knows of {id}'s result"));
     }
 
     /// Checks what an archiver tells its host's core about a match.

@@ -1,0 +1,83 @@
+//! Answers a reader at whichever node it has asked: waits for news, and narrows the page to its search.
+
+use super::ReadResults;
+use crate::http::Resource;
+use crate::{Error, Node, Result};
+use bytes::Bytes;
+use ironfield_protocol::CellId;
+use ironfield_protocol::api::{FeedEvent, FeedPage};
+use serde::Deserialize;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const WAIT_S_MAX: f64 = 60.0;
+
+/// One call to a host waits no longer than this, which leaves it the time to read a page.
+const CALL_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// A cell that has yet to be upgraded does not wait, and is asked this often.
+const POLL_EVERY: Duration = Duration::from_secs(2);
+
+/// How a page with no events begins.
+const EMPTY: &[u8] = br#"{"events":[]"#;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FeedQuery {
+    cell: Option<CellId>,
+    #[serde(default)]
+    cursor: String,
+    search: Option<String>,
+    /// Whether the reader knows the event `cut_off`.
+    #[serde(default)]
+    cut_off: bool,
+    /// For how many seconds to wait, rather than answer with no events.
+    #[serde(default)]
+    wait: f64,
+}
+
+impl Node {
+    /// Returns a [`FeedPage`] as JSON, to a reader whose key has this name.
+    pub(crate) async fn read_feed(&self, mut query: FeedQuery, key: String) -> Result<Bytes> {
+        if !(0.0..=WAIT_S_MAX).contains(&query.wait) {
+            return Err(Error::bad_request(format_args!(
+                "`wait` must be from 0 to {WAIT_S_MAX} seconds"
+            )));
+        }
+        let until = Instant::now() + Duration::from_secs_f64(query.wait);
+        let _slot = if query.wait > 0.0 { self.limits.take(Resource::Wait).await? } else { None };
+        let cell = query.cell.unwrap_or(self.info.cell);
+        loop {
+            let asked = Instant::now();
+            let wait = CALL_WAIT_MAX.min(until - asked);
+            let request =
+                ReadResults::from_cursor(cell, &query.cursor, key.clone(), query.cut_off, wait)?;
+            let json = self.call_cell(self.membership.view().heir_of(cell), &request).await?;
+            let has_caught_up = json.starts_with(EMPTY);
+            if !has_caught_up && query.search.is_none() {
+                return Ok(json);
+            }
+            let mut page: FeedPage = serde_json::from_slice(&json).map_err(Error::unavailable)?;
+            page.events.retain(|event| query.search.as_ref().is_none_or(|it| mentions(event, it)));
+            if !page.events.is_empty() || Instant::now() >= until {
+                return Ok(serde_json::to_vec(&page).expect("events serialise").into());
+            }
+            query.cursor = page.cursor;
+            if has_caught_up {
+                tokio::time::sleep_until(until.min(asked + POLL_EVERY)).await;
+            }
+        }
+    }
+}
+
+/// Whether the event's match has `search` in its label or in a player's id.
+fn mentions(event: &FeedEvent, search: &str) -> bool {
+    match event {
+        FeedEvent::Divergence { label, .. } => label.contains(search),
+        FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
+            let seats = status.result.iter().flat_map(|result| &result.seats);
+            let mut names = seats.flat_map(|seat| &seat.player).chain([&status.label]);
+            names.any(|name| name.contains(search))
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What the results feed costs in a bucket, and the habits of ordinary buckets.
+
+use crate::archive::{HASTY, follow, plan_s3, result_of, start_s3};
+use crate::archive_faults::archive_a_match;
+use crate::feed_gaps::catch_up;
+use crate::lab::{Lab, until};
+use crate::seaweed::{IN_BUCKET, Seaweed};
+use ironfield_protocol::api::FeedPage;
+use ironfield_protocol::api::ProblemCode::BadRequest;
+use std::time::{Duration, Instant, SystemTime};
+
+fn cell_on_seaweed(flags: &str) -> (Lab, Seaweed) {
+    let mut lab = Lab::new(false);
+    let bucket = Seaweed::start(&mut lab);
+    (lab.with_cell(&format!("{IN_BUCKET} {flags}")), bucket)
+}
+
+fn page(lab: &Lab, host: u32, query: &str) -> FeedPage {
+    until("a page", || lab.api(host).try_get(&format!("/v1/feed?cursor={query}")))
+}
+
+#[test]
+fn an_idle_reader_costs_one_request_a_minute_after_restarts_and_beside_a_dead_host() {
+    let (mut lab, bucket) = cell_on_seaweed("");
+    let mut cursor = String::new();
+    let mut read_then_idle = |lab: &Lab, id, hosts: &[u32]| {
+        assert!(
+            page(lab, hosts[0], &cursor).events.iter().any(result_of(id)),
+            "a result was missed"
+        );
+        cursor = until("the feed's end", || catch_up(lab, cursor.clone()));
+        let began = Instant::now();
+        let requests = bucket.requests_during(|| {
+            hosts
+                .repeat(8)
+                .into_iter()
+                .for_each(|it| assert!(page(lab, it, &cursor).events.is_empty()));
+        });
+        assert!(requests.len() as u64 <= 1 + began.elapsed().as_secs() / 60, "{requests:#?}");
+    };
+    for (round, restarted) in [&[1][..], &[2], &[1, 2, 3]].into_iter().enumerate() {
+        let id = archive_a_match(&lab, &format!("round-{round}"));
+        restarted.iter().for_each(|&host| lab.kill(host));
+        restarted.iter().for_each(|&host| lab.start(host));
+        assert!(page(&lab, restarted[0], "").events.iter().any(result_of(id)));
+        lab.await_members(1, 3);
+        read_then_idle(&lab, archive_a_match(&lab, &format!("after-{round}")), &[3, 2, 1]);
+    }
+    let id = archive_a_match(&lab, "last");
+    lab.kill(3);
+    read_then_idle(&lab, id, &[2, 1]);
+}
+
+#[test]
+fn a_reader_waits_for_news_at_any_node() {
+    let mut in_folders = Lab::new(false).with_cell(HASTY);
+    let (mut in_bucket, _bucket) = cell_on_seaweed("");
+    for lab in [&mut in_folders, &mut in_bucket] {
+        lab.plan(4, "gateway", &lab.as_peer(1));
+        lab.start(4);
+        lab.await_members(4, 4);
+        let (lab, began) = (&*lab, Instant::now());
+        assert!(page(lab, 4, "&wait=1.5").events.is_empty());
+        assert!(began.elapsed() >= Duration::from_millis(1500));
+        for wait in ["61", "-1", "NaN"] {
+            lab.api(4)
+                .call(&format!("GET /v1/feed?wait={wait}"))
+                .assert_refused(400, BadRequest, "`wait`");
+        }
+        let readers = [1, 2, 3, 4].map(|node| lab.api(node)).map(|api| {
+            std::thread::spawn(move || {
+                api.call("GET /v1/feed?wait=60&search=wanted").json::<FeedPage>()
+            })
+        });
+        let [_, id] = ["other", "wanted"].map(|label| archive_a_match(lab, label));
+        for reader in readers {
+            assert!(matches!(&reader.join().unwrap().events[..], [only] if result_of(id)(only)));
+        }
+        assert!(began.elapsed() < Duration::from_secs(60), "the news woke nobody");
+    }
+}
+
+#[test]
+fn a_deleted_mark_is_put_back_unless_the_whole_bucket_has_been_emptied() {
+    let (lab, bucket) = cell_on_seaweed("");
+    archive_a_match(&lab, "before");
+    let marks = bucket.keys("cells/");
+    bucket.delete("cells/");
+    let id = archive_a_match(&lab, "after");
+    follow(&lab.api(2), &mut String::new(), result_of(id));
+    until("the founding is back too", || (bucket.keys("cells/") == marks).then_some(()));
+    lab.await_members(1, 3);
+
+    ["replays/", "feed/", "cells/"].into_iter().for_each(|it| bucket.delete(it));
+    (1..=3).for_each(|it| {
+        lab.await_problem(1, &format!("Host {it} does not find the cell's archive"))
+    });
+    assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}/replay")).status, 503);
+}
+
+#[test]
+fn the_mark_and_the_founding_are_written_again_before_they_are_a_day_old() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    // This server's objects are files, whose dates can be set.
+    let _s3 = start_s3(&lab, address);
+    let lab = lab.with_cell(IN_BUCKET);
+    let founding = std::fs::read_dir(lab.path("s3/bucket/cells/0/foundings")).unwrap().next();
+    let files = [founding.unwrap().unwrap().path(), lab.path("s3/bucket/cells/0/mark")];
+    let yesterday = SystemTime::now() - Duration::from_secs(23 * 3600);
+    files.iter().for_each(|it| std::fs::File::open(it).unwrap().set_modified(yesterday).unwrap());
+    for file in files {
+        until("it is renewed", || {
+            (file.metadata().ok()?.modified().ok()? > yesterday).then_some(())
+        });
+    }
+    archive_a_match(&lab, "after");
+}
+
+#[test]
+fn the_last_batch_of_a_stream_is_missed_too() {
+    let (lab, bucket) = cell_on_seaweed("");
+    archive_a_match(&lab, "lost");
+    bucket.delete("feed/");
+    assert_eq!(catch_up(&lab, String::new()), None);
+    lab.run_ok(2, "admin accept-archive");
+    assert!(catch_up(&lab, String::new()).is_some());
+}
+
+#[test]
+fn replays_expire_in_a_bucket_that_has_no_bulk_delete() {
+    let (lab, bucket) = cell_on_seaweed("--retention-days 0.00004");
+    let requests = bucket.requests_during(|| {
+        archive_a_match(&lab, "brief");
+        until("it has expired", || bucket.keys("replays/").is_empty().then_some(()));
+    });
+    assert!(requests.iter().any(|it| it.starts_with("DELETE") && it.contains(".replay")));
+    assert_eq!(bucket.keys("cells/0/tokens/"), [""; 0]);
+}
