@@ -4,13 +4,11 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { inputsOf, readReplay, type Pass } from "../sdk/src/index.js";
-import { fact, openPage } from "./support/browser.js";
+import { fact, follow, openPage, press } from "./support/browser.js";
 import { join } from "./support/player.js";
 import { startDev, startHosts, until } from "./support/server.js";
 
 const turnOn = async (page: Page) => parseInt((await fact(page, "Turn")).replaceAll(",", ""));
-const press = (page: Page, name: string) => page.getByRole("button", { name, exact: true }).click();
-const follow = (page: Page, name: string) => page.getByRole("link", { name, exact: true }).click();
 
 async function playOn(page: Page, turns: number): Promise<void> {
   const goal = (await turnOn(page)) + turns;

@@ -1,6 +1,7 @@
 // Sends API requests, with the user's key, to the server that served the console.
 
-const KEY_ITEM = "ironfield-key";
+import { storedKey } from "./key.js";
+
 /** The timeout of a request. Without one, a request to a frozen host would never finish. */
 const ANSWER_MS_MAX = { GET: 10_000, POST: 30_000 };
 
@@ -11,25 +12,6 @@ export class ApiError extends Error {
   ) {
     super(message);
   }
-}
-
-/** The API key is kept in session storage, so it is forgotten when the tab closes. */
-export function setKey(key: string | null): void {
-  if (key === null) sessionStorage.removeItem(KEY_ITEM);
-  else sessionStorage.setItem(KEY_ITEM, key);
-  dispatchEvent(new Event("keychange"));
-}
-
-export function hasKey(): boolean {
-  return sessionStorage.getItem(KEY_ITEM) !== null;
-}
-
-/** Takes the key out of a `#key=` link, so that it stays out of screenshots and shared links. */
-export function adoptKeyFromLink(): void {
-  const key = new URLSearchParams(location.hash.slice(1)).get("key");
-  if (key === null) return;
-  history.replaceState(null, "", "#/");
-  setKey(key);
 }
 
 export async function get<T>(path: string, query: Record<string, string> = {}): Promise<T> {
@@ -55,7 +37,7 @@ async function request(
   method: "GET" | "POST",
   path: string,
   body?: string,
-  key = sessionStorage.getItem(KEY_ITEM),
+  key = storedKey(),
 ): Promise<Response> {
   const headers = { authorization: `Bearer ${key}`, "content-type": "application/json" };
   const timeout = new AbortController();

@@ -52,11 +52,18 @@ export function hostList(hosts: number[]): string {
   return hosts.toSorted((a, b) => a - b).join(", ");
 }
 
-/**
- * Shortens a match id to its end. The beginning names the cell and group, which many matches share.
- */
+/** A match id's random digits. Those before name its cell and group, and the last ones its date. */
+export function shortId(id: string): string {
+  return id.slice(16, 24);
+}
+
 export function matchName(match: { id: string; label: string }): string {
-  return match.label || `Match ${match.id.slice(-8)}`;
+  return match.label || `Match ${shortId(match.id)}`;
+}
+
+/** What to ask the servers for. They know an unlabelled match by its id, and not by its name. */
+export function searchFor(typed: string): string {
+  return typed.trim().replace(/^(?:match )?([0-9a-f]{8,})$/i, (_, id: string) => id.toLowerCase());
 }
 
 export function sum(values: number[]): number {

@@ -60,7 +60,33 @@ export function useTicks(everyMs: number, tick?: () => void): void {
   }, [everyMs]);
 }
 
-/** Reads a parameter from the URL's fragment, such as `search` in `#/matches?search=final`. */
-export function pageParameter(name: string): string {
-  return new URLSearchParams(location.hash.split("?")[1]).get(name) ?? "";
+/**
+ * The parameters in the URL's fragment, such as `search` in `#/matches?search=final`, and a function
+ * that changes some. A page that keeps its state there has it again after Back or a reload.
+ */
+export function usePageParameters(): [URLSearchParams, (changes: Record<string, string>) => void] {
+  const [, setCount] = useState(0);
+  const read = () => new URLSearchParams(location.hash.split("?")[1]);
+  useEffect(() => {
+    const update = () => setCount((count) => count + 1);
+    addEventListener("hashchange", update);
+    return () => removeEventListener("hashchange", update);
+  }, []);
+  const change = (changes: Record<string, string>) => {
+    const all = Object.entries({ ...Object.fromEntries(read()), ...changes });
+    const query = new URLSearchParams(all.filter(([, value]) => value !== ""));
+    history.replaceState(null, "", `${location.hash.split("?")[0]}?${query}`);
+    setCount((count) => count + 1);
+  };
+  return [read(), change];
+}
+
+/** Whether `value` has stayed the same for this long. */
+export function useUnchangedFor(value: unknown, ms: number): boolean {
+  const [old, setOld] = useState<{ value: unknown }>();
+  useEffect(() => {
+    const timer = setTimeout(() => setOld({ value }), ms);
+    return () => clearTimeout(timer);
+  }, [value]);
+  return old !== undefined && old.value === value;
 }

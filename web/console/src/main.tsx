@@ -3,10 +3,11 @@
 
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { adoptKeyFromLink, ApiError, hasKey, setKey } from "./api.js";
+import { ApiError } from "./api.js";
 import { CellContext, usePolledCell, type Cell } from "./cell.js";
-import { plural, sentence } from "./format.js";
+import { sentence } from "./format.js";
 import { useWindowValue } from "./hooks.js";
+import { adoptKeyFromLink, dropKey, KEY_REFUSED, storedKey } from "./key.js";
 import { LivePage } from "./pages/live.js";
 import { MatchPage } from "./pages/match.js";
 import { MatchesPage } from "./pages/matches.js";
@@ -15,21 +16,31 @@ import { ReplayPage } from "./pages/replay.js";
 import { ReplaysPage } from "./pages/replays.js";
 import { SignInPage } from "./pages/sign-in.js";
 import { Badge, Empty, Logo, Problem } from "./parts/basics.js";
+import { Health } from "./parts/health.js";
+import { parseMatchId } from "./pasted.js";
+import { cellOf } from "./wire.js";
 
 function App() {
-  return useWindowValue("keychange", hasKey) ? <Frame /> : <SignInPage />;
+  const key = useWindowValue("keychange", storedKey);
+  return key === null ? <SignInPage /> : <Frame key={key} />;
 }
 
 function Frame() {
   const [chosen, choose] = useState("");
   const { value: cell, error } = usePolledCell(chosen);
   const fragment = useWindowValue("hashchange", () => location.hash);
-  const route = fragment.replace(/\?.*/, "").split("/").slice(1);
+  const route = parseRoute(fragment);
   useEffect(() => {
-    if (error instanceof ApiError && error.status === 401) setKey(null);
+    if (error instanceof ApiError && error.status === 401) dropKey(KEY_REFUSED);
   }, [error]);
+  // A match's page shows the health of that match's cell.
+  useEffect(() => {
+    if (typeof route.id !== "string" || !cell) return;
+    const [its, { cluster }] = [cellOf(route.id), cell];
+    if (its !== cluster.cell && cluster.cells.includes(its)) choose(String(its));
+  }, [fragment, cell === undefined]);
   const tab = (name: string, title: string) => (
-    <a href={`#/${name}`} aria-current={(route[0] ?? "") === name ? "page" : undefined}>
+    <a href={`#/${name}`} aria-current={route.section === name ? "page" : undefined}>
       {title}
     </a>
   );
@@ -44,11 +55,11 @@ function Frame() {
           {cell?.dev && tab("play", "Play")}
         </nav>
         {cell && <CellPicker cell={cell} choose={choose} />}
-        {error ? <Badge tone="bad">No contact</Badge> : cell && <Health cell={cell} />}
+        <Health cell={cell} hasFailed={error !== undefined} />
         {cell && cell.key.scope !== "operator" && (
           <Badge tone="idle">{sentence(cell.key.scope)} key</Badge>
         )}
-        <button class="quiet" onClick={() => setKey(null)}>
+        <button class="quiet" onClick={() => dropKey()}>
           Sign out
         </button>
       </header>
@@ -64,8 +75,21 @@ function Frame() {
   );
 }
 
-function Page({ route: [section = "", id, view] }: { route: string[] }) {
-  if (id && !/^[0-9a-f]{32}$/.test(id)) return <Empty title="That is not a match's id" />;
+interface Route {
+  section: string;
+  id?: string | Error;
+  view?: string;
+}
+
+function parseRoute(fragment: string): Route {
+  const [, section = "", escaped, view] = fragment.replace(/\?.*/, "").split("/");
+  // Unlike `decodeURIComponent`, this does not throw at a stray percent sign.
+  const id = escaped && new URLSearchParams(`id=${escaped}`).get("id");
+  return { section, id: id ? parseMatchId(id) : undefined, view };
+}
+
+function Page({ route: { section, id, view } }: { route: Route }) {
+  if (id instanceof Error) return <Empty title="That is not a match's id">{id.message}</Empty>;
   switch (section) {
     case "":
       return <OverviewPage />;
@@ -92,17 +116,6 @@ function CellPicker({ cell, choose }: { cell: Cell; choose: (cell: string) => vo
         </option>
       ))}
     </select>
-  );
-}
-
-function Health({ cell }: { cell: Cell }) {
-  const problems = cell.cluster.problems.length;
-  return (
-    <a href="#/">
-      <Badge tone={problems > 0 ? "warn" : "good"}>
-        {problems > 0 ? plural(problems, "problem") : "Healthy"}
-      </Badge>
-    </a>
   );
 }
 

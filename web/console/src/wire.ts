@@ -16,6 +16,9 @@ export type Phase = (typeof PHASES)[number];
 /** Whether a match will never have another turn, and so has a replay. */
 export const isOver = (phase: Phase): boolean => phase === "ended" || phase === "cut_off";
 
+export const cellOf = (matchId: string): number => parseInt(matchId.slice(0, 4), 16);
+export const groupOf = (matchId: string): string => matchId.slice(4, 16);
+
 export interface MatchStatus {
   id: string;
   label: string;
@@ -115,6 +118,7 @@ export interface NodeStatus {
     machine: string;
     zone: string;
     peer_address: string | null;
+    api: string | null;
     edge: EdgeAddress;
   };
   state: "ready" | "unready" | "draining" | "unreachable";
@@ -139,6 +143,7 @@ export interface GroupStatus {
   term: number;
   replicas: number[];
   rooms: number;
+  stalled: boolean;
   behind: number[];
   waiting_for: number[];
 }

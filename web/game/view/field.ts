@@ -35,6 +35,7 @@ export class Field {
       give(order);
     };
     canvas.style.cursor = "crosshair";
+    canvas.style.touchAction = "none";
     canvas.oncontextmenu = (event) => event.preventDefault();
     canvas.onpointermove = (event) => controls.move(this.onMap(event));
     canvas.onpointerdown = (event) => {

@@ -40,3 +40,8 @@ export async function openPage(t: TestContext, url: string): Promise<Page> {
 export async function fact(page: Page, name: string): Promise<string> {
   return (await page.locator(`[data-fact="${name}"]`).textContent()) ?? "";
 }
+
+export const press = (page: Page, name: string) =>
+  page.getByRole("button", { name, exact: true }).click();
+export const follow = (page: Page, name: string) =>
+  page.getByRole("link", { name, exact: true }).click();

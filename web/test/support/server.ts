@@ -122,8 +122,15 @@ interface Scope {
   after(cleanUp: () => Promise<void>): void;
 }
 
-/** Starts `ironfield dev`, and returns its API and the link to its console. */
-export async function startDev(t: Scope, ...flags: string[]): Promise<{ link: string; api: Api }> {
+interface Dev {
+  /** The link to its console. */
+  link: string;
+  api: Api;
+  signalHost(id: number, signal: NodeJS.Signals): void;
+}
+
+/** Starts `ironfield dev`. */
+export async function startDev(t: Scope, ...flags: string[]): Promise<Dev> {
   const dev = spawn(program("ironfield"), ["dev", "--port=0", ...flags], {
     stdio: ["ignore", "pipe", "inherit"],
   });
@@ -132,7 +139,11 @@ export async function startDev(t: Scope, ...flags: string[]): Promise<{ link: st
   dev.stdout.on("data", (text) => (output += text));
   const find = () => /((http:\S+)\/console\/#key=(\w+))\s/.exec(output);
   const [, link, url, key] = await until("dev prints its link", find);
-  return { link: link!, api: new Api(url!, key!) };
+  const signalHost = (id: number, signal: NodeJS.Signals) => {
+    const found = execFileSync("pgrep", ["-P", `${dev.pid}`, "-f", `[-]-id[ =]${id}( |$)`]);
+    process.kill(Number(found), signal);
+  };
+  return { link: link!, api: new Api(url!, key!), signalHost };
 }
 
 export async function stop(child: ChildProcess, signal: NodeJS.Signals): Promise<void> {

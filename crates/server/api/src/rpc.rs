@@ -157,8 +157,9 @@ impl Node {
             let request = format.try_tagged(request).map_err(Error::unavailable)?;
             let sent = self.exchange(to, &path::<R>(), request).await;
             self.membership.liveness().on_call(url, sent.is_ok());
-            let body =
-                sent.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?;
+            let body = sent.map_err(|error| {
+                Error::caused_by(format_args!("the node at {url} does not answer"), error)
+            })?;
             // A node that is older than this call has no route for it.
             let Some(body) = body else { return Ok(None) };
             match format

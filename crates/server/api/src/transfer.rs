@@ -132,6 +132,8 @@ impl Node {
         };
         let answer = exchange.await;
         self.membership.liveness().on_call(url, answer.is_ok());
-        answer.map_err(|error| Error::caused_by(format_args!("asking {url}"), error))?
+        answer.map_err(|error| {
+            Error::caused_by(format_args!("the node at {url} does not answer"), error)
+        })?
     }
 }

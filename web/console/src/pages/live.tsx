@@ -16,12 +16,12 @@ import { get, post } from "../api.js";
 import { count, matchName, sentence } from "../format.js";
 import { useFetched, useTicks } from "../hooks.js";
 import { LiveMatch } from "../live-match.js";
-import { Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js";
+import { Badge, Card, Empty, Facts, Heading, PhaseBadge, Problem } from "../parts/basics.js";
 import { Events, FieldCanvas, Scores } from "../parts/battle.js";
 import { MatchFaults } from "../parts/dev.js";
 import { OtherGame } from "../parts/other-game.js";
-import type { MatchStatus } from "../wire.js";
-import { EndMatch, useMatch } from "./match.js";
+import type { MatchStatus, Phase } from "../wire.js";
+import { EndMatch, useMatch, useStandsStill } from "./match.js";
 
 /**
  * How often the panels are redrawn. The same timer advances the match while the tab is hidden,
@@ -54,6 +54,17 @@ async function seatAgainstBots(): Promise<Pass> {
 
 const STATE_TONES = { joining: "info", live: "good", reconnecting: "warn", ended: "idle" } as const;
 
+function State({ live: { state, pass }, phase }: { live: LiveMatch; phase?: Phase }) {
+  const standsStill = useStandsStill(pass.match_id);
+  if (state instanceof Error) return null;
+  if (standsStill && state !== "ended") return <Badge tone="bad">Standing still</Badge>;
+  if (state === "live" && !phase) return null;
+  if (state === "live" && (phase === "loading" || phase === "waiting" || phase === "paused")) {
+    return <PhaseBadge phase={phase} />;
+  }
+  return <Badge tone={STATE_TONES[state]}>{sentence(state)}</Badge>;
+}
+
 function Live({ live }: { live: LiveMatch }) {
   const { match_id: id, seat } = live.pass;
   const { value: match } = useMatch(id);
@@ -63,7 +74,7 @@ function Live({ live }: { live: LiveMatch }) {
   const title = (
     <>
       {match ? matchName(match) : "Match"}
-      {state instanceof Error || <Badge tone={STATE_TONES[state]}>{sentence(state)}</Badge>}
+      <State live={live} phase={match?.room.phase} />
     </>
   );
   return (

@@ -2,7 +2,7 @@
 // its settings.
 
 import { download, get, post } from "../api.js";
-import { useMayManageMatches } from "../cell.js";
+import { useCell, useMayManageMatches } from "../cell.js";
 import {
   clock,
   count,
@@ -20,7 +20,7 @@ import { MatchFaults } from "../parts/dev.js";
 import { StartOrPause, Players, Times } from "../parts/officials.js";
 import { Family, ForkMatch, SuspendMatch } from "../parts/saves.js";
 import type { CutOff, Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
-import { isOver } from "../wire.js";
+import { groupOf, isOver } from "../wire.js";
 
 const REFRESH_MS = 1000;
 /** The lag at which a seat's bar is full. */
@@ -32,13 +32,32 @@ export function useMatch(id: string) {
   return useFetched(() => get<MatchStatus>(`/v1/matches/${id}`), [id], REFRESH_MS);
 }
 
+/** Whether the match's group can save no turn. Its status is then as it was before that. */
+export function useStandsStill(id: string): boolean {
+  return useCell().cluster.groups.some((group) => group.stalled && group.id === groupOf(id));
+}
+
 export function MatchPage({ id }: { id: string }) {
   const { value: match, error } = useMatch(id);
-  if (!match) return <Problem error={error} />;
+  const standsStill = useStandsStill(id) && !(match && isOver(match.room.phase));
+  const trouble = (
+    <>
+      {standsStill && (
+        <div class="notice bad">
+          This match stands still, because its group cannot save turns. The{" "}
+          <a href="#/">overview</a> shows which hosts are missing.
+        </div>
+      )}
+      <Problem error={error} />
+    </>
+  );
+  if (!match) return trouble;
   const { room, spec, leader } = match;
+  const connected = room.seats.filter((seat) => presenceOf(seat, room.phase).connected).length;
   const title = (
     <>
-      {matchName(match)} <PhaseBadge phase={room.phase} />
+      {matchName(match)}{" "}
+      {standsStill ? <Badge tone="bad">Standing still</Badge> : <PhaseBadge phase={room.phase} />}
     </>
   );
   return (
@@ -46,7 +65,7 @@ export function MatchPage({ id }: { id: string }) {
       <Heading title={title} about={<span class="mono">{id}</span>}>
         {isOver(room.phase) ? <EndedActions match={match} /> : <LiveActions match={match} />}
       </Heading>
-      <Problem error={error} />
+      {trouble}
       {match.held && (
         <div class="notice warn">
           Held: the hosts cannot prove their disks, as after a power cut. The match plays on by
@@ -67,19 +86,19 @@ export function MatchPage({ id }: { id: string }) {
         </Card>
         <Card>
           <Metric name="Connected" note={`of ${spec.seats} seats`}>
-            {room.seats.filter((seat) => presenceOf(seat, room.phase).connected).length}
+            {standsStill ? "–" : connected}
           </Metric>
         </Card>
         <Card>
           <Metric name="Leader" note={leader !== null && `replicas ${hostList(match.replicas)}`}>
-            {leader === null ? "Archived" : `Host ${leader}`}
+            {standsStill ? "–" : leader === null ? "Archived" : `Host ${leader}`}
           </Metric>
         </Card>
       </div>
       <div class="columns aside">
         <div class="stack">
           <Players match={match} />
-          <Seats match={match} />
+          {standsStill || <Seats match={match} />}
           <Divergences divergences={room.divergences} />
         </div>
         <div class="stack">
@@ -140,8 +159,7 @@ function LiveActions({ match }: { match: MatchStatus }) {
   );
 }
 
-function EndedActions({ match }: { match: MatchStatus }) {
-  const { id } = match;
+export function DownloadReplay({ id }: { id: string }) {
   const save = async () => {
     const href = URL.createObjectURL(
       new Blob([await download(`/v1/matches/${id}/replay?version=2`)]),
@@ -149,10 +167,15 @@ function EndedActions({ match }: { match: MatchStatus }) {
     Object.assign(document.createElement("a"), { href, download: `${id}.replay` }).click();
     URL.revokeObjectURL(href);
   };
+  return <Action run={save}>Download replay</Action>;
+}
+
+function EndedActions({ match }: { match: MatchStatus }) {
+  const { id } = match;
   return (
     <>
       <ForkMatch match={match} />
-      <Action run={save}>Download replay</Action>
+      <DownloadReplay id={id} />
       <a class="button primary" href={`#/replays/${id}`}>
         Watch replay
       </a>
@@ -178,7 +201,6 @@ export function presenceOf(seat: SeatStatus, phase: Phase) {
 
 /** Seats report only every few turns, so lag counts from when the next report was due. */
 function lagSeconds({ room, spec }: MatchStatus, seat: SeatStatus): number {
-  if (seat.presence === "open") return 0;
   const reportDue = seat.reported_turn === null ? 0 : seat.reported_turn + spec.hash_every_turns;
   return Math.max(0, room.turns - 1 - reportDue - PROMPT_TURNS) / spec.turn_hz;
 }
@@ -206,6 +228,8 @@ function Seats({ match }: { match: MatchStatus }) {
               </td>
               {ended ? (
                 <td class="mono">{new Map(room.final_hashes).get(index) ?? "–"}</td>
+              ) : seat.presence === "open" || seat.presence === "left" ? (
+                <td class="lag">–</td>
               ) : (
                 <td class="lag">
                   <meter max={LAG_S_FULL} low={1} high={3} optimum={0} value={lag} />
@@ -276,6 +300,8 @@ function Snapshots({ match: { room, spec, archived_snapshots } }: { match: Match
     <Card title="Snapshots" note={rows.length > 0 && "vouched for by the players"}>
       {rows.length > 0 ? (
         <Facts facts={Object.fromEntries(rows)} />
+      ) : isOver(room.phase) ? (
+        <Empty title="None" />
       ) : (
         <Empty title="None yet">Whoever joins now starts from the seed.</Empty>
       )}

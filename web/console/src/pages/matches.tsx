@@ -3,8 +3,8 @@
 import { useEffect, useState } from "preact/hooks";
 import { get } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
-import { clock, count, matchName, plural, sentence, SEATS_LISTED } from "../format.js";
-import { pageParameter, useFetched } from "../hooks.js";
+import { clock, count, matchName, plural, searchFor, sentence, SEATS_LISTED } from "../format.js";
+import { useFetched, usePageParameters } from "../hooks.js";
 import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
 import { isOver, PHASES, type MatchPage, type MatchStatus } from "../wire.js";
 import { presenceOf } from "./match.js";
@@ -14,9 +14,11 @@ const REFRESH_MS = 2000;
 const TYPING_MS = 250;
 
 export function MatchesPage() {
-  const [typed, setTyped] = useState(pageParameter("search"));
-  const search = useSettled(typed.trim());
-  const [phase, setPhase] = useState("");
+  const [parameters, change] = usePageParameters();
+  const [typed, phase] = [parameters.get("search") ?? "", parameters.get("phase") ?? ""];
+  const search = useSettled(searchFor(typed));
+  const cursors = parameters.get("after")?.split(" ") ?? [];
+  const setCursors = (cursors: string[]) => change({ after: cursors.join(" ") });
   return (
     <>
       <Heading title="Matches" about="Every match that is not yet in the archive, in all cells">
@@ -25,16 +27,20 @@ export function MatchesPage() {
           placeholder="Search by label or id"
           aria-label="Search"
           value={typed}
-          onInput={(event) => setTyped(event.currentTarget.value)}
+          onInput={(event) => change({ search: event.currentTarget.value, after: "" })}
         />
-        <select aria-label="Phase" onChange={(event) => setPhase(event.currentTarget.value)}>
+        <select
+          aria-label="Phase"
+          value={phase}
+          onChange={(event) => change({ phase: event.currentTarget.value, after: "" })}
+        >
           <option value="">Any phase</option>
           {PHASES.map((name) => (
             <option value={name}>{sentence(name)}</option>
           ))}
         </select>
       </Heading>
-      <Pages key={`${phase}/${search}`} search={search} phase={phase} />
+      <Pages key={`${phase}/${search}`} {...{ search, phase, cursors, setCursors }} />
     </>
   );
 }
@@ -48,9 +54,15 @@ function useSettled(text: string): string {
   return settled;
 }
 
-function Pages({ search, phase }: { search: string; phase: string }) {
-  /** The cursor at which each page began, up to the current page. */
-  const [cursors, setCursors] = useState([""]);
+interface Position {
+  search: string;
+  phase: string;
+  /** The cursor at which each page after the first began, up to the current page. */
+  cursors: string[];
+  setCursors(cursors: string[]): void;
+}
+
+function Pages({ search, phase, cursors, setCursors }: Position) {
   const after = cursors.at(-1) ?? "";
   const load = () => loadPage(search, phase, after);
   const { value: page, error } = useFetched(load, [after], REFRESH_MS);
@@ -78,7 +90,7 @@ function Pages({ search, phase }: { search: string; phase: string }) {
         )}
         {(after || next) && (
           <footer>
-            <span>Page {cursors.length}</span>
+            <span>Page {cursors.length + 1}</span>
             <button disabled={!after} onClick={() => setCursors(cursors.slice(0, -1))}>
               Previous
             </button>
@@ -101,7 +113,8 @@ const REQUESTS_PER_PAGE_MAX = 16;
 async function loadPage(search: string, phase: string, after: string): Promise<MatchPage> {
   const page: MatchPage = { matches: [], next: after, unreachable: [] };
   for (let asked = 0; asked < REQUESTS_PER_PAGE_MAX; asked++) {
-    const missing = PAGE_ROWS - page.matches.length;
+    // One more than fits shows whether there is a next page.
+    const missing = PAGE_ROWS + 1 - page.matches.length;
     if (page.next === null || missing <= 0) break;
     const query = { search, phase, after: page.next, limit: String(missing) };
     const more: MatchPage = await get("/v1/matches", query);
@@ -109,6 +122,7 @@ async function loadPage(search: string, phase: string, after: string): Promise<M
     page.unreachable = [...new Set([...page.unreachable, ...more.unreachable])];
     page.next = more.next;
   }
+  if (page.matches.splice(PAGE_ROWS).length > 0) page.next = page.matches.at(-1)!.id;
   return page;
 }
 
@@ -130,32 +144,34 @@ function Pips({ room }: Pick<MatchStatus, "room">) {
 export function MatchTable({ matches }: { matches: MatchStatus[] }) {
   const mayWatch = useMayManageMatches();
   return (
-    <Table columns={["Match", "Id", "Phase", "Seats", "#Turns", "#Length", "#Leader", ""]}>
-      {matches.map(({ room, ...match }) => (
-        <tr key={match.id}>
-          <td class="clipped">
-            <a href={`#/matches/${match.id}`}>{matchName(match)}</a>
-          </td>
-          <td class="mono dim">{match.id}</td>
-          <td>
-            <PhaseBadge phase={room.phase} />
-            {room.divergences.length > 0 && <Badge tone="bad">Diverged</Badge>}
-          </td>
-          <td>
-            <Pips room={room} />
-          </td>
-          <td class="number">{count(room.turns)}</td>
-          <td class="number">{clock(room.turns / match.spec.turn_hz)}</td>
-          <td class="number">{match.leader === null ? "–" : `Host ${match.leader}`}</td>
-          <td class="number">
-            {isOver(room.phase) ? (
-              <a href={`#/replays/${match.id}`}>Replay</a>
-            ) : (
-              mayWatch && <a href={`#/matches/${match.id}/watch`}>Watch</a>
-            )}
-          </td>
-        </tr>
-      ))}
-    </Table>
+    <div class="matches">
+      <Table columns={["Match", "Id", "Phase", "Seats", "#Turns", "#Length", "#Leader", ""]}>
+        {matches.map(({ room, ...match }) => (
+          <tr key={match.id}>
+            <td class="clipped">
+              <a href={`#/matches/${match.id}`}>{matchName(match)}</a>
+            </td>
+            <td class="mono dim">{match.id}</td>
+            <td>
+              <PhaseBadge phase={room.phase} />
+              {room.divergences.length > 0 && <Badge tone="bad">Diverged</Badge>}
+            </td>
+            <td>
+              <Pips room={room} />
+            </td>
+            <td class="number">{count(room.turns)}</td>
+            <td class="number">{clock(room.turns / match.spec.turn_hz)}</td>
+            <td class="number">{match.leader === null ? "–" : `Host ${match.leader}`}</td>
+            <td class="number">
+              {isOver(room.phase) ? (
+                <a href={`#/replays/${match.id}`}>Replay</a>
+              ) : (
+                mayWatch && <a href={`#/matches/${match.id}/watch`}>Watch</a>
+              )}
+            </td>
+          </tr>
+        ))}
+      </Table>
+    </div>
   );
 }

@@ -13,6 +13,7 @@ import { Badge, Card, Empty, Facts, Heading, Problem } from "../parts/basics.js"
 import { Events, FieldCanvas, Scores } from "../parts/battle.js";
 import { OtherGame, reportedHash } from "../parts/other-game.js";
 import { linesOf, type Line } from "../event-log.js";
+import { DownloadReplay } from "./match.js";
 
 const SPEEDS = [1, 4, 16, 64];
 const PANEL_MS = 100;
@@ -30,6 +31,7 @@ export function ReplayPage({ id }: { id: string }) {
   return (
     <>
       <Heading title={title} about="Every turn has been checked against the chain from the seed">
+        <DownloadReplay id={id} />
         <a class="button" href={`#/matches/${id}`}>
           Details
         </a>

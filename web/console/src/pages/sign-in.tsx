@@ -1,15 +1,19 @@
 import { useState } from "preact/hooks";
-import { ApiError, checkKey, setKey } from "../api.js";
+import { ApiError, checkKey } from "../api.js";
+import { useWindowValue } from "../hooks.js";
+import { dropKey, KEY_REFUSED, keyProblem, parseKey, setKey } from "../key.js";
 import { Logo, Problem } from "../parts/basics.js";
 
 export function SignInPage() {
-  const [key, setTyped] = useState("");
-  const [error, setError] = useState<Error>();
+  const [typed, setTyped] = useState("");
+  const error = useWindowValue("keychange", () => keyProblem);
   const submit = (event: Event) => {
     event.preventDefault();
-    checkKey(key.trim()).then(
-      () => setKey(key.trim()),
-      (why: ApiError) => setError(why.status === 401 ? new Error("That key was refused.") : why),
+    const key = parseKey(typed);
+    if (key instanceof Error) return dropKey(key);
+    checkKey(key).then(
+      () => setKey(key),
+      (why: ApiError) => dropKey(why.status === 401 ? KEY_REFUSED : why),
     );
   };
   return (

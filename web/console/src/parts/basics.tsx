@@ -130,19 +130,30 @@ export function Empty({ title, children }: { title: string } & Children) {
 
 export function Problem({ error }: { error?: Error }) {
   if (!error) return null;
+  // When one node cannot reach another, the message goes on with the whole chain of causes.
+  const unreached = /^(.* does not answer): (.*)/s.exec(error.message);
   return (
     <div class="notice bad" role="alert">
-      {sentence(error.message)}
+      {unreached ? (
+        <details>
+          <summary>{sentence(unreached[1]!)}.</summary>
+          {unreached[2]}
+        </details>
+      ) : (
+        sentence(error.message)
+      )}
     </div>
   );
 }
 
 /**
- * A button for an asynchronous action. It is disabled while the action runs, and reports a failure.
+ * A button for an asynchronous action, which reports a failure. It ignores clicks while the action
+ * runs, but is not `disabled`, since that would take the focus from it.
  */
 export function Action(props: { run: () => Promise<unknown>; class?: string } & Children) {
   const [busy, setBusy] = useState(false);
   const click = () => {
+    if (busy) return;
     setBusy(true);
     props
       .run()
@@ -150,7 +161,7 @@ export function Action(props: { run: () => Promise<unknown>; class?: string } & 
       .finally(() => setBusy(false));
   };
   return (
-    <button class={props.class} disabled={busy} onClick={click}>
+    <button class={props.class} aria-disabled={busy} onClick={click}>
       {props.children}
     </button>
   );

@@ -14,6 +14,12 @@ const AGREEMENT_TONES: Record<Agreement, Tone> = {
   unconfirmed: "idle",
 };
 
+const AGREEMENT_ADVICE = {
+  disagreed: "The seats' outcomes or hashes differ. Adjudicate the replay to find who is right.",
+  no_show: "A seat never came.",
+  unconfirmed: "Too few seats gave an outcome. Adjudicate the replay to find the winner.",
+};
+
 /** The button that starts a waiting match, pauses a running one, or resumes a paused one. */
 export function StartOrPause({ match: { id, room } }: { match: MatchStatus }) {
   const seen = { pause_orders: room.pause_orders };
@@ -77,7 +83,12 @@ export function Players({ match }: { match: MatchStatus }) {
           </tr>
         ))}
       </Table>
-      {reissued && hasOrders && (
+      {agreement && agreement !== "agreed" && (
+        <footer>
+          <span>{AGREEMENT_ADVICE[agreement]}</span>
+        </footer>
+      )}
+      {reissued && hasOrders && !result.seats[reissued.seat]?.removed && (
         <label class="pass">
           Give this pass to the player of seat {reissued.seat}
           <input

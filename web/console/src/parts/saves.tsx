@@ -2,7 +2,7 @@
 
 import { get, post } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
-import { count, matchName } from "../format.js";
+import { count, matchName, shortId } from "../format.js";
 import { useFetched } from "../hooks.js";
 import type { MatchStatus, Relative } from "../wire.js";
 import { Action, Card, Table } from "./basics.js";
@@ -47,7 +47,7 @@ export function Family({ match: { id, parent } }: { match: MatchStatus }) {
           <tr key={it.id}>
             <td>
               <a href={`#/matches/${it.id}`}>
-                {it === parent ? "Parent" : "Fork"} <span class="mono">{it.id.slice(-8)}</span>
+                {it === parent ? "Parent" : "Fork"} <span class="mono">{shortId(it.id)}</span>
               </a>
             </td>
             <td>{count(it.turns)}</td>

@@ -2,18 +2,21 @@
 //! console keeps working when it kills a host. It also adds the routes under `/dev`, which no real
 //! server has.
 
-use super::Dev;
+use super::{Client, Dev};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{HeaderMap, HeaderName, Method, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post};
 use axum::{Json, Router};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryFutureExt};
 use ironfield_protocol::api::{Pass, ProblemCode};
 use ironfield_protocol::{MatchId, NodeId};
 use ironfield_server_api::Error;
 use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
+use std::future::ready;
 use std::sync::Arc;
 
 type Shared = State<Arc<Dev>>;
@@ -63,18 +66,17 @@ async fn forward(
     let names = [header::AUTHORIZATION, HeaderName::from_static("idempotency-key")];
     let given = |name: HeaderName| headers.get(&name).cloned().map(|value| (name, value));
     let forwarded: HeaderMap = names.into_iter().filter_map(given).collect();
-    let mut failure = Error::unavailable("no host is running");
-    for client in dev.running_hosts() {
-        let request = client.request(method.clone(), path).body(body.clone());
-        let request = request.headers(forwarded.clone());
-        match request.send().await {
-            Ok(response) => {
-                return Ok(axum::http::Response::from(response).map(axum::body::Body::new));
-            }
-            Err(error) => failure = Error::unavailable(error),
-        }
-    }
-    Err(failure)
+    let request = answering_host(&dev).await?.request(method, path).body(body).headers(forwarded);
+    let response = request.send().await.map_err(Error::unavailable)?;
+    Ok(axum::http::Response::from(response).map(axum::body::Body::new))
+}
+
+/// The first host to answer a probe. One that is frozen would accept a request, and hold it.
+async fn answering_host(dev: &Dev) -> Result<&Client, Error> {
+    let probe = |host| Client::request(host, Method::GET, "/healthz").send().map_ok(move |_| host);
+    let probes: FuturesUnordered<_> = dev.running_hosts().into_iter().map(probe).collect();
+    let first = probes.filter_map(|probed| ready(probed.ok())).next().await;
+    first.ok_or_else(|| Error::unavailable("no host is running"))
 }
 
 async fn hosts(State(dev): Shared) -> Json<Value> {
