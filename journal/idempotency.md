@@ -6,7 +6,7 @@ A key's home is the cell that ranks first for it by rendezvous hashing. An indep
 cell to two, and 29 of 60 retries made a second match. The create flow was also asynchronous code in the
 API, which the simulator imitated and did not run.
 
-## Options
+## The first design
 
 Only the last was built. The others were rejected by reasoning.
 
@@ -21,7 +21,7 @@ Asking a cell also tells it of the asker, in its log, and it then refuses caller
 the asker. Such a caller asks etcd whether the missing cell has retired. A key whose match is in another
 cell is claimed there too, so that it outlives its home. The decisions are `Creation`, which does no I/O.
 
-## What we got wrong
+### What we got wrong
 
 A randomised test interleaves tries, stale lists, and cells that are added, filled and retired. It broke our
 first design at seed 747, and the second at 3 seeds of 100,000. The third passed all 100,000.
@@ -35,7 +35,57 @@ nothing, and a retry in a full cell got a 503. Looking first costs a new key one
 a burst of creates has not been measured. Those needless groups exposed a real bug: a founding cut short by
 restarts waited for ever for a dead third host. It is now abandoned after 10 s.
 
-## Limits
+## The second design
 
-For an hour after a cell is added, its keys need every older cell to answer. A cell that is retired takes
-its own matches, and their keys, with it.
+An independent review retired one cell of 21. Every keyed create then asked every cell, in series, and with one more cell down
+100 of 100 failed. A retirement had to undo all that the cells had learnt, because a retired home's key could be beside its match in any cell.
+A new cluster's first creates did the same search, and took 2 to 8 s among 200 hosts.
+
+| Option (only the last was built) | Why not |
+|---|---|
+| Require `cell` with a key | Every backend would have to balance the cells itself, and today's would break. |
+| Ask all cells at once | It is quick, but one dead cell still fails everything. |
+| Search only for the retired cell's keys, for an hour | A dead cell fails those too, and they are most keys when many cells are retired for the night. It also needs a timer for each retirement. |
+| Have `close-cell` hand its keys over | A closed cell goes on being a home, and a lost one hands nothing over. |
+| Paxos for each key, among its first three cells | It alone outlasts a dead home. But every create would cross cells twice, and the set of three would need its own rules for change. |
+| **Tie the key in every cell from its home down to its match's** | Chosen. Whichever cells retire, the next home has the key, so a retirement needs no search at all. |
+
+A match is nearly always in its key's home, so that costs nothing. The steps that confirmed a retirement and a claim are gone.
+
+An added cell still has to ask, but only the key's former home. A cell has *cleared* another once that one has said that it holds no key which bypassed
+the first, and will take none. An answer to a search lists the cells that the answerer has cleared, and so rules out those of them that are further down.
+Each cell clears the others in the background as soon as it hears of them. So no create waits for that, and a cell that dies later is not needed.
+A search that comes sooner asks 1, then 8, then 64 cells at once. Keys that name their cell no longer delay the clearing.
+
+Keys that name a region have an order of that region's cells alone, so another continent's trouble and distance do not touch them. A cell that moves stays in
+its former region's order, as if closed. Keys that name none are ordered among all cells, since a retry may come to any node. Their matches stay in
+the region of the node that was asked, so among R equal regions they are tied in about R cells.
+
+### Why a retry never makes a second match
+
+A cell's tie for a key never changes. A match is made only under an id that is tied in the id's own cell, and a try that meets such a tie stops there.
+Suppose that two cells which are not retired both have one: X, and Y further down the order.
+
+The try that wrote Y's cannot have listed X. It would have passed X first, and either stopped or left another id there. Now take the try that allocated X's id.
+It listed X, and its search found nothing. It ruled Y out in one of two ways.
+
+1. It asked Y. If Y's tie was there, it would have found it. If not, Y had now heard of X, and would refuse any list without X.
+2. It asked some C above Y, which had cleared Y. Then Y's writer listed C, and passed it, and the same holds at C. Or else the writer knew that C was retired.
+   But C was running when X was already listed, and whoever knows of a retirement knows the cells that were listed before it.
+
+That last step, and the fact that of two lists one contains the other, rest on etcd's order: a watch keeps it, gossip carries whole lists, and `retire-cell` reads all records first.
+They can fail only in the seconds in which an emptied etcd is being written back.
+
+`no_key_has_two_matches_however_tries_and_changes_interleave` simulates this with the real `Creation` and `Keys`, call by call, while cells are added, closed, moved, filled, killed, upgraded and
+retired. It passed 100,000 seeds. The large simulator has one cell, and checks the same code through failovers and power cuts.
+
+### What is impossible
+
+While a key's home is silent, nobody else can tell a first try from a retry. If it is a retry, the match may be running in that very cell, which is only cut off.
+So no other cell may make one. Only the caller knows whether it has tried before. The server refuses within 0.1 s, once it knows that the cell is down, and says in
+`unreachable_cell` that this request made nothing. A caller all of whose tries were answered so can go on under a new key.
+
+For the same reason a dead cell also holds up the keys that would pass it, on their way from a closed, full or foreign home. For an hour it holds up those that
+have moved from it to a new cell. And a cell that dies within a moment of being listed has not been cleared, and holds up the keys that it comes second for.
+
+A cell that is retired takes its own matches' keys with it, unless they had passed another cell.

@@ -1,5 +1,6 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
+mod cells;
 mod postmortems;
 mod seating;
 
@@ -14,6 +15,7 @@ use crate::{MatchSpec, NodeInfo};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 pub use crate::Pass;
+pub use cells::{CellLoad, CellSummary, Cells};
 pub use postmortems::{DivergenceReport, Postmortem, Side, SideParts, SideReport, SideState};
 pub use saves::{ArchivedSnapshot, Forks, Relative};
 pub use seating::{AssignRequest, Assigned, InputRequest, InputSaved};
@@ -206,8 +208,11 @@ pub struct CreateMatch {
     /// How the match treats players who are not there.
     #[serde(skip_serializing_if = "Policy::is_default")]
     pub policy: Policy,
-    /// The cell to create the match in. By default, any cell that has capacity.
+    /// The cell to create the match in. By default, any of its region that has room.
     pub cell: Option<CellId>,
+    /// The region to create the match in. By default, that of the node which is asked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
     /// For how many seconds the passes can be used to connect.
     pub ticket_ttl_s: Option<u32>,
 }
@@ -229,8 +234,11 @@ pub struct ResumeMatch {
     pub disconnect_pause_s: Option<u32>,
     /// As in a [`Policy`].
     pub finish_timeout_s: Option<u32>,
-    /// The cell to create the match in. By default, any cell that has capacity.
+    /// The cell to create the match in. By default, any of its region that has room.
     pub cell: Option<CellId>,
+    /// The region to create the match in. By default, that of the node which is asked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
     /// For how many seconds the passes can be used to connect.
     pub ticket_ttl_s: Option<u32>,
 }
@@ -361,6 +369,9 @@ pub struct MatchPage {
     /// How many groups have no leader just now. Their matches are missing, though they still exist.
     #[serde(default)]
     pub leaderless_groups: usize,
+    /// The cells that did not answer. All their matches are missing.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub unreachable_cells: Vec<CellId>,
 }
 
 /// One cell, as its nodes see it: the answer to `GET /v1/cluster`.
@@ -545,6 +556,9 @@ pub struct Problem {
     pub code: ProblemCode,
     /// What went wrong, for people.
     pub message: String,
+    /// The cell that a create needed in vain. It is set only if that request has made no match.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub unreachable_cell: Option<CellId>,
 }
 
 /// The kinds of [`Problem`]. Each has one HTTP status.

@@ -1,6 +1,8 @@
 //! Creates a match. [`Creation`] makes the decisions; this module checks the request, carries out
 //! each step over the network, and loads the recorded turns if there are any.
 
+mod introductions;
+
 use crate::admission::{Demand, RequestId};
 use crate::leader::{AtCore, AtLeader, CoreResult, status_in, unexpected};
 use crate::matches::Inspect;
@@ -32,7 +34,7 @@ pub enum Loading {
 
 /// Checks a request, and returns the match that it asks for, with no key.
 pub fn new_match(request: &CreateMatch, log: &Option<Recorded>) -> Result<NewMatch> {
-    let CreateMatch { spec, label, players, policy, cell, .. } = request.clone();
+    let CreateMatch { spec, label, players, policy, cell, region, .. } = request.clone();
     spec.check().map_err(Error::bad_request)?;
     if label.len() > LABEL_BYTES_MAX {
         return Err(Error::bad_request(format_args!("`label` is over {LABEL_BYTES_MAX} bytes")));
@@ -41,15 +43,7 @@ pub fn new_match(request: &CreateMatch, log: &Option<Recorded>) -> Result<NewMat
     let players = Registration::players_of(&players).map_err(Error::bad_request)?;
     let registration = Registration { players, policy, removed, parent: None };
     registration.check(&spec).map_err(Error::bad_request)?;
-    Ok(NewMatch {
-        spec,
-        label,
-        registration,
-        recorded: log.is_some(),
-        key: None,
-        cell,
-        region: None,
-    })
+    Ok(NewMatch { spec, label, registration, recorded: log.is_some(), key: None, cell, region })
 }
 
 impl Node {
@@ -145,6 +139,7 @@ impl Node {
         let describe = |id| {
             let state = match view.stage(id) {
                 _ if view.is_retired(id) => CellState::Retired,
+                Stage::Open if self.is_unreachable(view, id) => CellState::Unreachable,
                 Stage::Open => CellState::Open,
                 _ => CellState::Closed,
             };
@@ -154,9 +149,23 @@ impl Node {
     }
 
     async fn deliver(&self, cell: CellId, request: &Deliver) -> Result<CoreResult> {
-        self.call_cell(cell, request).await.map_err(|why| match request.call {
-            Call::FindKey(_) => no_key_group(cell, &why),
-            _ => Error::unavailable(why),
+        let answer = async {
+            if self.is_unreachable(&self.membership.view(), cell) {
+                self.reach(cell).await?;
+            }
+            self.call_cell(cell, request).await
+        };
+        answer.await.map_err(|why| {
+            let is_down = self.is_unreachable(&self.membership.view(), cell);
+            let mut error = match request.call {
+                Call::Create { .. } => return Error::unavailable(why),
+                Call::FindKey(_) if !is_down => no_key_group(cell, &why),
+                _ => Error::unavailable(format_args!(
+                    "this request needs cell {cell}, and made no match: {why}"
+                )),
+            };
+            error.0.unreachable_cell = Some(cell);
+            error
         })
     }
 
@@ -253,6 +262,7 @@ fn fingerprint(
     let last_piece = log.as_ref().map(|log| &log.last_piece);
     frame::put_value(&mut bytes, &(&request.spec, seed, &request.label, request.cell, last_piece));
     request.spec.oldest_format().scope(|| frame::put_value(&mut bytes, registration));
+    request.region.iter().for_each(|region| frame::put_value(&mut bytes, region));
     Digest::of(&bytes)
 }
 

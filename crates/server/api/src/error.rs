@@ -16,7 +16,7 @@ pub struct Error(pub Problem);
 
 impl Error {
     pub fn new(code: ProblemCode, message: impl Display) -> Error {
-        Error(Problem { code, message: message.to_string() })
+        Error(Problem { code, message: message.to_string(), unreachable_cell: None })
     }
 
     pub fn bad_request(message: impl Display) -> Error {

@@ -132,11 +132,15 @@ impl Node {
     /// Calls the core of one host, within the share of the key that is being served. That call makes no
     /// other, so two hosts never wait for each other's slots.
     pub(crate) async fn call_core(&self, host: &NodeInfo, call: &AtCore) -> Result<CoreResult> {
-        let _slot = match self.is_me(host) {
-            true => None,
-            false => self.limits.take(Resource::ForwardedCall).await?,
-        };
-        self.call(host, call).await
+        if self.is_me(host) {
+            return self.call(host, call).await;
+        }
+        let _slot = self.limits.take(Resource::ForwardedCall).await?;
+        tokio::select! {
+            biased;
+            answer = self.call(host, call) => answer,
+            error = self.until_silent(host) => Err(error),
+        }
     }
 
     /// The host to call when the leader is not known. The first attempt goes to this host, which

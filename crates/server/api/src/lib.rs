@@ -177,9 +177,11 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     node.spawn(async |node| node.membership.keep_gossiping(&*node).await);
     node.spawn(async |node| node.membership.keep_holding_id(&*node).await);
     node.spawn(async |node| node.keep_looking_up_cells().await);
+    node.spawn(async |node| node.keep_probing_unreachable_cells().await);
     node.spawn(async |node| node.keep_clock_right().await);
     node.spawn(async |node| node.metrics.run_upkeep().await);
     if let Some(jobs) = archive_jobs {
+        node.spawn(async |node| node.keep_introducing_cell().await);
         node.spawn(async |node| node.run_archive().await);
         node.spawn(|node| node.keep_archiving(jobs));
         node.spawn(async |node| node.keep_announcing_divergences().await);

@@ -136,15 +136,24 @@ impl Node {
             self.ensure_cells_known()?;
         }
         let mut cells = query.cell.map_or_else(|| self.membership.view().cells(), |c| vec![c]);
+        let has_others = cells.len() > 1;
         cells.retain(|&cell| query.after.is_none_or(|after| after < last_id_of(cell)));
         let (request, started) =
             (List { after: query.after, search, phase: query.phase, limit }, Instant::now());
+        let ask =
+            async |cell| match try_join(self.reach(cell), self.call_cell(cell, &request)).await {
+                Err(error) if error.code() == ProblemCode::Unavailable && has_others => {
+                    Ok(MatchPage { unreachable_cells: vec![cell], ..MatchPage::default() })
+                }
+                answer => answer.map(|((), page)| page),
+            };
         let (mut page, mut rest, mut width) = (MatchPage::default(), &cells[..], 1);
         while !rest.is_empty() {
             let some;
             (some, rest) = rest.split_at(width.min(rest.len()));
-            for part in join_all(some.iter().map(|&cell| self.call_cell(cell, &request))).await {
+            for part in join_all(some.iter().map(|&cell| ask(cell))).await {
                 let part = part?;
+                page.unreachable_cells.extend(part.unreachable_cells);
                 page.matches.extend(part.matches);
                 page.unreachable.extend(part.unreachable);
                 page.leaderless_groups += part.leaderless_groups;

@@ -12,6 +12,8 @@
 //! A request is tagged with the newest format that the caller speaks, and is answered in that
 //! format. An older node refuses it in its own newest format, and is then called again in that one.
 
+mod reach;
+
 use crate::envelope::Target;
 use crate::members::ListMembers;
 use crate::{Error, Node, Result};
@@ -219,7 +221,24 @@ impl Node {
     ) -> Result<T> {
         self.ensure_cell_exists(cell)?;
         let meant = self.membership.view().identity_of(cell, None);
-        call_in_turn(self.entry_points_of(cell), meant, self.membership.liveness(), call).await
+        let liveness = self.membership.liveness();
+        // A call may rightly take long. Its host is passed over only if another answers a later probe first.
+        let overtaken = async {
+            tokio::time::sleep(reach::HEAD_START).await;
+            let urls = self.entry_points_of(cell);
+            match self.probe(cell, &urls).await? {
+                0 => std::future::pending().await,
+                at => Ok::<_, Error>((urls, at)),
+            }
+        };
+        let (mut urls, at) = tokio::select! {
+            biased;
+            answer = call_in_turn(self.entry_points_of(cell), meant, liveness, &call) => return answer,
+            first = overtaken => first?,
+        };
+        urls[..at].iter().for_each(|url| liveness.on_call(url, false));
+        urls.rotate_left(at);
+        call_in_turn(urls, meant, liveness, &call).await
     }
 
     /// The URLs of the hosts of `cell`, in the order in which to try them. Each node has a stable

@@ -1,5 +1,7 @@
 //! `ironfield admin`: each command is one request, and prints the cell's health afterwards.
 
+mod cells;
+
 use crate::remote::Remote;
 use anyhow::{Context, Result, ensure};
 use ironfield_protocol::api::{AddNode, Cluster};
@@ -7,6 +9,7 @@ use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_api::Client;
 use ironfield_server_membership::{machines, zones};
 use reqwest::{Method, RequestBuilder};
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 #[derive(clap::Args)]
@@ -27,7 +30,11 @@ pub struct Args {
 enum Command {
     /// Show the nodes, and what is wrong. Exits with 0 only if it is safe to take one more host
     /// away
-    Health,
+    Health {
+        /// Show each cell's health, region and room instead. Exits with 0 only if all are well
+        #[arg(long, conflicts_with = "cell")]
+        all: bool,
+    },
     /// Found a new cell without waiting for its absent hosts. Only for a cell that has never run:
     /// with every host up, a cell founds itself. In a founded cell of a new cluster that uses etcd, say that
     /// there are no older cells
@@ -94,7 +101,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     let on =
         |method, node: &NodeId, verb| client.request(method, &format!("/v1/nodes/{node}{verb}"));
     let request = match &args.command {
-        Command::Health => client.request(Method::GET, "/v1/cluster"),
+        Command::Health { all: true } => return cells::show(&client, &args).await,
+        Command::Health { .. } => client.request(Method::GET, "/v1/cluster"),
         Command::Init => client.request(Method::POST, "/v1/cluster/init"),
         Command::Add { api } => {
             client.request(Method::POST, "/v1/nodes").json(&AddNode { api: api.to_string() })
@@ -122,21 +130,32 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::AcceptDamage { group: Some(group), .. } => accept_damage(&client, *group),
     };
     let mut cluster: Cluster = Client::json(request.query(&[("cell", args.cell)])).await?;
-    // Nodes compare their keys only with each other's, which all agree if a copy reached none of them.
-    for (kind, ours) in args.remote.keys()?.map(|keys| keys.summary().digests).unwrap_or_default() {
-        if cluster.key_digests.get(&kind).is_some_and(|theirs| *theirs != ours) {
-            cluster.problems.push(format!(
-                "The cell's `{kind}` keys are not those of the folder in --keys. Copy it to every node."
-            ));
-        }
-    }
+    cluster.problems.extend(other_keys(&own_key_digests(&args.remote)?, &cluster.key_digests));
     if args.json {
         println!("{}", serde_json::to_string_pretty(&cluster)?);
     } else {
         print(&cluster);
     }
-    let is_unwell = matches!(args.command, Command::Health) && !cluster.problems.is_empty();
+    let is_unwell = matches!(args.command, Command::Health { .. }) && !cluster.problems.is_empty();
     Ok(ExitCode::from(u8::from(is_unwell)))
+}
+
+type KeyDigests = BTreeMap<String, String>;
+
+fn own_key_digests(remote: &Remote) -> Result<KeyDigests> {
+    Ok(remote.keys()?.map(|keys| keys.summary().digests).unwrap_or_default())
+}
+
+/// Nodes compare their keys only with each other's, which all agree if a copy reached none of them.
+fn other_keys(ours: &KeyDigests, cells: &KeyDigests) -> Vec<String> {
+    let differing =
+        ours.iter().filter(|&(kind, ours)| cells.get(kind).is_some_and(|it| it != ours));
+    let problem = |(kind, _)| {
+        format!(
+            "The cell's `{kind}` keys are not those of the folder in --keys. Copy it to every node."
+        )
+    };
+    differing.map(problem).collect()
 }
 
 fn accept_damage(client: &Client, group: GroupId) -> RequestBuilder {

@@ -17,6 +17,9 @@ const SUSPECT_FOR: Duration = Duration::from_secs(10);
 /// the next must not begin with the same ones, however much later it comes.
 const TRIED_LAST_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 
+/// For this long after an answer, the network will not hold up a first packet to the same place.
+const PATH_WARM_FOR: Duration = Duration::from_secs(15);
+
 /// A running host that has not called for this long cannot reach this node's API.
 /// It is longer than the interval between gossip messages.
 const CALLS_WITHIN: Duration = Duration::from_secs(8);
@@ -42,6 +45,7 @@ pub struct Member {
 pub struct Liveness {
     /// The key is an API's URL, because nodes of other cells are known only by that.
     failed_at: Mutex<HashMap<String, Instant>>,
+    answered_at: Mutex<HashMap<String, Instant>>,
     statuses: Mutex<HashMap<NodeId, Heard>>,
 }
 
@@ -63,6 +67,10 @@ impl Liveness {
         let mut failed_at = lock(&self.failed_at);
         if answered {
             failed_at.remove(url);
+            let mut answered_at = lock(&self.answered_at);
+            if answered_at.insert(url.into(), Instant::now()).is_none() {
+                answered_at.retain(|_, at| at.elapsed() < PATH_WARM_FOR);
+            }
         } else {
             failed_at.retain(|_, at| at.elapsed() < TRIED_LAST_FOR);
             failed_at.insert(url.into(), Instant::now());
@@ -72,6 +80,11 @@ impl Liveness {
     /// Whether the latest call to `url` failed, and was recent.
     pub fn suspects_url(&self, url: &str) -> bool {
         lock(&self.failed_at).get(url).is_some_and(|at| at.elapsed() < SUSPECT_FOR)
+    }
+
+    pub fn has_any_just_answered(&self, urls: &[String]) -> bool {
+        let answered_at = lock(&self.answered_at);
+        urls.iter().filter_map(|url| answered_at.get(url)).any(|at| at.elapsed() < PATH_WARM_FOR)
     }
 
     /// Whether the latest call to each of `urls` failed, however long ago.

@@ -2,6 +2,8 @@
 
 use super::Demand;
 use super::headroom::{Headroom, seat_turns_max};
+use ironfield_protocol::MatchSpec;
+use ironfield_protocol::api::CellLoad;
 use ironfield_server_edge::NON_PLAYERS_STOP_AT_PERCENT;
 use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad, zones};
 use std::collections::BTreeMap;
@@ -90,6 +92,25 @@ impl Capacity {
             headroom: Headroom::of(nodes, used.seats),
             seat_turns_max: seat_turns_max(nodes, measured),
         })
+    }
+
+    /// What is used, and what more [`Capacity::check`] would admit beside what is `promised`.
+    pub fn load(&self, promised: Amount) -> CellLoad {
+        let connections = self.clients_max.map(|max| max * MATCHES_STOP_AT_PERCENT / 100);
+        let seats_max = connections.into_iter().chain(self.headroom.seats_max.map(|(max, _)| max));
+        let turn_hz = u64::from(MatchSpec::default().turn_hz);
+        let by_turns =
+            self.seat_turns_max.map(|(max, _)| max.saturating_sub(promised.seat_turns) / turn_hz);
+        CellLoad {
+            matches: self.used.rooms,
+            matches_free: self.rooms_max.map(|max| max.saturating_sub(promised.rooms)),
+            seats: self.used.seats,
+            seats_free: seats_max
+                .map(|max| max.saturating_sub(promised.seats))
+                .chain(by_turns)
+                .min(),
+            busy_ratio: self.headroom.used_percent as f64 / 100.0,
+        }
     }
 
     /// Says in words why `demand` does not fit, if it does not fit beside what is `promised`.

@@ -27,7 +27,7 @@ use effort::Reading;
 use futures_util::future::join_all;
 pub use headroom::Ratchet;
 use ironfield_protocol::CellId;
-use ironfield_protocol::api::ProblemCode;
+use ironfield_protocol::api::{CellLoad, ProblemCode};
 use ironfield_protocol::limits::packets_per_s;
 use ironfield_server_membership::gossip::LocalNode;
 use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
@@ -215,6 +215,14 @@ impl Node {
 
     fn cell_loads(&self) -> Vec<NodeLoad> {
         self.membership.loads(self.status(), self.own_load())
+    }
+
+    pub(crate) fn cell_load(&self) -> Option<CellLoad> {
+        let capacity = Capacity::of(&self.cell_loads())?;
+        Some(
+            capacity
+                .load(self.reservations.lock().unwrap().promised(Instant::now(), capacity.used)),
+        )
     }
 
     /// Sets the gauges that say how full the cell is. Only a host hears from every node.

@@ -6,6 +6,7 @@
 //! problem like any other, so a host that is silent, or has not yet looked at its own disk, is
 //! never taken to be well. `journal/health.md` has the reasoning.
 
+mod cells;
 mod damage;
 mod groups;
 mod keys;
@@ -17,6 +18,7 @@ mod storage;
 mod tests;
 mod zones;
 
+pub use cells::Summarize;
 pub use report::{GetReport, NodeReport};
 
 use crate::http::Resource;

@@ -36,6 +36,9 @@ pub struct NodeReport {
     /// Why etcd does not list the cell, if this is a host of a founded cell that uses etcd.
     #[serde(default, with = "OptionalSince::<2>")]
     pub unlisted: Option<String>,
+    /// The node's own setting.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub region: Option<String>,
 }
 
 impl NodeReport {
@@ -102,6 +105,7 @@ impl Rpc for GetReport {
         let unlisted =
             view.unlisted().filter(|_| node.host.is_some() && view.me().founding.is_some());
         Ok(NodeReport {
+            region: view.region_setting.clone(),
             unlisted: unlisted.map(|why| why.to_string()),
             status,
             core: overview,

@@ -138,6 +138,7 @@ fn rpcs() -> Vec<Route> {
         route::<crate::retirement::CouldInherit>(),
         route::<health::GetReport>(),
         route::<health::CheckHealth>(),
+        route::<health::Summarize>(),
         route::<leader::AtCore>(),
         route::<leader::AtLeader>(),
         route::<matches::End>(),

@@ -66,6 +66,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(ReadOnly, "/v1/matches/{id}/replay", get(download))
         .add(ReadOnly, "/v1/matches/{id}/forks", get(forks))
         .add(ReadOnly, "/v1/feed", get(results))
+        .add(ReadOnly, "/v1/cells", get(cells))
         .add(ReadOnly, "/v1/cluster", get(cluster))
         .add(ReadOnly, "/v1/node", get(this_node))
         .add(ReadOnly, "/v1/nodes/{id}/metrics", get(node_metrics))
@@ -191,13 +192,14 @@ async fn resume(
     let _upload = caller.begin_upload();
     let file = extract::file(body, BODY_BYTES_MAX, &node.scratch, node.reserve_bytes()).await?;
     let policy = request.policy();
-    let ResumeMatch { turns, label, start_timeout_s, cell, ticket_ttl_s, .. } = request;
+    let ResumeMatch { turns, label, start_timeout_s, cell, region, ticket_ttl_s, .. } = request;
     // The check goes on if the caller hangs up, so it takes the slot with it.
     let (Resumed { mut header, log, players }, _slot) =
         blocking(move || Ok((Recorded::check(&file, turns, None)?, slot))).await?;
     header.spec.start_timeout_s = start_timeout_s.unwrap_or(header.spec.start_timeout_s);
     let label = label.unwrap_or(header.label);
-    let request = CreateMatch { spec: header.spec, label, players, policy, cell, ticket_ttl_s };
+    let request =
+        CreateMatch { spec: header.spec, label, players, policy, cell, region, ticket_ttl_s };
     node.create(key.as_deref(), request, Seed::Given, log).await.map(created)
 }
 
@@ -377,6 +379,10 @@ impl InCell {
     fn or_own(&self, node: &Node) -> CellId {
         self.cell.unwrap_or(node.info.cell)
     }
+}
+
+async fn cells(State(node): Shared, _: Query<Nothing>) -> Result<Reply<Cells>> {
+    node.cells().await.map(Reply)
 }
 
 async fn cluster(State(node): Shared, Query(cell): Query<InCell>) -> Result<Reply<Cluster>> {

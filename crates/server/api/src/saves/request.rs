@@ -18,6 +18,7 @@ pub struct ForkRequest {
     players: Option<Vec<Option<String>>>,
     policy: Policy,
     cell: Option<CellId>,
+    region: Option<String>,
     ticket_ttl_s: Option<u32>,
     /// The body itself, since parsed settings cannot tell one that was left out from its default.
     #[serde(skip)]
@@ -59,6 +60,7 @@ impl ForkRequest {
             players: self.players.as_deref().unwrap_or(players).to_vec(),
             policy: changed(&parent.policy, self.given("policy", &self.policy)),
             cell: self.cell,
+            region: self.region.clone(),
             ticket_ttl_s: self.ticket_ttl_s,
         })
     }
@@ -67,7 +69,8 @@ impl ForkRequest {
     /// in it, since that may have played on in between.
     pub fn fingerprint(&self, parent: MatchId) -> Digest {
         let (spec, policy) = (self.given("spec", &self.spec), self.given("policy", &self.policy));
-        let all = json!([parent, self.turns, spec, self.label, self.players, policy, self.cell]);
+        let place = self.region.as_ref().map_or(json!(self.cell), |region| json!(region));
+        let all = json!([parent, self.turns, spec, self.label, self.players, policy, place]);
         Digest::of(all.to_string().as_bytes())
     }
 

@@ -33,6 +33,7 @@ mod ordinary_buckets;
 mod other_folders;
 mod passes;
 mod player;
+mod regions;
 mod removal;
 mod retirement;
 mod saves;

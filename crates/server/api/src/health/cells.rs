@@ -1,0 +1,74 @@
+//! The health and room of every cell, in one answer.
+
+use super::Evidence;
+use crate::http::Resource;
+use crate::rpc::Rpc;
+use crate::{Node, Result};
+use futures_util::future::{join_all, try_join};
+use ironfield_protocol::CellId;
+use ironfield_protocol::api::{CellSummary, Cells};
+use ironfield_protocol::format::Format;
+use ironfield_server_membership::Stage;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// This is enough to pass over a dead host, and for another to wait for that one's report.
+const SUMMARY_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Node {
+    /// Asks all cells at once.
+    pub(crate) async fn cells(&self) -> Result<Cells> {
+        self.ensure_cells_known()?;
+        let cells = self.membership.view().cells().into_iter();
+        Ok(Cells { cells: join_all(cells.map(|cell| self.summary_of(cell))).await })
+    }
+
+    async fn summary_of(&self, cell: CellId) -> CellSummary {
+        let asking = try_join(self.reach(cell), self.call_cell(cell, &Summarize));
+        let without = |why: &str| CellSummary {
+            reachable: !self.is_unreachable(&self.membership.view(), cell),
+            problems: vec![format!("The cell gave no report: {why}.")],
+            ..CellSummary::default()
+        };
+        let summary = match tokio::time::timeout(SUMMARY_TIMEOUT, asking).await {
+            Ok(Ok(((), summary))) => summary,
+            Ok(Err(why)) => without(&why.to_string()),
+            Err(_) => without("it took too long"),
+        };
+        let view = self.membership.view();
+        let (region, closed) =
+            (view.region(cell).map(String::from), *view.stage(cell) != Stage::Open);
+        CellSummary { cell, region, closed, ..summary }
+    }
+}
+
+/// Asks a host for what only its cell knows of itself.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Summarize;
+
+impl Rpc for Summarize {
+    const NAME: &str = "summarize";
+    const SINCE: Format = Format(2);
+    type Response = CellSummary;
+
+    async fn handle(self, node: &Node) -> Result<CellSummary> {
+        let _slot = node.limits.take(Resource::Survey).await?;
+        let (evidence, view) = (Evidence::gather(node).await, node.membership.view());
+        // The cell's own `health` leaves this out, or it would fail half-way through a change of region.
+        let misplaced = evidence.reports.iter().filter_map(|report| {
+            let (id, own) = (report.status.info.id, report.region.as_deref()?);
+            let cells = view.region(node.info.cell).filter(|&it| it != own)?;
+            Some(format!("Node {id} has the `region` {own:?}, but the cell is in {cells:?}."))
+        });
+        let hosts = node.own_hosts().len();
+        Ok(CellSummary {
+            reachable: true,
+            problems: evidence.problems().into_iter().chain(misplaced).collect(),
+            hosts,
+            gateways: evidence.reports.len().saturating_sub(hosts),
+            load: node.cell_load(),
+            key_digests: node.keys.summary().digests,
+            ..CellSummary::default()
+        })
+    }
+}
