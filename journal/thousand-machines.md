@@ -31,7 +31,7 @@ A key's home asks every other cell once before it takes its first key. It asked 
 outlasts a caller's timeout, and all tries make the same calls. We found that by reading. A slow search now reports to the home every 500 ms, and each key asks in its own order.
 In the core's test, 500 tries among 50 cells made 4,969 calls instead of 24,500. Asking all cells at once would be quicker for one try, but 1,000 hosts would open 200,000 paths together.
 
-If cells already hold keys of creates that named them, the search goes on for an hour. That is [still open](../docs/known-issues.md#named-keys-slow-creates), and the step `check` avoids it by coming first.
+If cells already hold keys of creates that named them, the search went on for an hour, which the step `check` avoided by coming first. [A second design](idempotency.md#the-second-design) has since replaced that search.
 
 ## Rehearsals
 

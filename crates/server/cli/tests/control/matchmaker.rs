@@ -66,6 +66,7 @@ fn every_operation_works_over_tls_as_it_is_described() {
     api.call("DELETE /v1/nodes/4").assert_refused(409, Conflict, "still running");
     api.call("POST /v1/nodes/3/accept-loss").assert_refused(409, Conflict, "still running");
     api.call("GET /v1/key").bytes();
+    api.call("GET /v1/cells").bytes();
     // This one succeeds only once every disk is damaged, which the cluster tests arrange.
     let sound_group = api.call("POST /v1/groups/0123456789ab/accept-damage");
     sound_group.assert_refused(409, Conflict, "nothing changed");
