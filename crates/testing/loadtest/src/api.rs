@@ -7,6 +7,7 @@
 use crate::clock;
 use ironfield_protocol::api::{
     Cluster, CreateMatch, Created, MatchPage, MatchStatus, NodeStatus, Pass, PassRequest, Passes,
+    Problem,
 };
 use ironfield_protocol::{CellId, MatchId, MatchSpec, Time};
 use ironfield_server_net::Trust;
@@ -26,6 +27,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a hedged call waits for the first host before it asks a second one too.
 const HEDGE_AFTER: Duration = Duration::from_millis(200);
+/// A create may meet a dead zone and a dead cell, so it asks up to this many more hosts.
+const CREATE_HEDGES: usize = 3;
 /// How long a host is avoided after it failed to answer, or was slow to.
 const AVOID_FOR: Duration = Duration::from_secs(3);
 
@@ -77,6 +80,12 @@ impl ApiError {
     /// Whether the cell's admission control refused the request, because the cell is full.
     pub fn is_cell_full(&self) -> bool {
         matches!(self, ApiError::Refused(_, body) if body.contains("has no room for"))
+    }
+
+    /// Whether a create has made nothing, because its key needs a cell that is down.
+    pub fn needs_a_dead_cell(&self) -> bool {
+        let ApiError::Refused(_, body) = self else { return false };
+        serde_json::from_str::<Problem>(body).is_ok_and(|it| it.unreachable_cell.is_some())
     }
 
     /// Whether the request itself is at fault, so that repeating it cannot help.
@@ -135,6 +144,16 @@ impl Api {
         })
     }
 
+    /// Creates a match, and does not wait long for any one host.
+    pub fn create_at_several(&self, key: &str, request: &CreateMatch) -> Result<Created, ApiError> {
+        let (key, request) = (key.to_owned(), request.clone());
+        self.hedged(CREATE_HEDGES, move |host| {
+            host.json(Method::POST, "/v1/matches", |it| {
+                it.header("Idempotency-Key", &key).json(&request)
+            })
+        })
+    }
+
     pub fn create_from(&self, label: &str, replay: Vec<u8>) -> Result<Created, ApiError> {
         let path = format!("/v1/matches/from-replay?cell={}", self.cell()?);
         self.json(Method::POST, &path, |it| {
@@ -146,7 +165,7 @@ impl Api {
     /// without escaping.
     pub fn search(&self, text: &str) -> Result<Vec<MatchStatus>, ApiError> {
         let text = text.to_owned();
-        self.hedged(move |host| {
+        self.hedged(1, move |host| {
             let path = format!("/v1/matches?cell={}&search={text}", host.cell()?);
             Ok(host.get::<MatchPage>(&path)?.matches)
         })
@@ -158,7 +177,7 @@ impl Api {
 
     pub fn passes(&self, id: MatchId, request: &PassRequest) -> Result<Vec<Pass>, ApiError> {
         let (path, request) = (format!("/v1/matches/{id}/passes"), request.clone());
-        self.hedged(move |host| {
+        self.hedged(1, move |host| {
             Ok(host.json::<Passes>(Method::POST, &path, |it| it.json(&request))?.passes)
         })
     }
@@ -213,10 +232,11 @@ impl Api {
         }
     }
 
-    /// Makes `call` at one host, and also at a second if the first is slow. The first success wins.
+    /// Makes `call` at one host, and at up to `hedges` more while all are slow. The first success wins.
     /// The slow call is left to run, because cancelling it would cost a busy host a new handshake.
     fn hedged<T: Send + 'static>(
         &self,
+        hedges: usize,
         call: impl Fn(&Api) -> Result<T, ApiError> + Clone + Send + 'static,
     ) -> Result<T, ApiError> {
         let (answer, answers) = mpsc::channel();
@@ -224,19 +244,24 @@ impl Api {
             let (api, call, answer) = (self.only(host), call.clone(), answer.clone());
             std::thread::spawn(move || drop(answer.send(call(&api))));
         };
-        let first = self.choose(clock::now());
-        ask(first);
-        if let Ok(outcome) = answers.recv_timeout(HEDGE_AFTER) {
-            return outcome;
-        }
-        self.hosts[first].avoid();
-        let second = self.choose(clock::now());
-        if second != first {
-            ask(second);
+        let mut asked = vec![self.choose(clock::now())];
+        ask(asked[0]);
+        for _ in 0..hedges {
+            match answers.recv_timeout(HEDGE_AFTER) {
+                Ok(outcome) => return outcome,
+                Err(_) => asked.iter().for_each(|&host| self.hosts[host].avoid()),
+            }
+            let next = self.choose(clock::now());
+            if !asked.contains(&next) {
+                asked.push(next);
+                ask(next);
+            }
         }
         drop(answer);
-        let outcome = answers.recv().expect("a panic has been reported already");
-        outcome.or_else(|error| answers.recv().unwrap_or(Err(error)))
+        match answers.recv().expect("a panic has been reported already") {
+            Err(error) if !error.needs_a_dead_cell() => answers.recv().unwrap_or(Err(error)),
+            outcome => outcome,
+        }
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {

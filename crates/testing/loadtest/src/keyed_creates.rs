@@ -1,6 +1,6 @@
 //! Creates matches as a backend does that leaves the choice of cell to the cluster.
 //!
-//! The matchmaker always names a cell, to keep each match beside its bots. These creates have an
+//! The matchmaker usually names a cell, to keep each match beside its bots. These creates have an
 //! idempotency key and name none. Each is repeated later in another cell, and must get the same match.
 
 use crate::api::{self, Api, ApiError};
@@ -13,7 +13,10 @@ use serde::Serialize;
 use std::time::Duration;
 
 /// A create that has no match after this long has failed.
-const RETRY_FOR: Duration = Duration::from_secs(15);
+pub const RETRY_FOR: Duration = Duration::from_secs(15);
+
+const PROMPT_MS: u32 = 1000;
+const SLOW_LISTED_MAX: usize = 50;
 
 /// The figures of a run's keyed creates. The times include retries.
 #[derive(Debug, PartialEq, Serialize)]
@@ -23,6 +26,10 @@ pub struct Summary {
     pub retried: u64,
     pub failed: u64,
     pub duplicated: u64,
+    /// The share of first creates that had their match within a second.
+    pub prompt_share: f64,
+    /// When the first of the others began, and how long each took.
+    pub slow_ms: Vec<(RunMs, u32)>,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub max_ms: Option<f64>,
@@ -85,12 +92,17 @@ impl Summary {
         let count = |is: fn(&&KeyedCreate) -> bool| all.clone().filter(is).count() as u64;
         let mut times = Histogram::default();
         all.clone().for_each(|it| times.record(it.took_ms));
+        let slow =
+            all.clone().filter(|it| !it.is_repeat && (it.has_failed || it.took_ms > PROMPT_MS));
         (times.count() > 0).then(|| Summary {
             made: count(|it| !it.has_failed && !it.is_repeat),
             repeated: count(|it| !it.has_failed && it.is_repeat),
             retried: count(|it| it.was_retried),
             failed: count(|it| it.has_failed),
             duplicated: count(|it| it.is_duplicate),
+            prompt_share: 1.0
+                - slow.clone().count() as f64 / count(|it| !it.is_repeat).max(1) as f64,
+            slow_ms: slow.map(|it| (it.at_ms, it.took_ms)).take(SLOW_LISTED_MAX).collect(),
             p50_ms: times.quantile(0.5),
             p99_ms: times.quantile(0.99),
             max_ms: times.quantile(1.0),
@@ -100,9 +112,10 @@ impl Summary {
     pub fn sentence(&self) -> String {
         let Summary { made, repeated, retried, failed, duplicated, .. } = self;
         format!(
-            "Creates that named no cell: {made} made and {repeated} repeated, with a p99 of {} ms. \
+            "Creates that named no cell: {made} made and {repeated} repeated, with a p99 of {} ms, and {:.2}% within a second. \
              {retried} were retried, {failed} failed and {duplicated} made a second match.",
-            self.p99_ms.unwrap_or(0.0)
+            self.p99_ms.unwrap_or(0.0),
+            100.0 * self.prompt_share
         )
     }
 }

@@ -3,7 +3,7 @@
 
 use crate::plan::{self, MatchKey, Plan, RandomStream, Spectator};
 use ironfield_protocol::limits::SMALL_MATCH_SEATS;
-use ironfield_protocol::{NodeId, Seat};
+use ironfield_protocol::{CellId, NodeId, Seat};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -36,6 +36,10 @@ pub struct Layout {
     /// The share of the players that *roam*: they dial their leader's machine and keep a standby,
     /// even if the others use only their own machine's edge.
     pub roaming_percent: u32,
+    /// Whether the cluster chooses each match's cell, and bots follow their passes.
+    pub anywhere: bool,
+    /// A cell that will be lost. Its matches are played, but not judged.
+    pub lost_cell: Option<CellId>,
 }
 
 pub struct Placement {
@@ -90,11 +94,12 @@ impl Placement {
         // knows when a replacement should be running, so this needs all its players to be on that
         // shard.
         let spare = if layout.scattered { 0 } else { layout.sample as u32 / plan.slot_count() };
+        let generations_sampled = if layout.anywhere { u32::MAX } else { spare.max(1) };
         let mut placement = Placement {
             layout,
             homes,
             sampled: BTreeSet::new(),
-            generations_sampled: spare.max(1),
+            generations_sampled,
             roaming: BTreeSet::new(),
         };
         placement.sampled = placement.choose_sample(plan, spectators);
@@ -232,6 +237,8 @@ mod tests {
             failing: vec![44],
             sample: 40,
             roaming_percent: 0,
+            anywhere: false,
+            lost_cell: None,
         };
         let spectators = plan.spectators();
         let placement = Placement::new(layout.clone(), &plan, &spectators);
@@ -259,6 +266,8 @@ mod tests {
             failing: vec![44],
             sample: 16,
             roaming_percent: 10,
+            anywhere: false,
+            lost_cell: None,
         };
         let placement = Placement::new(layout, &plan, &[]);
         let (mut players, mut roaming) = (0, [0; 100]);

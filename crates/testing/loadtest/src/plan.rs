@@ -119,6 +119,23 @@ impl Plan {
         self.slots.partition_point(|range| range.end <= slot)
     }
 
+    /// Returns how far into the ramp-up, or into its population's `arrive_s`, a slot gets its first match.
+    pub fn arrival_share(&self, slot: u32) -> f64 {
+        self.rng(RandomStream::Ramp, slot, 0).f64()
+    }
+
+    /// Returns when in the measured time that is, if it is not beforehand.
+    pub fn arrives_s(&self, slot: u32) -> Option<f64> {
+        let [first, last] = self.workload.matches[self.population_of(slot)].arrive_s?;
+        Some(first + (last - first) * self.arrival_share(slot))
+    }
+
+    /// Returns the time from which the slot's match is not replaced.
+    pub fn leaves_s(&self, slot: u32) -> Option<f64> {
+        let stay_s = self.workload.matches[self.population_of(slot)].stay_s?;
+        Some(self.arrives_s(slot).unwrap_or(0.0) + stay_s)
+    }
+
     pub fn slots_named(&self, name: &str) -> Range<u32> {
         let index = self.workload.matches.iter().position(|population| population.name == name);
         index.map_or(0..0, |index| self.slots[index].clone())

@@ -16,6 +16,7 @@ use crate::run_options::RunOptions;
 use crate::shard;
 use crate::tally::{self, Tally};
 use anyhow::{Context, Result, ensure};
+use ironfield_protocol::CellId;
 use ironfield_server_net::{Keys, keys};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -66,6 +67,12 @@ pub struct Options {
     /// This often, also create a match that has an idempotency key and names no cell
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u16).range(1..))]
     keyed_create_every_s: Option<u16>,
+    /// Leave each match's cell to the cluster, and have bots follow their passes. There must be only one shard
+    #[arg(long, requires = "shard", conflicts_with_all = ["cells", "edges", "keyed_create_every_s"])]
+    anywhere: bool,
+    /// A cell that will be lost. Its matches are played, but not judged
+    #[arg(long, value_name = "N", requires = "anywhere")]
+    lost_cell: Option<CellId>,
     /// Shards whose machines will be made to fail. Sampled matches are near them but have no bot
     /// there
     #[arg(long, value_name = "K,K", value_delimiter = ',')]
@@ -126,13 +133,26 @@ pub fn run(run: RunOptions, (index, shards): (u32, u32), options: &Options) -> R
         failing.iter().all(|&it| it < shards) && sample > 0,
         "--failing or --sample is out of range"
     );
+    let Options { roaming_percent, anywhere, lost_cell, .. } = *options;
+    ensure!(
+        !anywhere || shards == 1 && run.workload.matches.iter().all(|it| it.age_turns == [0, 0]),
+        "--anywhere takes one shard, and no matches with age_turns"
+    );
     std::fs::create_dir_all(&run.out)
         .with_context(|| format!("cannot write to {}", run.out.display()))?;
     // Wait as long as possible, because the hosts may still be starting and the shard reads the
     // cell's membership only once.
     clock::sleep_until(start - clock::seconds(options.ramp_s + 2.0));
-    let roaming_percent = options.roaming_percent;
-    let layout = Layout { shards, cells, scattered: true, failing, sample, roaming_percent };
+    let layout = Layout {
+        shards,
+        cells,
+        scattered: !anywhere,
+        failing,
+        sample,
+        roaming_percent,
+        anywhere,
+        lost_cell,
+    };
     let workload = serde_json::to_string(&run.workload)?;
     let (context, history) = shard::prepare(Assignment {
         workload: run.workload,
@@ -174,8 +194,9 @@ pub fn run(run: RunOptions, (index, shards): (u32, u32), options: &Options) -> R
         }
         let servers = servers.join().expect("a panic has been reported already");
         let keyed_creates = creates.join().expect("a panic has been reported already");
-        let tally = bots.join().expect("a panic has been reported already")?;
-        anyhow::Ok(Tally { servers, keyed_creates, ..tally })
+        let mut tally = bots.join().expect("a panic has been reported already")?;
+        tally.keyed_creates.extend(keyed_creates);
+        anyhow::Ok(Tally { servers, ..tally })
     })?;
     let violations = tally.populations.iter().flat_map(|counts| &counts.violations.first);
     let held = violations.inspect(|violation| eprintln!("VIOLATION {violation}")).count() == 0;

@@ -215,6 +215,7 @@ impl Tally {
         self.populations.iter_mut().zip(&other.populations).for_each(|(ours, it)| ours.add(it));
         self.clients.extend(other.clients);
         self.rooms.extend(other.rooms);
+        self.keyed_creates.extend(other.keyed_creates);
         self.lag.add(&other.lag);
     }
 }

@@ -75,6 +75,8 @@ pub struct KnownMatches {
     /// This shard's sampled matches that are still to be ended.
     pub sampled: BTreeMap<MatchKey, Sampled>,
     pub finished: VecDeque<Finished>,
+    /// The key under which each live match was created, if the cluster chose its cell.
+    pub idempotency_keys: FxHashMap<MatchKey, String>,
 }
 
 pub struct Sampled {

@@ -23,6 +23,7 @@ use crate::plan::{MatchKey, MatchPlan, Plan, Spectator};
 use crate::tally::Tally;
 use crossbeam_channel::{Receiver, Sender};
 use edge_selector::EdgeSelector;
+use ironfield_protocol::MatchId;
 use job::KnownMatches;
 use job_queue::JobQueue;
 use progress::Progress;
@@ -116,6 +117,23 @@ impl ShardContext {
         self.placement.is_sampled(key)
     }
 
+    pub fn label(&self, key: MatchKey) -> String {
+        format!("{}-{key}", self.assignment.run)
+    }
+
+    /// Whether the match is in the cell that will be lost.
+    pub fn is_doomed(&self, id: MatchId) -> bool {
+        self.assignment.layout.lost_cell == Some(id.cell())
+    }
+
+    /// Has the slot's next match created, unless its players are leaving.
+    pub fn enter_next(&self, key: MatchKey) {
+        let now = clock::now();
+        if self.plan.leaves_s(key.slot).is_none_or(|leaves_s| now < self.window.at(leaves_s)) {
+            self.jobs.post(now, Attempt { since: now, ..Attempt::first(Job::Enter(key.next())) });
+        }
+    }
+
     pub fn post(&self, job: Job) {
         self.jobs.post(clock::now(), Attempt::first(job));
     }
@@ -124,12 +142,11 @@ impl ShardContext {
         self.post(Job::Replace(finished));
     }
 
-    pub fn admit(&self, bot_spec: BotSpec) {
+    pub fn admit(&self, mut bot_spec: BotSpec) {
         let roams = bot_spec.visit.is_none() && self.placement.roams(bot_spec.match_plan.key.slot);
-        let bot_spec = BotSpec {
-            pass: self.edge_selector.select(bot_spec.pass, bot_spec.recorded, roams),
-            ..bot_spec
-        };
+        if !self.assignment.layout.anywhere {
+            bot_spec.pass = self.edge_selector.select(bot_spec.pass, bot_spec.recorded, roams);
+        }
         self.progress.bot_came();
         let inbox = &self.inboxes[self.admitted.fetch_add(1, Relaxed) % self.inboxes.len()];
         inbox.0.send(bot_spec).expect("the context holds the receiver too");

@@ -136,6 +136,8 @@ fn assignments(
         failing: vec![],
         sample: SAMPLE_MAX,
         roaming_percent: 0,
+        anywhere: false,
+        lost_cell: None,
     };
     let length = clock::seconds(f64::from(plan.slot_count()) / MATCHES_CREATED_PER_S);
     let assignment = |index| Assignment {

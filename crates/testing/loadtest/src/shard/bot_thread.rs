@@ -22,6 +22,9 @@ use slab::Slab;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+/// How long after its planned end a match in a lost cell is given up.
+const DOOMED_WAIT: Duration = Duration::from_secs(5);
+
 /// The capacity of the table of bots, which is as many as a process may have sockets. Unused
 /// entries take no memory, whereas growing the table would stall every bot while megabytes were
 /// copied.
@@ -71,6 +74,8 @@ struct PolledBot {
     bot: Bot,
     /// When it joined a queue, if it is in one.
     queued_at: Option<Time>,
+    /// If its cell will be lost, when it stops waiting for its match's end.
+    gives_up_at: Option<Time>,
 }
 
 impl<'a> BotThread<'a> {
@@ -152,9 +157,14 @@ impl<'a> BotThread<'a> {
     }
 
     fn admit(&mut self, bot_spec: BotSpec) {
+        let length = bot_spec.match_plan.spec.period() * bot_spec.match_plan.length;
+        let gives_up_at = self
+            .context
+            .is_doomed(bot_spec.pass.match_id)
+            .then(|| clock::now() + length + DOOMED_WAIT);
         let bot =
             Bot::new(bot_spec, Token(self.bots.vacant_key() * sdk::Sockets::TOKENS), self.context);
-        let key = self.bots.insert(PolledBot { bot, queued_at: None });
+        let key = self.bots.insert(PolledBot { bot, queued_at: None, gives_up_at });
         self.deadlines.resize(self.deadlines.len().max(key + 1), Time::NEVER);
         self.wake(key);
     }
@@ -245,10 +255,19 @@ impl<'a> BotThread<'a> {
 
     fn step(&mut self, key: usize, requests_max: usize) {
         let polled = &mut self.bots[key];
+        if polled.gives_up_at.is_some_and(|at| clock::now() > at) {
+            self.context.enter_next(self.bots.remove(key).bot.match_plan().key);
+            self.deadlines[key] = Time::NEVER;
+            return self.context.progress.bot_went();
+        }
         // A turn's work grows with its match's seats.
         let eighths = usize::from(polled.bot.match_plan().spec.seats.div_ceil(SMALL_MATCH_SEATS));
         let requests_max = (requests_max / eighths).max(REQUESTS_MIN);
-        let counts = &mut self.tally.populations[polled.bot.match_plan().population];
+        let is_judged = polled.gives_up_at.is_none();
+        let counts = match is_judged {
+            true => &mut self.tally.populations[polled.bot.match_plan().population],
+            false => &mut Default::default(),
+        };
         let env = &mut BotEnv { context: self.context, counts, dialer: &mut self.dialer };
         self.deadlines[key] = Time::NEVER;
         match polled.bot.step(requests_max, env) {
@@ -256,7 +275,7 @@ impl<'a> BotThread<'a> {
             Next::Busy => self.defer(key),
             Next::Gone(exit) => {
                 let (log, next_incarnation) = self.bots.remove(key).bot.finish(exit, env);
-                self.tally.clients.push(log);
+                self.tally.clients.extend(is_judged.then_some(log));
                 match next_incarnation {
                     Some(bot_spec) => self.admit(bot_spec),
                     None => self.context.progress.bot_went(),

@@ -6,14 +6,14 @@
 //! shard that has died. A match that starts with old turns is the exception. The others leave it to
 //! its home shard for a while, which spares them building and uploading its log.
 
-use super::replays;
+use super::{anywhere, replays};
 use crate::bot;
 use crate::clock::{self, seconds};
 use crate::context::{
     Assignment, Attempt, BotSpec, Finished, Job, RetryReason, Sampled, ShardContext, Visit,
 };
 use crate::history::Line;
-use crate::plan::{MatchKey, MatchPlan, RandomStream, Spectator};
+use crate::plan::{MatchKey, MatchPlan, Spectator};
 use crate::{lock, synthetic_log};
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Phase};
 use ironfield_protocol::{MatchId, Seat, Time};
@@ -45,19 +45,23 @@ const PREPARE_AGAIN_AHEAD_S: u32 = 3;
 const PREPARED_FOR: Duration = Duration::from_secs(8);
 const FINISHED_KEPT_MAX: usize = 1000;
 
-fn label(run: &str, key: MatchKey) -> String {
-    format!("{run}-{key}")
+/// The first matches in which this shard has players, each with their number.
+fn own_first_matches(context: &ShardContext) -> impl Iterator<Item = (MatchKey, usize)> {
+    let cell_of = |shard| context.assignment.layout.cell_of(shard);
+    let is_near = move |&slot: &u32| {
+        cell_of(context.placement.home(slot)) == cell_of(context.assignment.index)
+    };
+    let keys = (0..context.plan.slot_count()).filter(is_near).map(MatchKey::first);
+    keys.map(|key| (key, own_seats(context, key).len())).filter(|&(_, seats)| seats > 0)
 }
 
 pub fn plan_first_matches(context: &ShardContext) {
     let (ramp, me) = (context.assignment.ramp, context.assignment.index);
-    for key in (0..context.plan.slot_count()).map(MatchKey::first) {
-        let cell_of = |shard| context.assignment.layout.cell_of(shard);
-        let home = context.placement.home(key.slot);
-        let seats = if cell_of(home) == cell_of(me) { own_seats(context, key).len() } else { 0 };
-        if seats > 0 {
-            let share = context.plan.rng(RandomStream::Ramp, key.slot, 0).f64();
-            let waits = home != me && context.plan.match_plan(key).age > 0;
+    for (key, seats) in own_first_matches(context) {
+        if context.plan.arrives_s(key.slot).is_none() {
+            let share = context.plan.arrival_share(key.slot);
+            let waits =
+                context.placement.home(key.slot) != me && context.plan.match_plan(key).age > 0;
             let due = Time::from_nanos(ramp.from_ns) + ramp.length.mul_f64(share);
             context.progress.expect_seats(seats);
             context
@@ -82,6 +86,12 @@ pub fn plan_measured_time(context: &ShardContext) {
     let post = |run_s, job| context.jobs.post(context.window.at(run_s), Attempt::first(job));
     for spectator in &context.spectators {
         post(spectator.join_s, Job::Watch(*spectator));
+    }
+    for (key, seats) in own_first_matches(context) {
+        if let Some(due) = context.plan.arrives_s(key.slot).map(|run_s| context.window.at(run_s)) {
+            context.progress.expect_seats(seats);
+            context.jobs.post(due, Attempt { since: due, ..Attempt::first(Job::Enter(key)) });
+        }
     }
     let (workload, layout) = (&context.plan.workload, &context.assignment.layout);
     let per_s: f64 = workload.replays.iter().map(|replays| replays.per_s).sum();
@@ -140,6 +150,7 @@ fn last_chance(context: &ShardContext, job: Job, since: Time) -> Time {
     match job {
         Job::Enter(_) => end,
         Job::Replay => end.min(since + Duration::from_secs(10)),
+        Job::End(_, id) if context.is_doomed(id) => since,
         Job::End(key, _) if !context.placement.is_sampled(key) => end,
         _ => end + bot::GIVE_UP_AFTER,
     }
@@ -204,7 +215,8 @@ fn enter(
         context.post(Job::Enter(key.next()));
         return Ok(());
     }
-    let (recorded, now) = (context.placement.is_sampled(key), clock::now());
+    let (recorded, now) =
+        (context.placement.is_sampled(key) && !context.is_doomed(status.id), clock::now());
     if recorded && context.placement.home(key.slot) == context.assignment.index {
         // Another shard may have asked first, though not before its turn in the ramp.
         let scattered = context.assignment.layout.scattered;
@@ -237,8 +249,11 @@ fn obtain(
     seats: &[Seat],
     since: Time,
 ) -> Result<(MatchStatus, Vec<Pass>), RetryReason> {
-    let (api, label) =
-        (context.api_for(match_plan.key.slot), label(&context.assignment.run, match_plan.key));
+    if context.assignment.layout.anywhere {
+        let created = anywhere::create(context, match_plan.key, since)?;
+        return Ok((created.status, created.passes));
+    }
+    let (api, label) = (context.api_for(match_plan.key.slot), context.label(match_plan.key));
     if match_plan.age > 0 && context.placement.home(match_plan.key.slot) != context.assignment.index
     {
         let found = api.search(&label)?.into_iter().find(|status| status.label == label);
@@ -306,6 +321,9 @@ fn prepare(context: &ShardContext, slot: u32) {
 
 fn watch(context: &ShardContext, spectator: &Spectator) -> Result<(), RetryReason> {
     let (match_plan, id) = locate(context, spectator.slot)?;
+    if context.is_doomed(id) {
+        return Ok(());
+    }
     // A league knows which of its matches will draw a crowd.
     let request =
         PassRequest { spectators: 1, audience: spectator.audience, ..PassRequest::default() };
@@ -326,8 +344,13 @@ fn watch(context: &ShardContext, spectator: &Spectator) -> Result<(), RetryReaso
 /// Returns the newest match in a slot, which it searches for unless the shard knows it.
 fn locate(context: &ShardContext, slot: u32) -> Result<(Arc<MatchPlan>, MatchId), RetryReason> {
     let known = lock(&context.known_matches).spectated.get(&slot).cloned();
-    if let Some((match_plan, id, _)) = known.filter(|(_, _, until)| clock::now() < *until) {
+    if let Some((match_plan, id, _)) =
+        known.filter(|&(_, id, until)| clock::now() < until || context.is_doomed(id))
+    {
         return Ok((match_plan, id));
+    }
+    if context.assignment.layout.anywhere {
+        return Err(RetryReason::NotYet);
     }
     let prefix = format!("{}-{slot}.", context.assignment.run);
     let numbered =
@@ -355,14 +378,19 @@ fn end(context: &ShardContext, key: MatchKey, id: MatchId) -> Result<(), RetryRe
 
 fn replace(context: &ShardContext, finished: Finished) -> Result<(), RetryReason> {
     close_record(context, finished.key);
+    remember_end(context, finished);
+    context.enter_next(finished.key);
+    anywhere::repeat(context, finished);
+    Ok(())
+}
+
+fn remember_end(context: &ShardContext, finished: Finished) {
     let known = &mut lock(&context.known_matches).finished;
     let is_news = !known.iter().rev().take(64).any(|it| it.id == finished.id);
-    if finished.hash.is_some() && is_news {
+    if finished.hash.is_some() && is_news && !context.is_doomed(finished.id) {
         known.push_back(finished);
         known.drain(..known.len().saturating_sub(FINISHED_KEPT_MAX));
     }
-    context.post(Job::Enter(finished.key.next()));
-    Ok(())
 }
 
 /// Writes a sampled match's own lines, the first time that its end is asked for or seen.

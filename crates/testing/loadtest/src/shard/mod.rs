@@ -1,6 +1,7 @@
 //! A shard is one process's part of a run. It has a pool of matchmaker threads that call the API,
 //! and one or more threads of bots.
 
+mod anywhere;
 mod bot_thread;
 mod matchmaker;
 mod replays;

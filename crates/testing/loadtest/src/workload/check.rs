@@ -57,6 +57,8 @@ fn population(it: &Population) -> Result<()> {
         within("a weight of players", weight, 0.0, f64::MAX)?;
     }
     ensure!(it.players.values().sum::<f64>() > 0.0, "players needs a weight above 0");
+    pair("arrive_s", it.arrive_s.unwrap_or_default(), 0.0, SECONDS_MAX)?;
+    within("stay_s", it.stay_s.unwrap_or_default(), 0.0, SECONDS_MAX)?;
     within("turn_hz", it.turn_hz, 1, TURN_HZ_MAX)?;
     pair("length_turns", it.length_turns, 1, u32::MAX / 2)?;
     pair("age_turns", it.age_turns, 0, u32::MAX / 2)?;

@@ -52,6 +52,10 @@ pub struct Population {
     pub count: u32,
     /// Whether `count` is more than the cell should admit, so that a refusal is no violation.
     pub fills_the_cell: bool,
+    /// When in the measured time each slot gets its first match, if not beforehand.
+    pub arrive_s: Option<[f64; 2]>,
+    /// For how long after that a match that ends is replaced, if not for ever.
+    pub stay_s: Option<f64>,
     /// The weight of each match size. TOML's keys are strings.
     pub players: BTreeMap<String, f64>,
     pub turn_hz: u8,
@@ -221,6 +225,8 @@ impl Default for Population {
             name: String::new(),
             count: 100,
             fills_the_cell: false,
+            arrive_s: None,
+            stay_s: None,
             players: BTreeMap::from([("2".into(), 1.0)]),
             turn_hz: 10,
             length_turns: [36_000; 2],

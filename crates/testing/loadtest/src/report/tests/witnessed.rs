@@ -20,6 +20,8 @@ fn testimony(lines: [&str; 5]) -> Testimony {
             failing: Vec::new(),
             sample: 1,
             roaming_percent: 0,
+            anywhere: false,
+            lost_cell: None,
         },
         records: lines.into_iter().enumerate().filter_map(file).collect(),
     }
