@@ -20,6 +20,7 @@ use crate::storage::doubt::Doubt;
 use crate::storage::notes::FoundNotes;
 use crate::storage::segments::Segments;
 use crate::storage::wal::Wal;
+use crate::timeline::store::Timelines;
 use crate::wire::PeerMessage;
 use bytes::Bytes;
 use fastrand::Rng;
@@ -47,6 +48,8 @@ pub struct Context {
     pub now: Time,
     /// The wall clock, which dates matches.
     pub unix_s: u64,
+    /// What it read at the start of the monotonic clock.
+    pub unix_at_zero: Duration,
     pub config: Config,
     pub rng: Rng,
     pub out: Outbox,
@@ -62,6 +65,7 @@ pub struct Context {
     pub snapshots: Cache<(MatchId, PackedDigest), Bytes>,
     pub cohorts: Cohorts,
     pub stats: Stats,
+    pub timelines: Timelines,
     /// The bytes of snapshots that are being uploaded to this host, summed over its leaders.
     pub uploading: u32,
     /// Whether other hosts cannot reach this one's API. It then avoids leading.
@@ -87,6 +91,8 @@ impl Context {
         Context {
             now,
             unix_s: 0,
+            unix_at_zero: Duration::ZERO,
+            timelines: Timelines::default(),
             rng: Rng::with_seed(config.seed),
             out: Outbox::default(),
             wal: Wal::default(),
@@ -118,6 +124,10 @@ impl Context {
 
     pub fn me(&self) -> NodeId {
         self.config.id
+    }
+
+    pub fn unix_ms_at(&self, time: Time) -> u64 {
+        (self.unix_at_zero + (time - Time::ZERO)).as_millis() as u64
     }
 
     /// Takes up what the last run saved of who this host is. Its incarnation goes on only if the disk

@@ -32,6 +32,7 @@ use crate::raft::position::Position;
 use crate::schedule::pace::Closings;
 use crate::storage::compaction::Compaction;
 use crate::storage::segments::Loss;
+use crate::timeline::data::STANDS_STILL_AFTER;
 use crate::wire::RaftMessage;
 use ironfield_protocol::format::{FormatError, Unreadable};
 use ironfield_protocol::frame::Malformed;
@@ -223,8 +224,29 @@ impl Group {
     /// Drops the leader's state, if any, and tells its edges and callers who leads now.
     pub fn resign(&mut self, cx: &mut Context) {
         if let Some(leader) = self.leader.take() {
+            self.send_notes(cx);
             leader.resign(self.consensus.leader().filter(|&next| next != cx.me()), cx);
         }
+    }
+
+    /// Sends the other replicas what this one has added to the timelines.
+    pub fn send_notes(&self, cx: &mut Context) {
+        let others = self.consensus.members.all().filter(|&host| host != cx.config.id);
+        cx.timelines.send_batch(cx.now, self.consensus.group, others, &mut cx.out);
+    }
+
+    /// When this replica last saw a turn, if that is so long ago that any running match stands still.
+    pub fn idle_since(&self, now: Time) -> Option<Time> {
+        Some(self.closings.newest()).filter(|&at| now - at >= STANDS_STILL_AFTER)
+    }
+
+    fn matches_standing(&self, now: Time) -> u32 {
+        let is_idle = self.idle_since(now).is_some();
+        if !is_idle && self.state.hold_id() == 0 {
+            return 0;
+        }
+        let running = self.state.rooms().filter(|(_, hosted)| hosted.expects_turns());
+        running.filter(|(_, hosted)| is_idle || hosted.held.is_some()).count() as u32
     }
 
     fn can_apply(&self) -> bool {
@@ -301,7 +323,7 @@ impl Group {
         self.state.enter_term(self.applied.term);
         self.relays.tell_of_revocations(&self.state, cx);
         self.state.apply(command, |slot, turn: SavedTurn| {
-            if let Some(leader) = &self.leader {
+            if let Some(leader) = &mut self.leader {
                 leader.publish(slot, &turn, cx);
             }
             self.relays.publish(slot, &turn, cx);
@@ -326,6 +348,12 @@ impl Group {
                 !leader.is_stuck(cx.now) && consensus.hears_from_a_majority(cx)
             }),
             recent_elections: self.elections_won.iter().filter(is_recent).count() as u32,
+            matches_live: match (self.leader(), self.idle_since(cx.now)) {
+                (Some(leader), _) => leader.live_rooms,
+                (None, Some(_)) => self.state.rooms().filter(|(_, it)| !it.is_over()).count(),
+                (None, None) => 0,
+            } as u32,
+            matches_standing: Some(self.matches_standing(cx.now)),
             log_lost: false,
             stopped_matches: Vec::new(),
             rival: None,

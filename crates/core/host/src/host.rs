@@ -21,6 +21,7 @@ mod register;
 mod replicas;
 mod sealing;
 pub mod state;
+mod timelines;
 
 use crate::context::Context;
 use crate::feeds::Origin;
@@ -102,9 +103,10 @@ impl Host {
         self.in_format(|host| host.route(now, input));
     }
 
-    /// Sets the wall clock. It dates matches.
-    pub fn set_unix_s(&mut self, unix_s: u64) {
-        self.cx.unix_s = unix_s;
+    /// Says what the wall clock reads at `now`. It dates matches and their timelines.
+    pub fn set_wall_clock(&mut self, now: Time, unix: Duration) {
+        self.cx.unix_s = unix.as_secs();
+        self.cx.unix_at_zero = unix.saturating_sub(now - Time::ZERO);
     }
 
     /// Runs `work` unless the host has halted. The scope is for the rooms' records, which have no
@@ -248,7 +250,13 @@ impl Host {
 
     /// The host's metrics. The gauges are up to 100 ms old.
     pub fn stats(&self) -> Stats {
-        self.cx.stats
+        let minutes = self.cx.timelines.counted;
+        Stats {
+            player_minutes: minutes.played,
+            player_minutes_rough: minutes.rough,
+            player_minutes_rough_by_servers: minutes.rough_by_servers,
+            ..self.cx.stats
+        }
     }
 
     /// The groups that this host has a replica of.

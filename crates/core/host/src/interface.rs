@@ -381,6 +381,10 @@ pub struct Stats {
     pub matches_archived: u64,
     /// Matches that were cut off at the end of a hold.
     pub matches_cut_off: u64,
+    /// The minutes of the seats in rooms that this host leads, as `ironfield_protocol::smoothness` counts them.
+    pub player_minutes: u64,
+    pub player_minutes_rough: u64,
+    pub player_minutes_rough_by_servers: u64,
     pub frames_malformed: u64,
 }
 

@@ -15,6 +15,7 @@ mod receipts;
 pub mod room_effects;
 mod saves;
 mod signals;
+mod smoothness;
 pub mod state;
 mod subscribers;
 mod waiters;
@@ -30,10 +31,12 @@ use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
 use crate::schedule::cohorts::Load;
 use crate::schedule::pace::{Closings, Pace};
+use crate::timeline::note::{Leadership, Note, Wait};
 use crate::wire::PeerMessage;
 use ironfield_core_room::{Sequencer, UploadPolicy};
 use ironfield_prefetch::{self as prefetch};
 use ironfield_protocol::api::Phase;
+use ironfield_protocol::smoothness::is_stall;
 use ironfield_protocol::turn::{self, Event};
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{MatchSpec, NodeId, Time};
@@ -78,7 +81,9 @@ impl Leader {
             // The old leader closed the log's last turn before this replica received it, so a
             // period from then is never too early. After a silent failure the next turn is due at
             // once, and after a handover it is on the old schedule.
-            leader.take_on(slot, hosted, closings.last(hosted.room.spec().turn_hz), cx);
+            let (last_close, is_failover) =
+                (closings.last(hosted.room.spec().turn_hz), !consensus.handed_over);
+            leader.take_on(slot, hosted, last_close, is_failover, cx);
         }
 
         if consensus.handed_over {
@@ -94,12 +99,33 @@ impl Leader {
         leader
     }
 
-    fn take_on(&mut self, slot: Slot, hosted: &Hosted, last_close: Time, cx: &mut Context) {
+    fn take_on(
+        &mut self,
+        slot: Slot,
+        hosted: &Hosted,
+        last_close: Time,
+        is_failover: bool,
+        cx: &mut Context,
+    ) {
         let index = slot.0 as usize;
         self.rooms.resize_with(self.rooms.len().max(index + 1), || None);
         let led = self.rooms[index].get_or_insert_with(|| {
             self.live_rooms += usize::from(!hosted.is_over());
+            if !hosted.is_over() {
+                let turn = hosted.expects_turns().then(|| hosted.room.turns());
+                let leadership = Leadership {
+                    term: self.term,
+                    at_ms: cx.unix_ms_at(cx.now),
+                    host: cx.me(),
+                    is_failover,
+                    turn,
+                };
+                cx.timelines.note(cx.now, hosted.id, Note::Led(leadership));
+            }
             Led {
+                id: hosted.id,
+                period: hosted.room.spec().period(),
+                saved_at: if hosted.expects_turns() { last_close } else { Time::NEVER },
                 sequencer: None,
                 subscribers: Subscribers::default(),
                 retirement: Retirement::Loading(cx.now),
@@ -180,13 +206,30 @@ impl Leader {
     }
 
     /// Sends a saved turn to every edge that has a feed of its room.
-    pub fn publish(&self, slot: Slot, turn: &SavedTurn, cx: &mut Context) {
-        if let Some(Some(led)) = self.rooms.get(slot.0 as usize) {
-            led.subscribers.send(turn, cx);
-        }
+    pub fn publish(&mut self, slot: Slot, turn: &SavedTurn, cx: &mut Context) {
+        let mut saved_at = cx.now;
         cx.stats.turns_saved += 1;
-        let events = turn::leading_events(turn.bytes());
-        cx.stats.divergences += events.filter(|e| matches!(e, Event::Diverged(_))).count() as u64;
+        for event in turn::leading_events(turn.bytes()) {
+            match event {
+                Event::Diverged(_) => cx.stats.divergences += 1,
+                Event::Paused => saved_at = Time::NEVER,
+                Event::Resumed => saved_at = cx.now,
+                _ => {}
+            }
+        }
+        let Some(led) = self.led(slot) else { return };
+        led.subscribers.send(turn, cx);
+        let since = std::mem::replace(&mut led.saved_at, saved_at);
+        if is_stall(cx.now - since, led.period, false)
+            && let Ok(turn) = turn::Turn::parse(turn.bytes())
+        {
+            let wait = Wait {
+                from_ms: cx.unix_ms_at(since),
+                until_ms: cx.unix_ms_at(cx.now),
+                turn: turn.number(),
+            };
+            cx.timelines.note(cx.now, led.id, Note::RoomStalled(wait));
+        }
     }
 
     /// How long it is until a room's first unsaved turn is due, if its turns are closing.
@@ -303,7 +346,7 @@ impl Leading<'_> {
             Outcome::Grown(slot) => {
                 if let Some(hosted) = self.state.get(slot) {
                     let start = self.start_of_schedule(hosted.room.spec());
-                    self.leader.take_on(slot, hosted, start, self.cx);
+                    self.leader.take_on(slot, hosted, start, false, self.cx);
                 }
             }
             Outcome::HoldEnded(slot, served) => self.on_hold_ended(slot, served),

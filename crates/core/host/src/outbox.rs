@@ -32,6 +32,7 @@ impl Outbox {
             PeerMessage::Segment(..)
             | PeerMessage::DamagedSegment(..)
             | PeerMessage::Tombstones(_)
+            | PeerMessage::Timelines(..)
             | PeerMessage::Group(_, GroupMessage::LogCopy { .. } | GroupMessage::Remains { .. }) => {
                 PeerChannel::Bulk
             }

@@ -17,8 +17,10 @@ use crate::recovery::caveats::Caveats;
 use crate::recovery::damage::Remains;
 use crate::storage::doubt::Loss;
 use crate::storage::late_reports_job::LateReportsJob;
+use crate::timeline::data::Timeline;
+use crate::timeline::note::Note;
 use ironfield_core_room::ScanResult;
-use ironfield_protocol::format::{Format, FormatError, OptionalSince, Since};
+use ironfield_protocol::format::{Format, FormatError, Needs, OptionalSince, Since};
 use ironfield_protocol::{Digest, FoundingId, GroupId, MatchId, NodeId};
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -86,6 +88,28 @@ pub enum PeerMessage<'a> {
     Edges(Edges),
     /// The sender's disk has forgotten something, and the receiver may have had the only other copy.
     Forgot(Loss),
+    Timelines(Needs<2>, GroupId, TimelineMessage),
+}
+
+/// A message about the timelines of one group's matches.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum TimelineMessage {
+    /// The leader's notes since its last batch.
+    Batch {
+        number: u32,
+        notes: Vec<(MatchId, Note)>,
+    },
+    /// The receiver leads, but has missed batches that the sender has had.
+    Behind,
+    /// Asks for a `Page`.
+    Fetch {
+        after: Option<MatchId>,
+    },
+    Page {
+        after: Option<MatchId>,
+        timelines: Vec<(MatchId, Timeline)>,
+        is_last: bool,
+    },
 }
 
 /// A message between two replicas of one group.

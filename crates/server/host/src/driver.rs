@@ -146,7 +146,7 @@ impl Driver {
             // The clock is read again, because a turn must not be dated earlier than the inputs in
             // it were read.
             let now = clock::now();
-            self.core.set_unix_s(clock::unix_s());
+            self.core.set_wall_clock(now, clock::unix());
             self.core.tick(now);
             if let Some(unreadable) = self.core.halted() {
                 return self.membership.versions().halt(unreadable.clone());

@@ -1,6 +1,7 @@
 //! Drives one real [`Edge`], as its thread would, and charges it processor time for each task.
 
 mod backlog;
+mod lines;
 mod udp;
 
 use crate::event_queue::ms;
@@ -74,6 +75,7 @@ pub struct EdgeDriver {
     /// The true time at which the last iteration of the loop ends.
     busy_until: Time,
     is_tick_due: bool,
+    next_to_sample: usize,
     is_wake_planned: bool,
     buffer: Vec<u8>,
 }
@@ -109,6 +111,7 @@ impl EdgeDriver {
             began: Time::ZERO,
             busy_until: Time::ZERO,
             is_tick_due: false,
+            next_to_sample: 0,
             is_wake_planned: false,
             buffer: Vec::new(),
         }
@@ -194,6 +197,7 @@ impl EdgeDriver {
                 }
             }
             self.core.tick(self.now);
+            self.sample_lines();
         }
     }
 

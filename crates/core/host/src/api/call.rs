@@ -4,6 +4,8 @@
 
 use crate::api::keys::{KeyRequest, OtherKeys};
 use crate::ids::SegmentNumber;
+use crate::timeline::data::Timeline;
+use crate::timeline::minutes::MinuteCounts;
 use bytes::Bytes;
 use ironfield_core_room::Order;
 use ironfield_protocol::api::{ArchivedSnapshot, MatchStatus, Phase};
@@ -103,6 +105,8 @@ pub enum Call {
     Save(Needs<2>, MatchId, SaveCall),
     /// Tells this cell of those that have answered [`OtherKeys::HasNone`] about it. The answer is as to `FindKey`.
     Clear(Needs<2>, KeyRequest, BTreeSet<CellId>),
+    /// Asks for this host's own copy of a match's timeline. The answer is `Reply::Timeline`.
+    Timeline(Needs<2>, MatchId),
 }
 
 /// A step in suspending or forking a match.
@@ -140,6 +144,7 @@ pub enum Reply {
     Done,
     /// The turn that holds an announcement, or will, and the match's status.
     Announced(Needs<2>, TurnNumber, Box<MatchStatus>),
+    Timeline(Needs<2>, Box<TimelineCopy>),
 }
 
 /// The reason why a [`Call`] failed.
@@ -210,6 +215,16 @@ pub struct Recording {
     pub tail: Bytes,
 }
 
+/// One replica's copy of a match's timeline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineCopy {
+    pub timeline: Timeline,
+    /// Since when the replica has waited for the match's next turn, in Unix milliseconds, if it stands still.
+    pub standing_since_ms: Option<u64>,
+    /// Whether the replica knows that it does not.
+    pub is_well: bool,
+}
+
 /// One host's part of a listing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
@@ -245,6 +260,9 @@ pub struct Overview {
     pub is_in_doubt: bool,
     /// If this host is new and has yet to be admitted, the earlier hosts that have not recorded it.
     pub awaited_witnesses: Vec<NodeId>,
+    /// The player-minutes that this host has counted in the last five, as a leader.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub recent_minutes: MinuteCounts,
 }
 
 /// One host, as another sees it.
@@ -312,6 +330,12 @@ pub struct GroupView {
     /// On a recovering replica, the hosts that it must still hear from. On a leader, the replicas
     /// that are not keeping up.
     pub waiting_for: Vec<NodeId>,
+    /// How many of its matches should be getting turns, and get none that this replica sees. It is `None` if it cannot tell.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub matches_standing: Option<u32>,
+    /// How many of its matches are not over. A follower that is getting turns leaves that count to its leader.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub matches_live: u32,
 }
 
 /// The part that a replica plays in its group.

@@ -2,6 +2,7 @@
 
 use crate::group::hold::{Claims, Held, KnownTurns};
 use crate::group::state::Hosted;
+use ironfield_protocol::api::Phase;
 use ironfield_protocol::{CutOff, CutOffReason, SeatSet, TurnNumber};
 
 impl Hosted {
@@ -18,6 +19,11 @@ impl Hosted {
     /// Whether the match may close turns.
     pub fn may_go_on(&self) -> bool {
         !self.room.is_ended() && self.held.is_none() && self.cut_off.is_none()
+    }
+
+    /// Whether its players are waiting for turns: it has started, and is neither paused nor over.
+    pub fn expects_turns(&self) -> bool {
+        self.cut_off.is_none() && matches!(self.room.phase(), Phase::Playing | Phase::Ending)
     }
 
     /// How many of its turns may leave the host.

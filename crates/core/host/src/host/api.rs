@@ -37,6 +37,7 @@ impl Host {
                 Ok(Reply::Matches(self.list(after, &search, phase, limit)))
             }
             Call::MaySave(_) => cx.require_saves().map(|_| Reply::Done),
+            Call::Timeline(needs, room) => self.copy_timeline(needs, room),
             Call::Overview => Ok(Reply::Overview(self.overview())),
             Call::Drain(draining) => {
                 cx.draining = draining;

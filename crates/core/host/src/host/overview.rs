@@ -2,28 +2,60 @@
 
 use crate::api::call::{GroupView, Overview, Role};
 use crate::cell::register::Register;
+use crate::context::Context;
 use crate::group::command::Command;
+use crate::group::replay::replay;
 use crate::group::state::State;
 use crate::host::replicas::Replica;
-use crate::host::state::{Host, LoggedMatches};
+use crate::host::state::{Host, Logged, LoggedMatches};
 use crate::raft::log::{Body, Log};
 use crate::recovery::Recovery;
 use crate::wire;
-use ironfield_protocol::{GroupId, MatchId, NodeId};
+use ironfield_protocol::{GroupId, NodeId};
 use std::collections::BTreeSet;
 
+/// The most logs that one overview replays. Each takes a few milliseconds, during which other groups' turns wait.
+const REPLAYS_MAX: u32 = 8;
+
 impl LoggedMatches {
-    fn of(&mut self, group: GroupId, log: &Log) -> &BTreeSet<MatchId> {
+    fn of(&mut self, group: GroupId, log: &Log) -> &mut Logged {
         if self.0.get(&group).is_none_or(|&(at, _)| at != log.last()) {
             self.0.insert(group, (log.last(), matches_in(log)));
         }
-        &self.0[&group].1
+        &mut self.0.get_mut(&group).expect("it was just put there").1
+    }
+
+    /// How many matches a recovering replica's log leaves running. That takes a replay of the log, so it is worked out only
+    /// while the group has no known leader, and for a few groups at a time.
+    fn running(
+        &mut self,
+        group: GroupId,
+        log: &Log,
+        replays_left: &mut u32,
+        cx: &Context,
+    ) -> Option<u32> {
+        let logged = self.of(group, log);
+        if cx
+            .cell
+            .last_leader(group)
+            .is_some_and(|host| host != cx.me() && !cx.cell.is_silent(cx.now, host))
+        {
+            return None;
+        }
+        if logged.running.is_none() && *replays_left > 0 {
+            *replays_left -= 1;
+            let (state, _) =
+                replay(group, log, log.last().index, cx.formats.newest).unwrap_or_default();
+            logged.running =
+                Some(state.rooms().filter(|(_, it)| it.expects_turns()).count() as u32);
+        }
+        logged.running
     }
 }
 
-fn matches_in(log: &Log) -> BTreeSet<MatchId> {
+fn matches_in(log: &Log) -> Logged {
     if log.checkpoint.key_group {
-        return BTreeSet::new();
+        return Logged::default();
     }
     let state: State = wire::decode(&log.checkpoint.state).unwrap_or_default();
     let mut rooms: BTreeSet<_> = state.rooms().map(|(_, hosted)| hosted.id).collect();
@@ -35,7 +67,7 @@ fn matches_in(log: &Log) -> BTreeSet<MatchId> {
             _ => continue,
         };
     }
-    rooms
+    Logged { rooms, running: None }
 }
 
 impl Host {
@@ -60,22 +92,28 @@ impl Host {
     pub(super) fn overview(&mut self) -> Overview {
         let (cx, replicas, counts) = (&self.cx, &self.replicas, &mut self.logged_matches);
         counts.0.retain(|&id, _| matches!(replicas.get(id), Some(Replica::Recovering(_))));
+        let mut replays_left = REPLAYS_MAX;
         let view = |(id, replica): (GroupId, &Replica)| {
             let mut view = match replica {
                 Replica::Active(group) => {
                     let (mut view, log) = (group.view(cx), group.consensus.log());
                     // Until it hears from a leader, a replica may not know that a `Create` is committed.
                     if view.rooms == 0 && group.applied() < log.last() {
-                        view.rooms = matches_in(log).len() as u32;
+                        view.rooms = matches_in(log).rooms.len() as u32;
                     }
                     view
                 }
-                Replica::Recovering(recovery) => recovering_view(id, recovery, counts),
+                Replica::Recovering(recovery) => GroupView {
+                    matches_standing: recovery
+                        .log()
+                        .and_then(|log| counts.running(id, log, &mut replays_left, cx)),
+                    ..recovering_view(id, recovery, counts)
+                },
                 Replica::Sealed(_) => return None,
             };
             view.log_lost = replica.has_stopped(id, cx);
             if let Some(log) = replica.log().filter(|_| view.log_lost) {
-                view.stopped_matches.extend(counts.of(id, log));
+                view.stopped_matches.extend(&counts.of(id, log).rooms);
             }
             Some(view)
         };
@@ -103,6 +141,7 @@ impl Host {
             untraced: cx.cell.register.untraced.version(),
             awaited_witnesses: cx.cell.awaited_witnesses(cx.me()),
             is_in_doubt: cx.wal.doubt().is_some(),
+            recent_minutes: cx.timelines.recent(cx.now),
         }
     }
 }
@@ -116,7 +155,9 @@ fn recovering_view(id: GroupId, recovery: &Recovery, counts: &mut LoggedMatches)
         term: recovery.term(),
         replicas: members.all().collect(),
         learners: members.learners,
-        rooms: recovery.log().map_or(0, |log| counts.of(id, log).len() as u32),
+        rooms: recovery.log().map_or(0, |log| counts.of(id, log).rooms.len() as u32),
+        matches_live: 0,
+        matches_standing: None,
         commits: false,
         recent_elections: 0,
         log_lost: false,

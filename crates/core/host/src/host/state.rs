@@ -66,7 +66,14 @@ pub struct PeriodicTasks {
 /// A cache of the matches in each recovering replica. Such a replica has applied nothing, so they are
 /// read from its log, and read again only when the log's end changes.
 #[derive(Default)]
-pub struct LoggedMatches(pub(super) BTreeMap<GroupId, (Position, BTreeSet<MatchId>)>);
+pub struct LoggedMatches(pub(super) BTreeMap<GroupId, (Position, Logged)>);
+
+#[derive(Default)]
+pub struct Logged {
+    pub(super) rooms: BTreeSet<MatchId>,
+    /// How many of them are running, if that has been worked out.
+    pub(super) running: Option<u32>,
+}
 
 /// An operator's order, which is answered once it is on disk.
 pub struct UnsavedOrder {

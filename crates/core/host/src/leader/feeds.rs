@@ -84,6 +84,18 @@ impl Leading<'_> {
             {
                 sequencer.report_parts(now, seat, turn, hash, parts);
             }
+            ToHost::Sample { needs, seat, sample, wants_pings, .. } => {
+                self.on_sample(feed, slot, seat, sample);
+                if wants_pings {
+                    self.send_pings(needs, feed, slot, seat);
+                }
+                return;
+            }
+            ToHost::Stall { seat, stall, left_late, .. }
+                if subscribers.holder(seat) == Some(feed) =>
+            {
+                return self.on_stall(slot, seat, stall, left_late);
+            }
             ToHost::Login { seat, login, .. } if subscribers.holder(seat) == Some(feed) => {
                 sequencer.log_in(seat, login);
             }
@@ -178,7 +190,6 @@ impl Leading<'_> {
             | ToHost::Outcome { .. }
             | ToHost::Signal { .. }
             | ToHost::Parts { .. }
-            | ToHost::Sample { .. }
             | ToHost::Stall { .. }
             | ToHost::Login { .. }
             | ToHost::LateLink { .. }
@@ -195,12 +206,14 @@ impl Leading<'_> {
     /// Tells a room whether the edge of the seats that are held through this feed `is_heard`.
     pub fn note_edge(&mut self, feed: Feed, slot: Slot, is_heard: bool) {
         if let Some(Led { sequencer: Some(sequencer), subscribers, .. }) = self.leader.led(slot) {
-            let held = subscribers
-                .places
-                .iter()
-                .map(|(seat, _)| seat)
-                .filter(|&it| subscribers.holder(it) == Some(feed));
-            held.for_each(|seat| sequencer.note_edge(self.cx.now, seat, is_heard));
+            for (seat, place) in subscribers.places.iter_mut() {
+                if place.holder.is_some_and(|holder| holder.feed == feed) {
+                    sequencer.note_edge(self.cx.now, seat, is_heard);
+                    if !is_heard {
+                        place.edge_lost_at = Some(sequencer.turns_closed());
+                    }
+                }
+            }
         }
     }
 

@@ -47,7 +47,7 @@ pub struct Leader {
     /// A counter that numbers the feeds and attachments of this term.
     pub(super) serial: u64,
     /// The number of rooms that have not ended, as of the last review.
-    pub(super) live_rooms: usize,
+    pub live_rooms: usize,
     pub(super) turns_per_s: u32,
     /// The bytes that had arrived, at the last review, of the snapshots that were being uploaded.
     pub uploading: u32,
@@ -56,6 +56,10 @@ pub struct Leader {
 /// One room, as its leader sees it. The large parts are boxed, so that they can be prefetched by way of a
 /// small table.
 pub(super) struct Led {
+    pub(super) id: MatchId,
+    pub(super) period: Duration,
+    /// When its last turn was saved, or `NEVER` while no other is expected.
+    pub(super) saved_at: Time,
     /// The room's sequencer, or `None` while its recorded log is loading.
     pub(super) sequencer: Option<Box<Sequencer>>,
     pub(super) subscribers: Subscribers,

@@ -92,6 +92,11 @@ pub(super) struct Place {
     /// The newest epoch that has held the seat. It is kept after its holder has gone, so that an
     /// older connection stays displaced.
     pub(super) epoch: Option<Epoch>,
+    /// What the last sample of its line said.
+    pub(super) round_trip_ms: u16,
+    pub(super) lag_turns: u16,
+    /// The turn at which its player's edge last fell silent.
+    pub(super) edge_lost_at: Option<TurnNumber>,
 }
 
 /// The client connection that holds a seat, and the feed that it is behind.

@@ -110,6 +110,11 @@ impl Closings {
         }
     }
 
+    /// When turns of any rate last closed.
+    pub fn newest(&self) -> Time {
+        self.by_rate.values().copied().max().unwrap_or(self.started)
+    }
+
     pub fn last(&self, turn_hz: u8) -> Time {
         self.by_rate.get(&turn_hz.into()).copied().unwrap_or(self.started)
     }

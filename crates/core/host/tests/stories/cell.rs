@@ -347,7 +347,10 @@ impl Cell {
         }
         let mut effects = Vec::new();
         for (&id, host) in &mut self.hosts {
-            host.set_unix_s(self.unix_s + (self.now - Time::ZERO).as_secs());
+            host.set_wall_clock(
+                self.now,
+                Duration::from_secs(self.unix_s) + (self.now - Time::ZERO),
+            );
             host.tick(self.now);
             effects.extend(std::iter::from_fn(|| host.poll()).map(|effect| (id, effect)));
         }

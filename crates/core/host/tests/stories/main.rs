@@ -29,6 +29,7 @@ mod sealing;
 mod sizes;
 mod slow_apply;
 mod slow_copies;
+mod standing;
 mod unanimity;
 mod untraced;
 mod uploads;

@@ -235,6 +235,11 @@ impl Node {
         let as_gauge = |limit: Option<u64>| limit.map_or(f64::INFINITY, |limit| limit as f64);
         gauge!("ironfield_cell_clients_max").set(as_gauge(capacity.clients_max));
         gauge!("ironfield_cell_rooms_max").set(as_gauge(capacity.rooms_max));
-        gauge!("ironfield_cell_busy_ratio").set(capacity.headroom.used_percent as f64 / 100.0);
+        gauge!("ironfield_cell_busy_ratio").set(self.busy_ratio().unwrap_or_default());
+    }
+
+    /// The share of its scarcest resource that the cell would use with one machine or zone gone.
+    pub(crate) fn busy_ratio(&self) -> Option<f64> {
+        Some(Capacity::of(&self.cell_loads())?.headroom.used_percent as f64 / 100.0)
     }
 }

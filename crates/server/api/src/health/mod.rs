@@ -12,6 +12,7 @@ mod groups;
 mod keys;
 mod nodes;
 pub mod places;
+mod play;
 mod report;
 mod storage;
 #[cfg(test)]
@@ -114,7 +115,7 @@ impl Rpc for CheckHealth {
             cells: node.membership.view().cells(),
             groups: evidence.groups(),
             problems: evidence.problems(),
-            play: None,
+            play: Some(play::of(&evidence, node.busy_ratio())),
             key_digests: node.keys.summary().digests,
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),
         })

@@ -24,7 +24,33 @@ pub const TIME_LOST_SECONDS: Description = (
     "Time by which groups have fallen behind the clock after stalls",
 );
 
+pub const MATCHES_STANDING: Description = (
+    "ironfield_matches_standing",
+    "Running matches for which this replica has seen no turn for 2 s, by group; the least of a group's replicas holds",
+);
+
 const COUNTERS: &[Description] = &[
+    (
+        "ironfield_player_minutes_total",
+        "Minutes that players have begun, in the matches that this host leads",
+    ),
+    ("ironfield_player_minutes_rough_total", "Player-minutes with a stall"),
+    (
+        "ironfield_player_minutes_rough_by_servers_total",
+        "Player-minutes with a stall that the room or an edge caused, and not the player's line or device",
+    ),
+    (
+        "ironfield_edge_player_turns_late_total",
+        "Turns that left for a player over a period and over_ms after the one before: 30, 75, 150, 500 or 2000",
+    ),
+    (
+        "ironfield_edge_player_packets_total",
+        "Players' packets, by transport: both ways for UDP, and otherwise those sent",
+    ),
+    (
+        "ironfield_edge_player_packets_lost_total",
+        "Players' packets that were lost, or that TCP sent again",
+    ),
     (
         "ironfield_admission_refusals_total",
         "Requests for a match or for spectators that a cell had no room for, by kind",
@@ -233,6 +259,7 @@ const GAUGES: &[Description] = &[
 ];
 
 const HISTOGRAMS: &[Description] = &[
+    ("ironfield_edge_round_trip_seconds", "Each player's round trip, every 5 s, by transport"),
     ("ironfield_api_request_seconds", "Time to answer a request under /v1"),
     (
         "ironfield_edge_longest_pass_seconds",
@@ -251,9 +278,9 @@ mod tests {
         let page = include_str!("../../../../../docs/metrics.md");
         let documented: BTreeSet<_> =
             page.lines().filter_map(|row| row.strip_prefix("| `")?.split('`').next()).collect();
-        let seconds = [CPU_SECONDS, COMMIT_SECONDS, TIME_LOST_SECONDS];
+        let others = [CPU_SECONDS, COMMIT_SECONDS, TIME_LOST_SECONDS, MATCHES_STANDING];
         let described: BTreeSet<_> =
-            [COUNTERS, GAUGES, HISTOGRAMS, &seconds].into_iter().flatten().map(|it| it.0).collect();
+            [COUNTERS, GAUGES, HISTOGRAMS, &others].into_iter().flatten().map(|it| it.0).collect();
         let in_only_one: Vec<_> = documented.symmetric_difference(&described).collect();
         assert!(in_only_one.is_empty(), "only documented or only described: {in_only_one:?}");
     }

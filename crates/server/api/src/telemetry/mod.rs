@@ -6,7 +6,8 @@ use crate::Node;
 use crate::admission::Demand;
 use crate::health::GetReport;
 use crate::rpc::Rpc;
-use descriptions::{COMMIT_SECONDS, CPU_SECONDS, Description, TIME_LOST_SECONDS};
+use descriptions::{COMMIT_SECONDS, CPU_SECONDS, Description, MATCHES_STANDING, TIME_LOST_SECONDS};
+use ironfield_core_host::GroupView;
 use ironfield_protocol::api::NodeState;
 use metrics::gauge;
 use metrics_exporter_prometheus::formatting::{write_help_line, write_type_line};
@@ -55,10 +56,21 @@ fn write_seconds_counter(text: &mut String, (name, help): Description, total: Du
     *text += &format!("{name} {}\n\n", total.as_secs_f64());
 }
 
+/// Appends a series for each group. The recorder would keep those of groups that have gone.
+fn write_matches_standing(text: &mut String, groups: &[GroupView]) {
+    let (name, help) = MATCHES_STANDING;
+    write_help_line(text, name, None, None, help);
+    write_type_line(text, name, None, None, "gauge");
+    for (id, count) in groups.iter().filter_map(|it| Some((it.id, it.matches_standing?))) {
+        *text += &format!("{name}{{group=\"{id}\"}} {count}\n");
+    }
+    text.push('\n');
+}
+
 impl Node {
     pub(crate) async fn scrape(&self) -> String {
         let report = GetReport.handle(self).await;
-        let is_ready = report.is_ok_and(|report| report.status.state == NodeState::Ready);
+        let is_ready = report.as_ref().is_ok_and(|report| report.status.state == NodeState::Ready);
         let usage = Usage::now();
         gauge!("ironfield_ready").set(u8::from(is_ready));
         let version = self.version();
@@ -73,6 +85,9 @@ impl Node {
 
         let mut text = self.metrics.0.render();
         write_seconds_counter(&mut text, CPU_SECONDS, usage.cpu);
+        if let Some(core) = report.ok().and_then(|report| report.core) {
+            write_matches_standing(&mut text, &core.groups);
+        }
         if let Some(stats) = self.host.as_ref().map(|host| host.core.stats()) {
             write_seconds_counter(
                 &mut text,

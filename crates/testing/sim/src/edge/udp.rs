@@ -49,6 +49,10 @@ pub struct UdpClient {
 }
 
 impl Udp {
+    pub fn path(&self, client: &UdpClient) -> (Duration, u32, u16) {
+        self.server.path(client.handle)
+    }
+
     pub fn new(machine: usize) -> Udp {
         let (secrets, node) = (vec![SECRET], node(machine).0.into());
         let config = ServerConfig { secrets, node, shard: 0, shards: 1, connections_max: 10_000 };

@@ -143,6 +143,15 @@ impl MatchModel {
         self.complete
     }
 
+    /// Whether players were waiting for this turn, as they are not for the first or for the one after a pause.
+    pub fn was_awaited(&self, turn: TurnNumber) -> bool {
+        let pauses = |before: Turn| {
+            let changes = before.events().filter(|it| matches!(it, Event::Paused | Event::Resumed));
+            changes.last() == Some(Event::Paused)
+        };
+        turn > self.fresh && !Turn::parse(&self.turns[turn as usize - 1].bytes).is_ok_and(pauses)
+    }
+
     /// The true hash after a turn.
     pub fn hash(&self, turn: TurnNumber) -> Option<StateHash> {
         self.turns.get(turn as usize).map(|saved| saved.hash)

@@ -1,0 +1,87 @@
+//! A host's part in its matches' timelines: sending notes, noticing standstills, tidying and answering the API.
+
+use crate::api::call::{Refusal, Reply, TimelineCopy};
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
+use crate::timeline::data::Timeline;
+use crate::wire::TimelineMessage;
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::{GroupId, MatchId, NodeId};
+use std::time::Duration;
+
+/// A timeline is dropped once its match has been missing twice, this far apart. Notes may come ahead of their match.
+const TIDY_EVERY: Duration = Duration::from_secs(20);
+
+impl Host {
+    pub(super) fn tend_timelines(&mut self) {
+        let (cx, now) = (&mut self.cx, self.last_tick);
+        for group in self.replicas.active() {
+            let id = group.consensus.group;
+            if group.leader().is_some() && cx.timelines.is_batch_due(now, id) {
+                group.send_notes(cx);
+            }
+            let Some(since) = group.idle_since(now) else { continue };
+            let since_ms = cx.unix_ms_at(since);
+            let timelines = cx.timelines.groups.entry(id).or_default();
+            if timelines.stood_since.replace(since) != Some(since) {
+                for (_, hosted) in group.state.rooms().filter(|(_, it)| it.expects_turns()) {
+                    let timeline = timelines.by_match.entry(hosted.id).or_default();
+                    timeline.note_standstill(
+                        since_ms,
+                        hosted.room.turns(),
+                        hosted.room.spec().turn_hz,
+                    );
+                }
+            }
+        }
+        let can_answer =
+            |host, id| !cx.cell.is_silent(now, host) && self.replicas.get(id).is_some();
+        cx.timelines.tend_fetches(now, can_answer, &mut cx.out);
+
+        // One group at a time, since this visits its rooms.
+        let groups = &mut cx.timelines.groups;
+        let due = groups.iter_mut().filter(|(_, it)| it.tidy_at <= now);
+        let Some((&id, timelines)) = due.min_by_key(|(_, it)| it.tidy_at) else { return };
+        timelines.tidy_at = now + TIDY_EVERY;
+        match self.replicas.get(id).map(Replica::state) {
+            None => drop(groups.remove(&id)),
+            Some(None) => {}
+            Some(Some(state)) => {
+                let is_unknown = |id: &MatchId| state.find(*id).is_err();
+                for id in timelines.unknown.drain(..).filter(is_unknown) {
+                    timelines.by_match.remove(&id);
+                }
+                timelines.unknown.extend(timelines.by_match.keys().copied().filter(is_unknown));
+            }
+        }
+    }
+
+    pub(super) fn on_timeline_message(
+        &mut self,
+        from: NodeId,
+        id: GroupId,
+        message: TimelineMessage,
+    ) {
+        let (cx, leads) = (&mut self.cx, self.replicas.leader(id).is_some());
+        cx.timelines.on_message(cx.now, (from, id), message, leads, &mut cx.out);
+    }
+
+    /// This host's copy of a match's timeline. For tests.
+    pub fn timeline(&self, id: MatchId) -> Option<&Timeline> {
+        self.cx.timelines.get(id)
+    }
+
+    /// Any replica answers, since a timeline is wanted most when its match has no leader.
+    pub(super) fn copy_timeline(&self, needs: Needs<2>, id: MatchId) -> Result<Reply, Refusal> {
+        let replica = self.replicas.get(id.group());
+        let hosted = replica.and_then(Replica::state).and_then(|state| state.find(id).ok());
+        let timeline = self.timeline(id).cloned().or(hosted.map(|_| Timeline::default()));
+        let timeline = timeline.ok_or(Refusal::NoSuchMatch)?;
+        let standing = replica.and_then(Replica::active).zip(hosted).map(|(group, (_, hosted))| {
+            let since = group.idle_since(self.cx.now).filter(|_| hosted.expects_turns());
+            since.map(|since| self.cx.unix_ms_at(since))
+        });
+        let (is_well, standing_since_ms) = (standing == Some(None), standing.flatten());
+        Ok(Reply::Timeline(needs, Box::new(TimelineCopy { timeline, standing_since_ms, is_well })))
+    }
+}

@@ -1,0 +1,87 @@
+//! What a leader makes of its edges' samples and stalls: notes for the timeline, and pings for the players.
+
+use crate::feeds::Feed;
+use crate::group::command::Slot;
+use crate::group::state::Hosted;
+use crate::leader::state::Leading;
+use crate::timeline::note::{Note, SeatStall, StartSecond, Wait};
+use ironfield_protocol::api::Phase;
+use ironfield_protocol::client::{SeatPing, ServerMessage, Stall};
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::line::Sample;
+use ironfield_protocol::upstream::ToEdge;
+use ironfield_protocol::{Seat, frame};
+
+/// A client's word on how long ago its stall ended is believed up to this.
+const REPORTED_WITHIN_MS: u32 = 10_000;
+
+/// An edge that fell silent within this many seconds of a stall's first turn has caused it.
+const EDGE_LOST_WITHIN_S: u32 = 2;
+
+fn start_second(started_unix_s: u64) -> StartSecond {
+    (started_unix_s % 60) as StartSecond
+}
+
+/// The lag that a game has told of, or more if its hash reports show more. A game that hangs tells nothing.
+fn lag_turns(hosted: &Hosted, seat: Seat, told: u16) -> u16 {
+    told.max(hosted.room.unreported_turns(seat).try_into().unwrap_or(u16::MAX))
+}
+
+impl Leading<'_> {
+    pub(super) fn on_sample(&mut self, feed: Feed, slot: Slot, seat: Seat, mut sample: Sample) {
+        let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
+            return;
+        };
+        let holder = led.subscribers.places[seat].holder;
+        let Some(holder) = holder.filter(|it| it.feed == feed && !hosted.is_over()) else { return };
+        let place = &mut led.subscribers.places[seat];
+        (place.round_trip_ms, place.lag_turns) = (sample.round_trip_ms, sample.lag_turns);
+        // A joiner that is still loading is behind, but does not lag.
+        let is_playing = hosted.room.phase() == Phase::Playing && hosted.room.is_in_play(seat);
+        sample.lag_turns = if is_playing { lag_turns(hosted, seat, sample.lag_turns) } else { 0 };
+        let start = hosted.room.started_unix_s().filter(|_| is_playing).map(start_second);
+        let (at_ms, conn) =
+            (self.cx.unix_ms_at(self.cx.now), (holder.conn ^ holder.conn >> 16) as u16);
+        self.cx.timelines.note(
+            self.cx.now,
+            hosted.id,
+            Note::Sample { at_ms, seat, conn, sample, start },
+        );
+    }
+
+    pub(super) fn send_pings(&mut self, needs: Needs<2>, feed: Feed, slot: Slot, seat: Seat) {
+        let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
+            return;
+        };
+        let ping = |seat| {
+            let place = &led.subscribers.places[seat];
+            let (round_trip_ms, told) =
+                place.holder.map_or((0, 0), |_| (place.round_trip_ms, place.lag_turns));
+            SeatPing { round_trip_ms, lag_turns: lag_turns(hosted, seat, told) }
+        };
+        let seats = hosted.room.spec().seats;
+        let mut pings = Vec::with_capacity(8 + 4 * usize::from(seats));
+        frame::put(&mut pings, &ServerMessage::Pings((0..seats).map(Seat).map(ping).collect()));
+        self.cx.out.edge(feed.edge, &ToEdge::Pings { needs, feed: feed.id, seat, pings: &pings });
+    }
+
+    pub(super) fn on_stall(&mut self, slot: Slot, seat: Seat, stall: Stall, left_late: bool) {
+        let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
+            return;
+        };
+        let Some(started_s) = hosted.room.started_unix_s().filter(|_| !hosted.is_over()) else {
+            return;
+        };
+        let earlier =
+            |at_ms: u64, by_ms: u32| at_ms.saturating_sub(by_ms.into()).max(1000 * started_s);
+        let until_ms =
+            earlier(self.cx.unix_ms_at(self.cx.now), stall.ago_ms.min(REPORTED_WITHIN_MS));
+        let wait = Wait { from_ms: earlier(until_ms, stall.wait_ms), until_ms, turn: stall.turn };
+        let near = EDGE_LOST_WITHIN_S * u32::from(hosted.room.spec().turn_hz);
+        let lost_at = led.subscribers.places[seat].edge_lost_at;
+        let is_edge_at_fault =
+            left_late || lost_at.is_some_and(|turn| turn.abs_diff(stall.turn) <= near);
+        let (stall, start) = (SeatStall { wait, is_edge_at_fault }, start_second(started_s));
+        self.cx.timelines.note(self.cx.now, hosted.id, Note::SeatStalled { seat, stall, start });
+    }
+}

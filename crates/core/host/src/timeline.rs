@@ -1,0 +1,13 @@
+//! A match's *timeline*: how each seat's line did over time, and when the room stalled or changed its leader.
+//!
+//! It is in no log and on no disk until its match is archived, and no turn waits for it. The leader makes
+//! a note of all that it learns, and every replica applies those notes to a copy in its memory. Copies
+//! can be merged, so one that has missed some notes is mended from another. Each list has a limit.
+
+pub mod data;
+pub mod minutes;
+pub mod note;
+pub mod spans;
+pub(crate) mod store;
+#[cfg(test)]
+mod tests;

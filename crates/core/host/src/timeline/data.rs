@@ -1,0 +1,254 @@
+//! One match's timeline, and the rules by which it grows and two copies of it merge.
+
+use super::minutes::{Mark, MinuteCounts, Minutes};
+use super::note::{Leadership, Note, SeatStall, StartSecond, Wait};
+use super::spans::{Span, Spans};
+use ironfield_protocol::line::{Endpoint, SAMPLE_EVERY};
+use ironfield_protocol::smoothness::minutes_of;
+use ironfield_protocol::{Seat, TurnNumber};
+use serde::{Deserialize, Serialize};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// A running match that has had no turn for this long *stands still*. That is more than the longest period and
+/// the time for which a follower leaves turns unapplied.
+pub(crate) const STANDS_STILL_AFTER: Duration = Duration::from_secs(2);
+
+// The longest stalls are kept, and the newest of everything else.
+const ROOM_STALLS_MAX: usize = 32;
+const SEAT_STALLS_MAX: usize = 16;
+const LEADERS_MAX: usize = 32;
+const CONNECTIONS_MAX: usize = 16;
+const STANDSTILLS_MAX: usize = 8;
+
+/// Two who speak of one moment may differ by this many turns: half a second of unsaved ones at the highest rate.
+const TURNS_APART_MAX: TurnNumber = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    /// Up to the highest seat that has been heard of.
+    pub seats: Vec<SeatTimeline>,
+    pub stalls: Vec<Wait>,
+    pub leaders: Vec<Leadership>,
+    standstills: Vec<Standstill>,
+    start: Option<StartSecond>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeatTimeline {
+    pub minutes: Minutes,
+    pub spans: Spans,
+    pub connections: Vec<Connection>,
+    /// How many connections it has had, including those that are no longer listed.
+    pub connection_count: u32,
+    pub stalls: Vec<SeatStall>,
+}
+
+/// When a replica last saw a turn before the match stood still. A leader that has just restarted cannot know how
+/// long its match has waited, but a replica that ran meanwhile does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Standstill {
+    since_ms: u64,
+    /// The least and the most turns that the match then had, counting those that were not known to be saved.
+    turns: (TurnNumber, TurnNumber),
+}
+
+/// One of a seat's connections, from its first sample until its last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Connection {
+    id: u16,
+    pub endpoint: Endpoint,
+    pub from_ms: u64,
+    pub until_ms: u64,
+}
+
+/// Where a seat's stall arose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// The whole match waited.
+    Room,
+    Edge,
+    /// The servers were on time, so it was the player's line or device.
+    Player,
+}
+
+impl Timeline {
+    /// Returns the player-minutes that the note has added.
+    pub(crate) fn apply(&mut self, note: Note) -> MinuteCounts {
+        match note {
+            Note::Sample { at_ms, seat, conn, sample, start } => {
+                self.start = start.or(self.start);
+                let seat = self.seat(seat);
+                seat.add_connection(Connection {
+                    id: conn,
+                    endpoint: sample.endpoint,
+                    from_ms: at_ms,
+                    until_ms: at_ms,
+                });
+                let span = Span {
+                    samples: 1,
+                    stalls: 0,
+                    round_trip_max_ms: sample.round_trip_ms,
+                    lag_max_turns: sample.lag_turns,
+                    round_trip_sum_ms: sample.round_trip_ms.into(),
+                    lost_sum_per_mille: sample.lost_per_mille.into(),
+                };
+                seat.spans.add(at_ms, span);
+                let mark = |start| seat.minutes.mark(minutes(start, at_ms, at_ms), Mark::Played);
+                start.map(mark).unwrap_or_default()
+            }
+            Note::SeatStalled { seat, stall, start } => {
+                let mark = if self.cause(&stall) == Cause::Player {
+                    Mark::Rough
+                } else {
+                    Mark::RoughByServers
+                };
+                let (seat, Wait { from_ms, until_ms, .. }) = (self.seat(seat), stall.wait);
+                seat.spans.add(until_ms, Span { stalls: 1, ..Span::default() });
+                seat.add_stall(stall);
+                seat.minutes.mark(minutes(start, from_ms, until_ms), mark)
+            }
+            Note::RoomStalled(wait) => self.add_stall(wait),
+            Note::Led(leadership) => {
+                insert(&mut self.leaders, leadership, LEADERS_MAX, |it| it.term);
+                self.end_standstills()
+            }
+        }
+    }
+
+    /// Notes that `turn` has not come since that time.
+    pub(crate) fn note_standstill(&mut self, since_ms: u64, turn: TurnNumber, turn_hz: u8) {
+        let turns = (turn, turn + TurnNumber::from(turn_hz / 2 + 2));
+        self.add_standstill(Standstill { since_ms, turns });
+    }
+
+    fn add_standstill(&mut self, standstill: Standstill) {
+        insert(&mut self.standstills, standstill, STANDSTILLS_MAX, |it| it.since_ms);
+    }
+
+    /// Adds what only the other copy knows. Returns the player-minutes that neither had counted.
+    pub fn merge(&mut self, other: Timeline) -> MinuteCounts {
+        self.start = self.start.or(other.start);
+        for (seat, theirs) in (0..=u8::MAX).map(Seat).zip(other.seats) {
+            let ours = self.seat(seat);
+            let count = ours.connection_count.max(theirs.connection_count);
+            ours.minutes.merge(theirs.minutes);
+            ours.spans.merge(theirs.spans);
+            theirs.connections.into_iter().for_each(|it| ours.add_connection(it));
+            theirs.stalls.into_iter().for_each(|it| ours.add_stall(it));
+            ours.connection_count = count.max(ours.connections.len() as u32);
+        }
+        other.standstills.into_iter().for_each(|it| self.add_standstill(it));
+        let mut counts = self.end_standstills();
+        let stalls = other.stalls.into_iter().map(Note::RoomStalled);
+        stalls
+            .chain(other.leaders.into_iter().map(Note::Led))
+            .for_each(|it| counts += self.apply(it));
+        counts
+    }
+
+    pub fn cause(&self, SeatStall { wait, is_edge_at_fault }: &SeatStall) -> Cause {
+        let shared_ms: u64 = self.stalls.iter().map(|stall| stall.overlap_ms(wait)).sum();
+        // A player that was sent away meanwhile may take much longer to come back than the room did.
+        let began_it = |turn: TurnNumber, until_ms| {
+            turn.abs_diff(wait.turn) <= TURNS_APART_MAX
+                && (wait.from_ms..=wait.until_ms).contains(&until_ms)
+        };
+        let mut failovers = self.leaders.iter().filter(|it| it.is_failover);
+        if 2 * shared_ms > wait.len_ms()
+            || self.stalls.iter().any(|stall| began_it(stall.turn, stall.until_ms))
+            || failovers.any(|it| it.turn.is_some_and(|turn| began_it(turn, it.at_ms)))
+        {
+            Cause::Room
+        } else if *is_edge_at_fault {
+            Cause::Edge
+        } else {
+            Cause::Player
+        }
+    }
+
+    fn seat(&mut self, seat: Seat) -> &mut SeatTimeline {
+        if self.seats.len() <= seat.index() {
+            self.seats.reserve_exact(seat.index() + 1 - self.seats.len());
+            self.seats.resize_with(seat.index() + 1, SeatTimeline::default);
+        }
+        &mut self.seats[seat.index()]
+    }
+
+    /// Makes a stall of each standstill that a new leader has ended. A replica that was only cut off has seen one too, but
+    /// its match has gone on, and so no leader began at that turn so much later.
+    fn end_standstills(&mut self) -> MinuteCounts {
+        let mut counts = MinuteCounts::default();
+        for Standstill { since_ms: from_ms, turns: (least, most) } in self.standstills.clone() {
+            let ends_it = |it: &Leadership| {
+                let turn = it.turn.filter(|turn| (least..=most).contains(turn))?;
+                let wait = Wait { from_ms, until_ms: it.at_ms, turn };
+                // Those turns may have been saved after all, which takes this long at the lowest rate.
+                let closed_since = Duration::from_secs((turn - least).min(2).into());
+                (Duration::from_millis(wait.len_ms()) >= STANDS_STILL_AFTER + closed_since)
+                    .then_some(wait)
+            };
+            if let Some(wait) = self.leaders.iter().find_map(ends_it) {
+                counts += self.add_stall(wait);
+            }
+        }
+        counts
+    }
+
+    /// Adds a stall of the room, which every player has felt who was there when it began.
+    fn add_stall(&mut self, mut wait: Wait) -> MinuteCounts {
+        let new = wait;
+        for same in self.stalls.extract_if(.., |it| it.turn == new.turn) {
+            (wait.from_ms, wait.until_ms) =
+                (wait.from_ms.min(same.from_ms), wait.until_ms.max(same.until_ms));
+        }
+        insert(&mut self.stalls, wait, ROOM_STALLS_MAX, Wait::len_ms);
+        let mut counts = MinuteCounts::default();
+        let Some(start) = self.start else { return counts };
+        let was_there = |it: &Connection| {
+            (it.from_ms..=it.until_ms + SAMPLE_EVERY.as_millis() as u64).contains(&wait.from_ms)
+        };
+        for seat in self.seats.iter_mut().filter(|seat| seat.connections.iter().any(was_there)) {
+            counts += seat
+                .minutes
+                .mark(minutes(start, wait.from_ms, wait.until_ms), Mark::RoughByServers);
+        }
+        counts
+    }
+}
+
+impl SeatTimeline {
+    fn add_connection(&mut self, new: Connection) {
+        let is_same = |it: &&mut Connection| (it.id, it.endpoint) == (new.id, new.endpoint);
+        if let Some(known) = self.connections.iter_mut().rfind(is_same) {
+            (known.from_ms, known.until_ms) =
+                (known.from_ms.min(new.from_ms), known.until_ms.max(new.until_ms));
+            return;
+        }
+        self.connection_count = self.connection_count.saturating_add(1);
+        self.connections.reserve_exact(1);
+        self.connections
+            .insert(self.connections.partition_point(|it| it.from_ms <= new.from_ms), new);
+        self.connections.drain(..self.connections.len().saturating_sub(CONNECTIONS_MAX));
+    }
+
+    fn add_stall(&mut self, stall: SeatStall) {
+        insert(&mut self.stalls, stall, SEAT_STALLS_MAX, |it| it.wait.len_ms());
+    }
+}
+
+fn minutes(start: StartSecond, from_ms: u64, through_ms: u64) -> RangeInclusive<u64> {
+    let shifted = |at_ms: u64| at_ms.saturating_sub(1000 * u64::from(start));
+    minutes_of(shifted(from_ms), shifted(through_ms))
+}
+
+/// Puts `new` in a sorted list that lacks it. If that makes more than `max`, the one of least `worth` goes.
+fn insert<T: Ord>(list: &mut Vec<T>, new: T, max: usize, worth: impl Fn(&T) -> u64) {
+    if let Err(at) = list.binary_search(&new) {
+        list.insert(at, new);
+    }
+    if list.len() > max {
+        list.remove((0..list.len()).min_by_key(|&at| worth(&list[at])).unwrap_or(0));
+    }
+}

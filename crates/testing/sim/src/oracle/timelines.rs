@@ -1,0 +1,94 @@
+//! Checks the timeline that goes to the archive with a match, against the times at which its turns were written.
+
+use super::model::MatchModel;
+use super::{Oracle, Verdict, require};
+use crate::edge::UNIX_S;
+use crate::scenario::FaultMode;
+use ironfield_core_host::timeline::data::{Cause, Timeline};
+use ironfield_protocol::{MatchId, TurnNumber};
+
+/// A gap between two closings that is this much over the period is a stall for certain, however quickly each was saved.
+const CERTAIN_STALL_MS: u64 = 700;
+
+impl Oracle {
+    pub fn on_timeline(&mut self, id: MatchId, timeline: &Timeline) {
+        let room = self.models.iter().position(|model| model.id == Some(id));
+        let Some(room) =
+            room.filter(|&it| !self.may_have_forgotten(it) && !self.models[it].is_stored())
+        else {
+            return;
+        };
+        // Time that was skipped is a stall by the servers' clocks, but is not in the oracle's.
+        if !self.disks.skipped.is_zero() {
+            return;
+        }
+        self.judge(invents_no_stall(&self.models[room], timeline));
+        if self.fault_mode == FaultMode::OneAtATime {
+            self.judge(misses_no_stall(&self.models[room], timeline));
+        }
+        if self.timelines_tallied.contains(&room) {
+            return;
+        }
+        self.timelines_tallied.push(room);
+        let (tally, Timeline { stalls, leaders, seats, .. }) = (&mut self.tally, timeline);
+        let lens_ms = stalls.iter().map(|it| it.len_ms());
+        tally.add("timelines checked", 1);
+        tally.peak("ms of a room's stall at most", lens_ms.clone().max().unwrap_or(0));
+        tally.add(
+            "stalls of over a minute in timelines",
+            lens_ms.filter(|&ms| ms > 60_000).count() as u64,
+        );
+        for (name, is_failover) in
+            [("failovers in timelines", true), ("handovers in timelines", false)]
+        {
+            tally.add(
+                name,
+                leaders.iter().skip(1).filter(|it| it.is_failover == is_failover).count() as u64,
+            );
+        }
+        let spans = seats.iter().flat_map(|seat| seat.spans.iter());
+        tally.add("samples in timelines", spans.map(|(_, span)| u64::from(span.samples)).sum());
+        tally.add(
+            "rough minutes in timelines",
+            seats.iter().map(|it| it.minutes.total().rough).sum(),
+        );
+        for (name, cause) in [
+            ("stalls put down to a room", Cause::Room),
+            ("stalls put down to an edge", Cause::Edge),
+            ("stalls put down to a player", Cause::Player),
+        ] {
+            let felt = seats.iter().flat_map(|seat| &seat.stalls);
+            tally.add(name, felt.filter(|it| timeline.cause(it) == cause).count() as u64);
+        }
+    }
+}
+
+/// When a turn was closed, in Unix milliseconds.
+fn closed_ms(model: &MatchModel, turn: TurnNumber) -> u64 {
+    1000 * UNIX_S + model.closed(turn).as_nanos() / 1_000_000
+}
+
+fn invents_no_stall(model: &MatchModel, timeline: &Timeline) -> Verdict {
+    timeline.stalls.iter().filter(|stall| stall.turn < model.turns()).try_for_each(|stall| {
+        let is_within =
+            |&turn: &_| (stall.from_ms..stall.until_ms).contains(&closed_ms(model, turn));
+        // The leaders at either end may each have closed half a second of turns before any was saved.
+        let closed = (model.fresh..model.turns()).filter(is_within).count();
+        let is_true =
+            closed <= usize::from(model.spec.turn_hz) + 4 && model.was_awaited(stall.turn);
+        require("timeline", is_true, || format!("{stall:?} was none: {closed} turns closed in it"))
+    })
+}
+
+fn misses_no_stall(model: &MatchModel, timeline: &Timeline) -> Verdict {
+    (model.fresh + 1..model.turns()).filter(|&turn| model.was_awaited(turn)).try_for_each(|turn| {
+        let gap_ms = closed_ms(model, turn).saturating_sub(closed_ms(model, turn - 1));
+        let shown_ms =
+            timeline.stalls.iter().find(|it| it.turn == turn).map_or(0, |it| it.len_ms());
+        let unshown_ms =
+            gap_ms.saturating_sub(shown_ms.max(model.spec.period().as_millis() as u64));
+        require("timeline", unshown_ms <= CERTAIN_STALL_MS, || {
+            format!("turn {turn} came after {gap_ms} ms, of which the timeline shows {shown_ms}")
+        })
+    })
+}

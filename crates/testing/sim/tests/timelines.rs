@@ -1,0 +1,61 @@
+//! What a match's timeline shows once it is archived, after the faults that it is kept for.
+
+mod script;
+
+use ironfield_sim::{Fault, Planned, Tally, Target};
+use script::*;
+
+const RUNS: u64 = 6;
+
+/// Plays a duel until `until_s`, with its players on these machines.
+fn duel_under(edges: &[usize], until_s: u64, faults: impl Fn(u64) -> Vec<Planned>) -> Tally {
+    let tally = sweep(3, RUNS, |cell, step| {
+        (cell.edges, cell.faults, cell.heal_at) = (edges.into(), faults(step), ms(1000 * until_s));
+    });
+    assert_eq!(tally.get("timelines checked"), RUNS);
+    tally
+}
+
+#[test]
+fn a_freeze_from_two_dead_hosts_shows_whole_whichever_host_survives_or_leads_next() {
+    let tally = duel_under(&[0, 1, 2], 200, |step| {
+        let dead = [1, 2].map(|by| Target::Machine((step as usize + by) % 3));
+        dead.map(|host| fault(20_000, Fault::Kill, host, 164_000)).into()
+    });
+    assert!((164_000..167_000).contains(&tally.get("ms of a room's stall at most")), "{tally}");
+    assert_eq!(tally.get("rough minutes in timelines"), RUNS * 2 * 4);
+    assert_eq!(tally.get("stalls of over a minute in timelines"), RUNS);
+    assert!(tally.get("stalls put down to a room") >= RUNS * 2);
+    assert!(tally.get("failovers in timelines") >= RUNS);
+}
+
+#[test]
+fn a_timeline_outlives_the_restart_of_every_host_in_turn() {
+    cov_mark::check!(timelines_were_fetched);
+    let calm = duel_under(&[3], 60, |_| Vec::new());
+    assert_eq!(calm.get("ms of a room's stall at most") + calm.get("failovers in timelines"), 0);
+    for (restart, changes) in
+        [(Fault::Drain, "handovers in timelines"), (Fault::Kill, "failovers in timelines")]
+    {
+        let each = |at: usize| fault(30_000 + 8000 * at as u64, restart, Target::Machine(at), 3000);
+        let tally = duel_under(&[3], 60, |_| (0..3).map(each).collect());
+        assert!(tally.get(changes) >= RUNS);
+        // A leader that is killed takes its last second with it.
+        assert!(
+            tally.get("samples in timelines") >= calm.get("samples in timelines") * 9 / 10,
+            "{tally}"
+        );
+    }
+}
+
+#[test]
+fn a_stall_from_a_dead_gateway_is_put_down_to_the_edge() {
+    let tally = duel_under(&[0, 3], 30, |_| {
+        vec![fault(15_000, Fault::PowerLoss, Target::Machine(3), 8000)]
+    });
+    assert!(tally.get("stalls put down to an edge") > 0, "{tally}");
+    assert_eq!(
+        tally.get("stalls put down to a room") + tally.get("stalls put down to a player"),
+        0
+    );
+}
