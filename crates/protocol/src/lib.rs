@@ -12,6 +12,7 @@
 // A core uses no clock, I/O, thread or unseeded randomness. clippy.toml has the list.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+pub mod broadcast;
 pub mod client;
 mod cut_off;
 pub mod frame;

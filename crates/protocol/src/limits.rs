@@ -71,11 +71,20 @@ pub const SERVER_FRAME_MAX: usize = TURN_BYTES_MAX + 64;
 /// The longest frame between an edge and a host.
 pub const UPSTREAM_FRAME_MAX: usize = 1024 * 1024;
 
+/// How many inputs fill a datagram, if each takes 24 bytes with its header.
+#[cfg(feature = "internal")]
+const INPUTS_PER_PACKET: u32 = 47;
+
 /// How many packets a second each player of a match is taken to need. A turn holds an input from
 /// every seat, so a match's bytes grow with the square of its seats.
 #[cfg(feature = "internal")]
 pub fn packets_per_s(seats: u8, turn_hz: u8) -> u32 {
-    /// How many inputs fill a datagram, if each takes 24 bytes with its header.
-    const INPUTS_PER_PACKET: u32 = 47;
     u32::from(turn_hz) * u32::from(seats).div_ceil(INPUTS_PER_PACKET)
+}
+
+/// The same for a spectator in a crowd, whose turns are sent in batches, at most ten times a second.
+#[cfg(feature = "internal")]
+pub fn spectator_packets_per_s(seats: u8, turn_hz: u8) -> u32 {
+    let turn_hz = u32::from(turn_hz);
+    turn_hz.div_ceil(2).min(10).max(turn_hz * u32::from(seats) / INPUTS_PER_PACKET)
 }

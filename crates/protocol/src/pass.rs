@@ -13,4 +13,7 @@ pub struct Pass {
     pub ticket: String,
     /// The edges to try, best first. Any of them can serve the match.
     pub edges: Vec<EdgeAddress>,
+    /// In a pass for a broadcast, which lists no edges, the URLs of the caches to try, best first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub caches: Vec<String>,
 }

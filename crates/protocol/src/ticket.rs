@@ -49,6 +49,12 @@ impl TicketKeys {
         TicketKeys { signing, also_accepted }
     }
 
+    /// The keys for broadcasts' tickets. A whole audience shares one of those, so it must open no edge.
+    pub fn for_broadcasts(&self) -> TicketKeys {
+        let derive = |key: &[u8; 32]| blake3::derive_key("Ironfield broadcast ticket", key);
+        TicketKeys::new(derive(&self.signing), self.also_accepted.iter().map(derive).collect())
+    }
+
     /// Whether these keys accept every ticket that `earlier` did.
     pub fn include(&self, earlier: &TicketKeys) -> bool {
         earlier.accepted().all(|key| self.accepted().any(|it| it == key))

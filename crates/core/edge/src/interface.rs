@@ -156,6 +156,8 @@ pub struct Stats {
     pub spectators: usize,
     /// How many of those players and spectators have a socket of their own.
     pub socket_clients: usize,
+    /// The packets a second that those spectators are taken to need.
+    pub spectator_packets: usize,
     pub standbys: usize,
     pub unauthenticated: usize,
     pub feeds: usize,
@@ -204,6 +206,8 @@ pub struct Stats {
     pub snapshots_received: u64,
     pub feeds_opened: u64,
     pub welcomed: u64,
+    /// Spectators that were welcomed with no turns yet, and so probably used their passes for the first time.
+    pub spectators_arrived: u64,
     /// Clients disconnected because this edge could not reach their match.
     pub unreachable: u64,
     /// Clients disconnected because this edge was full or behind.

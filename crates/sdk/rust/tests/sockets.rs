@@ -14,7 +14,13 @@ use std::time::{Duration, Instant};
 
 fn pass(address: String) -> Pass {
     let edges = vec![EdgeAddress { tcp: Some(address), ..EdgeAddress::default() }];
-    Pass { match_id: MatchId::default(), seat: None, ticket: "ticket".into(), edges }
+    Pass {
+        match_id: MatchId::default(),
+        seat: None,
+        ticket: "ticket".into(),
+        edges,
+        caches: vec![],
+    }
 }
 
 /// A client that has been welcomed. Its clock moves only when a test says so.

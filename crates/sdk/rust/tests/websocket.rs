@@ -15,8 +15,13 @@ use tungstenite::protocol::frame::coding::{Data, OpCode};
 fn connect(port: u16) -> Client {
     let websocket = Some(format!("ws://localhost:{port}/edge?a=1"));
     let edges = vec![EdgeAddress { websocket, ..EdgeAddress::default() }];
-    let pass =
-        Pass { match_id: MatchId::default(), seat: Some(Seat(0)), ticket: "T".into(), edges };
+    let pass = Pass {
+        match_id: MatchId::default(),
+        seat: Some(Seat(0)),
+        ticket: "T".into(),
+        edges,
+        caches: vec![],
+    };
     Client::connect(pass, Options { transport: Transport::WebSocket, ..Options::default() })
         .unwrap()
 }

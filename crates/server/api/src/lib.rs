@@ -23,6 +23,7 @@ mod leader;
 mod matches;
 mod members;
 mod officials;
+mod origin;
 mod overflow;
 mod passes;
 mod recorded;
@@ -108,6 +109,7 @@ pub struct Node {
     /// Limits the rate at which recorded turns reach this host's core.
     preloading: Pacer,
     audiences: passes::Audiences,
+    origin: origin::Driver,
     wanted_cells: wanted_cells::WantedCells,
     admits_all: bool,
     reservations: Mutex<admission::Reservations>,
@@ -148,6 +150,7 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         .unzip();
     let node = Arc::new(Node {
         info: membership.me().clone(),
+        origin: origin::Driver::new(&keys),
         build,
         membership,
         started: Instant::now(),
@@ -180,10 +183,12 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     node.spawn(async |node| node.keep_probing_unreachable_cells().await);
     node.spawn(async |node| node.keep_clock_right().await);
     node.spawn(async |node| node.metrics.run_upkeep().await);
+    node.spawn(Node::keep_origin_ticking);
     if let Some(jobs) = archive_jobs {
         node.spawn(async |node| node.keep_introducing_cell().await);
         node.spawn(async |node| node.run_archive().await);
         node.spawn(|node| node.keep_archiving(jobs));
+        node.spawn(async |node| node.keep_releasing_passes().await);
         node.spawn(async |node| node.keep_announcing_divergences().await);
     }
     Ok(node)

@@ -1,6 +1,6 @@
 //! Issues passes. A pass is a signed ticket, and the list of edges at which to present it.
 
-use crate::admission::{Demand, RequestId};
+use crate::admission::{RequestId, Watched};
 use crate::edge_list::edges;
 use crate::matches::{Inspect, unless_cut_off};
 use crate::overflow::{Sharing, cells_to_ask};
@@ -8,9 +8,12 @@ use crate::{Error, Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::OrderError;
 use ironfield_protocol::api::{MatchStatus, Pass, PassRequest, Passes};
+use ironfield_protocol::limits::spectator_packets_per_s;
 use ironfield_protocol::ticket::{Grant, Ticket};
 use ironfield_protocol::{EdgeAddress, EdgeOrder, MatchId, PassGeneration, Seat, SeatResult};
+use ironfield_server_membership::Stage;
 use ironfield_server_net::clock;
+use serde::Deserialize;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -19,12 +22,22 @@ use tokio::time::timeout;
 const LIFETIME_DEFAULT_S: u32 = 12 * 3600;
 const LIFETIME_MAX_S: u32 = 7 * 24 * 3600;
 const SPECTATORS_PER_REQUEST_MAX: u32 = 1000;
+const CACHES_MAX: usize = 16;
+const CACHE_URL_BYTES_MAX: usize = 1024;
 
 /// Another cell that takes longer than this to admit spectators gets none of them.
 const OVERFLOW_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The most matches whose audiences one node keeps count of.
 const AUDIENCES_MAX: usize = 65_536;
+
+/// The body of `POST /v1/matches/{id}/broadcast`.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BroadcastRequest {
+    caches: Vec<String>,
+    ticket_ttl_s: Option<u32>,
+}
 
 /// How many spectators' passes this node has issued for each match.
 #[derive(Default)]
@@ -58,6 +71,23 @@ pub fn lifetime(ticket_ttl_s: Option<u32>) -> Result<Duration> {
             "`ticket_ttl_s` must be from 1 to {LIFETIME_MAX_S}"
         ))),
     }
+}
+
+/// Checks a cache's URL, and spells it so that a path can follow.
+fn cache_url(text: &str) -> Result<String> {
+    let is_usable = |url: &reqwest::Url| {
+        ["http", "https"].contains(&url.scheme())
+            && url.as_str().len() <= CACHE_URL_BYTES_MAX
+            && !url.authority().contains('@')
+            && url.query().or(url.fragment()).is_none()
+    };
+    let url = text.parse().ok().filter(is_usable).ok_or_else(|| {
+        Error::bad_request(format_args!(
+            "each of `caches` must be a URL like https://cdn.example.com, of up to {CACHE_URL_BYTES_MAX} \
+             bytes, with no login, query or fragment"
+        ))
+    })?;
+    Ok(url.as_str().trim_end_matches('/').to_owned())
 }
 
 /// A seat's part of a match's result. A status from an older server has none.
@@ -110,6 +140,25 @@ impl Node {
         Ok(Passes { passes })
     }
 
+    /// The one pass for all viewers of a match's broadcast.
+    pub(crate) async fn broadcast_pass(
+        &self,
+        match_id: MatchId,
+        request: BroadcastRequest,
+    ) -> Result<Pass> {
+        let lifetime = lifetime(request.ticket_ttl_s)?;
+        if !(1..=CACHES_MAX).contains(&request.caches.len()) {
+            return Err(Error::bad_request(format_args!(
+                "`caches` must list 1 to {CACHES_MAX} URLs at which viewers reach this API through a cache"
+            )));
+        }
+        let caches = request.caches.iter().map(|it| cache_url(it)).collect::<Result<_>>()?;
+        self.call_cell(self.cell_to_read(match_id), &Inspect(match_id)).await?;
+        let (keys, now) = (self.keys.tickets(), clock::unix_s());
+        let ticket = ironfield_core_origin::ticket(&keys, match_id, now, lifetime);
+        Ok(Pass { match_id, seat: None, ticket, edges: vec![], caches })
+    }
+
     pub(crate) async fn seat_passes(
         &self,
         status: &MatchStatus,
@@ -133,15 +182,24 @@ impl Node {
     ) -> Result<Vec<Pass>> {
         let id = status.id;
         let members = self.members(id.cell()).await?;
-        let others = cells_to_ask(id, self.membership.view().cells(), &members, audience);
+        let others = {
+            let view = self.membership.view();
+            let mut cells = view.cells();
+            cells.retain(|&it| {
+                *view.stage(it) == Stage::Open && view.region(it) == view.region(id.cell())
+            });
+            cells_to_ask(id, cells, &members, audience)
+        };
         self.wanted_cells.want(&others).await;
         let cached = |cell| self.membership.view().members_of_other_cell(cell);
         let others: Vec<_> = others.into_iter().filter_map(cached).collect();
         let mut sharing = Sharing::new(id, &members, &others, audience);
         let (request, asked) = (RequestId::random(), Mutex::new(BTreeSet::new()));
+        let packets_per_s = spectator_packets_per_s(status.spec.seats, status.spec.turn_hz);
+        let watched = Watched { id, packets_per_s, lifetime_s: lifetime.as_secs() as u32 };
         let admit = async |cell, count| {
             asked.lock().unwrap().insert(cell);
-            let decision = self.admit(cell, Demand::Spectators(count), request);
+            let decision = self.admit_spectators(cell, count, watched, request);
             if cell == id.cell() {
                 return decision.await;
             }
@@ -156,6 +214,11 @@ impl Node {
             let asked = asked.into_inner().unwrap().into_iter();
             join_all(asked.map(|cell| self.release(cell, request))).await;
         }
+        let placed = placed.map_err(|why| {
+            Error::overloaded(format_args!(
+                "{why}. Any number can watch in chunks through a cache: POST /v1/matches/{id}/broadcast"
+            ))
+        });
         Ok(placed?.into_iter().map(pass).collect())
     }
 
@@ -174,6 +237,6 @@ impl Node {
             Grant::View { .. } => None,
         };
         let ticket = self.keys.tickets().sign_for(&ticket, status.room.needs_version_2);
-        Pass { match_id: status.id, seat, ticket, edges }
+        Pass { match_id: status.id, seat, ticket, edges, caches: vec![] }
     }
 }

@@ -8,6 +8,7 @@ use ironfield_core_edge::Stats;
 use ironfield_protocol::{CellId, EdgeAddress};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::JoinHandle;
@@ -52,6 +53,7 @@ impl Shared {
 /// without a `Bye`.
 pub struct Handle {
     addresses: Addresses,
+    local_address: SocketAddr,
     client_limits: (usize, usize),
     has_raw_sender: bool,
     shared: Vec<Arc<Shared>>,
@@ -65,13 +67,18 @@ pub fn start(mut config: Config) -> io::Result<Handle> {
         return Err(io::Error::new(ErrorKind::InvalidInput, "an edge needs at least one thread"));
     }
     let share = config.share();
-    let listeners = listeners::bind(&mut config.listen, config.threads)?;
+    let mut listeners = listeners::bind(&mut config.listen, config.threads)?;
+    // One thread takes all of those, so that a broadcast needs one feed and one copy of its snapshot.
+    let local = listeners::bind_local()?;
+    let local_address = local.socket.local_addr()?;
+    listeners[0].push(local);
     // The surplus is for standbys, and for connections that have yet to show a ticket, or are closing.
     let connections_max =
         share.edge.clients_max * 7 / 3 + share.edge.unauthenticated_max + share.edge.lingering_max;
     let mut udp = datagrams::bind(&mut config, connections_max)?.into_iter();
     let mut handle = Handle {
         addresses: config.listen,
+        local_address,
         client_limits: config.client_limits(),
         has_raw_sender: config.tuning.udp_sender != ironfield_server_net::UdpSender::Socket,
         shared: Vec::new(),
@@ -100,6 +107,11 @@ impl Handle {
     /// Where it listens, with real ports in place of any 0.
     pub fn addresses(&self) -> Addresses {
         self.addresses
+    }
+
+    /// Where this process can connect as a client, over plain TCP. No pass lists it.
+    pub fn local_address(&self) -> SocketAddr {
+        self.local_address
     }
 
     /// The most players and spectators that it takes: in all, and with a socket of their own.

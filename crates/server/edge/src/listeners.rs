@@ -81,6 +81,12 @@ pub fn bind(addresses: &mut Addresses, threads: usize) -> io::Result<Vec<Vec<Lis
     Ok(listeners)
 }
 
+/// Makes the listener through which this process itself watches matches, for its broadcasts.
+pub fn bind_local() -> io::Result<Listener> {
+    let socket = TcpListener::bind((std::net::Ipv4Addr::LOCALHOST, 0).into())?;
+    Ok(Listener { socket, kind: ListenerKind::Tcp, called_at: None })
+}
+
 #[cfg(target_os = "linux")]
 fn bind_shared(address: &mut SocketAddr, threads: usize) -> io::Result<Vec<std::net::TcpListener>> {
     // The first bind is exclusive, or a second server on this port would quietly take half of our

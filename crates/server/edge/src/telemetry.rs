@@ -10,7 +10,9 @@ macro_rules! edge_metrics {
         pub fn add(a: Stats, b: Stats) -> Stats {
             Stats {
                 is_cell_reachable: a.is_cell_reachable && b.is_cell_reachable,
-                // Admission uses these two, and publishes what it makes of them.
+                // Admission uses these, and publishes what it makes of them.
+                spectator_packets: a.spectator_packets + b.spectator_packets,
+                spectators_arrived: a.spectators_arrived + b.spectators_arrived,
                 processor_us: a.processor_us + b.processor_us,
                 sheddable_us: a.sheddable_us + b.sheddable_us,
                 turns_late: std::array::from_fn(|at| a.turns_late[at] + b.turns_late[at]),

@@ -29,6 +29,12 @@ pub struct Load {
     /// The groups that it has a replica of. Followers report them too, so a group is still counted
     /// while its leader is dead, out of reach or changing.
     pub groups: BTreeMap<GroupId, GroupLoad>,
+    /// The packets a second that its spectators need.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub spectator_packets: u64,
+    /// How many spectators have begun to watch there since it started.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub spectators_arrived: u64,
 }
 
 /// The most that one node takes.

@@ -61,6 +61,16 @@ impl Blob {
         }
     }
 
+    /// Like [`reader`](Self::reader), from this offset on. It may block.
+    pub fn reader_from(&self, offset: u64) -> io::Result<BlobReader> {
+        let (mut reader, mut skipped) = (self.reader(), offset as usize);
+        if reader.file.is_some() {
+            (reader.next_block, skipped) = (skipped / BLOCK_BYTES, skipped % BLOCK_BYTES);
+        }
+        io::copy(&mut (&mut reader).take(skipped as u64), &mut io::sink())?;
+        Ok(reader)
+    }
+
     /// Returns a reader that starts at the beginning, independently of other readers. Reading may
     /// block.
     pub fn reader(&self) -> BlobReader {

@@ -55,6 +55,8 @@ pub struct SnapshotLookups {
     answers: Vec<Answer>,
     /// The last snapshots that the leader has withdrawn.
     withdrawn: VecDeque<Withdrawal>,
+    /// How many earlier ones have been forgotten.
+    forgotten: u32,
     /// When the last `Confirm` that has been answered was sent, and when the unanswered one was.
     confirmed_at: Option<Time>,
     confirming_since: Option<Time>,
@@ -128,8 +130,15 @@ impl SnapshotLookups {
         }
         if self.withdrawn.len() == WITHDRAWALS_KEPT {
             self.withdrawn.pop_front();
+            self.forgotten += 1;
         }
         self.withdrawn.push_back(withdrawal);
+    }
+
+    /// The turns of the withdrawals after the first `told`, which then counts them too.
+    pub fn take_untold(&self, told: &mut u32) -> impl Iterator<Item = TurnNumber> + use<'_> {
+        let before = std::mem::replace(told, self.forgotten + self.withdrawn.len() as u32);
+        self.withdrawn.iter().skip(before.saturating_sub(self.forgotten) as usize).map(|it| it.turn)
     }
 
     pub fn has_withdrawals(&self) -> bool {

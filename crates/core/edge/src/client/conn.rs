@@ -100,6 +100,10 @@ pub enum Role {
         view: u64,
         /// When a sweep first found a turn waiting for it. That turn is being held for a batch.
         batching_since: Option<Time>,
+        /// Its part of [`Stats::spectator_packets`](crate::Stats::spectator_packets).
+        packets_per_s: u32,
+        /// How many of its feed's withdrawals it has been told of, if it has asked for them all.
+        withdrawals_told: u32,
     },
 }
 

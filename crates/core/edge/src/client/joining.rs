@@ -9,6 +9,7 @@ use crate::overload::capacity::{Claim, Kind, Verdict};
 use crate::overload::debts::Account;
 use crate::sweep::alive_after;
 use crate::{ConnId, Edge, PassUse};
+use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
 use ironfield_protocol::client::{CloseReason, SUPERSEDED, Start};
 use ironfield_protocol::limits::SEATS_MAX;
 use ironfield_protocol::ticket::{Grant, Ticket};
@@ -92,7 +93,12 @@ impl Edge {
             }
             Grant::View { serial: view } => {
                 feed.views.insert(view, id);
-                Role::Spectator { view, batching_since: None }
+                Role::Spectator {
+                    view,
+                    batching_since: None,
+                    packets_per_s: 0,
+                    withdrawals_told: 0,
+                }
             }
         };
         let conn = self.conns.get_mut(id).expect("its bytes are being read");
@@ -102,7 +108,7 @@ impl Edge {
             since: now,
             role,
             stored_cursor: Cursor::Welcome(start),
-            loaded: None,
+            loaded: greeting.is_an_origin.then_some(EVERY_SNAPSHOT),
             came_with_loaded: greeting.has_loaded,
             speaks_version_2: greeting.speaks_version_2,
             loaded_due: Time::ZERO,

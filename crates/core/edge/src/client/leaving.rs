@@ -93,7 +93,8 @@ impl Edge {
                     });
                 }
             }
-            Role::Spectator { view, .. } => {
+            Role::Spectator { view, packets_per_s, .. } => {
+                self.counts.spectator_packets -= packets_per_s as usize;
                 feed.views.remove(&view);
             }
         }

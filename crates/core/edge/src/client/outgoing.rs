@@ -12,10 +12,11 @@ use crate::overload::scheduler::{Class, Work};
 use crate::sweep::{alive_after, silence_max};
 use crate::upstream::connection::Upstream;
 use crate::{ConnId, Edge, Task};
+use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
 use ironfield_protocol::client::{
     ANY_SNAPSHOT, CloseReason, ServerMessage, Start, Welcome, cut_off_detail,
 };
-use ironfield_protocol::limits::CHUNK_BYTES_MAX;
+use ironfield_protocol::limits::{self, CHUNK_BYTES_MAX, spectator_packets_per_s};
 use ironfield_protocol::turn::Turn;
 use ironfield_protocol::upstream::{FeedId, StoredSnapshot, ToHost};
 use ironfield_protocol::{InputSeq, NodeId, PackedDigest, Time, TurnNumber, frame};
@@ -89,8 +90,18 @@ impl Edge {
             // Its `Welcome` does not wait behind other spectators' snapshots.
             Role::Spectator { .. } => self.scheduler.push(Class::Spectator, Work::Write(id), now),
         }
+        let spec = feed.spec.clone().expect("an open feed knows its match");
+        if let Role::Spectator { packets_per_s, .. } = &mut client.role {
+            let rate =
+                if feed.has_few_views() { limits::packets_per_s } else { spectator_packets_per_s };
+            *packets_per_s = rate(spec.seats, spec.turn_hz);
+            self.counts.spectator_packets += *packets_per_s as usize;
+            let is_an_origin = client.loaded == Some(EVERY_SNAPSHOT);
+            let resumes = matches!(start, Start::Turn(1..));
+            self.counts.spectators_arrived += u64::from(!is_an_origin && !resumes);
+        }
         let welcome = Welcome {
-            spec: feed.spec.clone().expect("an open feed knows its match"),
+            spec,
             seat: client.role.player().map(|player| player.seat),
             head,
             first_seq,
@@ -149,6 +160,13 @@ impl Edge {
                 client.loaded.take_if(|turn| feed.snapshot_lookups.is_withdrawn(*turn, seat))
         {
             frame::put(out, &ServerMessage::Withdrawn { turn });
+        }
+        if client.loaded == Some(EVERY_SNAPSHOT)
+            && let Role::Spectator { withdrawals_told, .. } = &mut client.role
+        {
+            for turn in feed.snapshot_lookups.take_untold(withdrawals_told) {
+                frame::put(out, &ServerMessage::Withdrawn { turn });
+            }
         }
         if let (Role::Player(player), Cursor::Turn(_)) = (&mut client.role, client.stored_cursor)
             && let Some(turn) = player.departure

@@ -98,6 +98,7 @@ pub fn pass(seat: Option<Seat>) -> Pass {
         seat,
         ticket: "ticket".into(),
         edges: [1, 2, 3].map(edge).into(),
+        caches: vec![],
     }
 }
 

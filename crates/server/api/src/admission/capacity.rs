@@ -2,8 +2,9 @@
 
 use super::Demand;
 use super::headroom::{Headroom, seat_turns_max};
-use ironfield_protocol::MatchSpec;
+use super::spectators::{self, Watched};
 use ironfield_protocol::api::CellLoad;
+use ironfield_protocol::{CellId, MatchSpec, NodeId};
 use ironfield_server_edge::NON_PLAYERS_STOP_AT_PERCENT;
 use ironfield_server_membership::{GroupLoad, Load, NodeLimits, NodeLoad, zones};
 use std::collections::BTreeMap;
@@ -25,6 +26,8 @@ pub struct Amount {
     /// once for each.
     pub seat_turns: u64,
     pub spectators: u64,
+    /// The packets a second that they need.
+    pub spectator_packets: u64,
     pub rooms: u64,
 }
 
@@ -46,6 +49,10 @@ pub struct Capacity {
     failure_domain: &'static str,
     pub headroom: Headroom,
     seat_turns_max: Option<(u64, &'static str)>,
+    pub spectator_packets_max: Option<u64>,
+    /// How many spectators have ever arrived at each node.
+    pub arrivals: Vec<(NodeId, u64)>,
+    cell: Option<CellId>,
 }
 
 impl Capacity {
@@ -70,6 +77,7 @@ impl Capacity {
             seats: groups.values().map(|group| u64::from(group.seats)).sum(),
             seat_turns: groups.values().map(|group| u64::from(group.seat_turns)).sum(),
             spectators: sum(|load| load.spectators),
+            spectator_packets: sum(|load| load.spectator_packets),
             rooms: groups.values().map(|group| u64::from(group.rooms)).sum(),
         };
 
@@ -91,6 +99,12 @@ impl Capacity {
             failure_domain: if has_zones { "zone" } else { "machine" },
             headroom: Headroom::of(nodes, used.seats),
             seat_turns_max: seat_turns_max(nodes, measured),
+            spectator_packets_max: spectators::packets_max(nodes),
+            arrivals: nodes
+                .iter()
+                .filter_map(|it| Some((it.info.id, it.load.as_ref()?.spectators_arrived)))
+                .collect(),
+            cell: nodes.first().map(|node| node.info.cell),
         })
     }
 
@@ -110,6 +124,22 @@ impl Capacity {
                 .chain(by_turns)
                 .min(),
             busy_ratio: self.headroom.used_percent as f64 / 100.0,
+        }
+    }
+
+    /// Says why the edges have no time for `count` more spectators of a match, if they have none.
+    pub fn check_time(&self, promised: Amount, count: u64, watched: Watched) -> Result<(), String> {
+        let Some(max) = self.spectator_packets_max else { return Ok(()) };
+        // Another cell's crowd leaves half for the matches of this one.
+        let max = if self.cell == Some(watched.id.cell()) { max } else { max / 2 };
+        let each = u64::from(watched.packets_per_s.max(1));
+        match max.saturating_sub(promised.spectator_packets) / each {
+            fit if fit < count => Err(format!(
+                "{count} more spectator(s): {} are connected or hold unused passes, and its edges have \
+                 time for {fit} more of this match",
+                promised.spectators
+            )),
+            _ => Ok(()),
         }
     }
 

@@ -2,7 +2,7 @@
 //! machine gone, or with one zone gone if its hosts are in three or more.
 //!
 //! Every host knows the load of every node from gossip. From that follow the limits on connections and
-//! rooms (see `capacity`), and the limit that processor time sets (see `headroom`). A load is up to two
+//! rooms (see `capacity`), and the limit that processor time sets (see `headroom` and `spectators`). A load is up to two
 //! seconds old, and a spectator takes a while to use a pass, so what has just been admitted is
 //! remembered until it shows in the loads (see `reservations`). One host, the *coordinator*, does
 //! that for the whole cell, so that requests at different nodes cannot all take the same room. It
@@ -16,9 +16,11 @@ mod costs;
 mod effort;
 mod headroom;
 mod reservations;
+mod spectators;
 #[cfg(test)]
 mod tests;
 
+use crate::matches::Inspect;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use capacity::{Amount, Capacity};
@@ -28,12 +30,14 @@ use futures_util::future::join_all;
 pub use headroom::Ratchet;
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{CellLoad, ProblemCode};
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::limits::packets_per_s;
 use ironfield_server_membership::gossip::LocalNode;
 use ironfield_server_membership::{Load, NodeLimits, NodeLoad};
 use metrics::gauge;
 pub use reservations::Reservations;
 use serde::{Deserialize, Serialize};
+pub use spectators::Watched;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -43,6 +47,9 @@ const COORDINATOR_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// How long a refusal waits for a cell to give back the room that its request had taken.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often a host looks whether one of the matches that have unused passes is over.
+const CHECK_PASSES_EVERY: Duration = Duration::from_secs(1);
 
 /// The cores that this process may use, given its affinity and its container's quota.
 static CORES: LazyLock<u64> =
@@ -67,7 +74,7 @@ impl Demand {
         match self {
             Demand::Match { seats, turn_hz } => {
                 let seat_turns = u64::from(seats) * u64::from(packets_per_s(seats, turn_hz));
-                Amount { seats: seats.into(), seat_turns, rooms: 1, spectators: 0 }
+                Amount { seats: seats.into(), seat_turns, rooms: 1, ..Amount::default() }
             }
             Demand::Spectators(count) => Amount { spectators: count.into(), ..Amount::default() },
         }
@@ -88,6 +95,8 @@ impl RequestId {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Reserve {
     demand: Demand,
+    #[serde(default, with = "OptionalSince::<2>")]
+    watched: Option<Watched>,
     request: RequestId,
     /// The caller takes this host for the coordinator, so the request goes no further.
     is_forwarded: bool,
@@ -119,14 +128,14 @@ impl Rpc for Reserve {
             }
         }
         let mut reservations = node.reservations.lock().unwrap();
-        reservations.reserve(Instant::now(), &capacity, self.demand, self.request).map_err(
-            |shortage| {
+        reservations
+            .reserve(Instant::now(), &capacity, self.demand, self.watched, self.request)
+            .map_err(|shortage| {
                 Error::overloaded(format_args!(
                     "cell {} has no room for {shortage}",
                     node.info.cell
                 ))
-            },
-        )
+            })
     }
 }
 
@@ -142,7 +151,7 @@ impl Rpc for Release {
     type Response = ();
 
     async fn handle(self, node: &Node) -> Result<()> {
-        node.reservations.lock().unwrap().release(self.request);
+        node.reservations.lock().unwrap().passes.release(self.request);
         if !self.is_forwarded {
             // Any host may have decided, if the coordinator was slow.
             let forwarded = Release { is_forwarded: true, ..self };
@@ -170,7 +179,40 @@ impl Node {
         demand: Demand,
         request: RequestId,
     ) -> Result<()> {
-        match self.call_cell(cell, &Reserve { demand, request, is_forwarded: false }).await {
+        self.reserve(cell, Reserve { demand, watched: None, request, is_forwarded: false }).await
+    }
+
+    /// The same for spectators.
+    pub(crate) async fn admit_spectators(
+        &self,
+        cell: CellId,
+        count: u32,
+        watched: Watched,
+        request: RequestId,
+    ) -> Result<()> {
+        let (demand, watched) = (Demand::Spectators(count), Some(watched));
+        self.reserve(cell, Reserve { demand, watched, request, is_forwarded: false }).await
+    }
+
+    /// Stops expecting the spectators of matches that are over.
+    pub(crate) async fn keep_releasing_passes(&self) {
+        loop {
+            tokio::time::sleep(CHECK_PASSES_EVERY).await;
+            let next = self.reservations.lock().unwrap().passes.next_to_check(Instant::now());
+            let Some(id) = next else { continue };
+            let is_over = match self.call_cell(self.cell_to_read(id), &Inspect(id)).await {
+                Ok(status) => status.room.phase.is_over(),
+                Err(error) => matches!(error.code(), ProblemCode::NotFound | ProblemCode::Conflict),
+            };
+            if is_over {
+                self.reservations.lock().unwrap().passes.release_match(id);
+            }
+        }
+    }
+
+    async fn reserve(&self, cell: CellId, reserve: Reserve) -> Result<()> {
+        let demand = reserve.demand;
+        match self.call_cell(cell, &reserve).await {
             Err(error) if error.code() == ProblemCode::Overloaded => {
                 metrics::counter!("ironfield_admission_refusals_total", "kind" => demand.kind())
                     .increment(1);
@@ -209,6 +251,8 @@ impl Node {
             players: edge.players as u64,
             spectators: edge.spectators as u64,
             socket_clients: edge.socket_clients as u64,
+            spectator_packets: edge.spectator_packets as u64,
+            spectators_arrived: edge.spectators_arrived,
             groups,
         }
     }
@@ -219,22 +263,22 @@ impl Node {
 
     pub(crate) fn cell_load(&self) -> Option<CellLoad> {
         let capacity = Capacity::of(&self.cell_loads())?;
-        Some(
-            capacity
-                .load(self.reservations.lock().unwrap().promised(Instant::now(), capacity.used)),
-        )
+        Some(capacity.load(self.reservations.lock().unwrap().promised(Instant::now(), &capacity)))
     }
 
     /// Sets the gauges that say how full the cell is. Only a host hears from every node.
     pub(crate) fn publish_cell_capacity(&self) {
         let capacity = self.host.as_ref().and_then(|_| Capacity::of(&self.cell_loads()));
         let Some(capacity) = capacity else { return };
-        let promised = self.reservations.lock().unwrap().promised(Instant::now(), capacity.used);
+        let promised = self.reservations.lock().unwrap().promised(Instant::now(), &capacity);
         gauge!("ironfield_cell_clients").set(promised.clients() as f64);
         gauge!("ironfield_cell_rooms").set(promised.rooms as f64);
         let as_gauge = |limit: Option<u64>| limit.map_or(f64::INFINITY, |limit| limit as f64);
         gauge!("ironfield_cell_clients_max").set(as_gauge(capacity.clients_max));
         gauge!("ironfield_cell_rooms_max").set(as_gauge(capacity.rooms_max));
+        gauge!("ironfield_cell_spectators_ratio").set(
+            promised.spectator_packets as f64 / as_gauge(capacity.spectator_packets_max).max(1.0),
+        );
         gauge!("ironfield_cell_busy_ratio").set(self.busy_ratio().unwrap_or_default());
     }
 

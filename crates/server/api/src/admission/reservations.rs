@@ -1,10 +1,11 @@
 //! Remembers what has been admitted, until it shows in the loads that the nodes report.
 //!
-//! A reservation is not tied to a particular match or pass, because no node reports those. Instead,
+//! A reservation is not tied to a particular match, because no node reports those. Instead,
 //! each rise in the reported load fulfils the oldest reservations. When leavers hide the arrivals,
 //! a reservation lasts until it expires, so the count errs on the high side.
 
 use super::capacity::{Amount, Capacity};
+use super::spectators::{UnusedPasses, Watched};
 use super::{Demand, RequestId};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -12,15 +13,12 @@ use std::time::{Duration, Instant};
 /// A new match shows in the hosts' gossip within about two seconds, unless its creation failed.
 pub const MATCH_SHOWS_WITHIN: Duration = Duration::from_secs(5);
 
-/// A spectator who has not connected this long after getting a pass is no longer expected.
-pub const SPECTATOR_SHOWS_WITHIN: Duration = Duration::from_secs(30);
-
 /// The reservations that one host has granted.
 #[derive(Default)]
 pub struct Reservations {
     seats: Pending,
     seat_turns: Pending,
-    spectators: Pending,
+    pub passes: UnusedPasses,
     rooms: Pending,
 }
 
@@ -31,31 +29,29 @@ impl Reservations {
         now: Instant,
         capacity: &Capacity,
         demand: Demand,
+        watched: Option<Watched>,
         request: RequestId,
     ) -> Result<(), String> {
-        capacity.check(self.promised(now, capacity.used), demand)?;
-        let Amount { seats, seat_turns, spectators, rooms } = demand.amount();
-        self.seats.add(seats, now + MATCH_SHOWS_WITHIN, request);
-        self.seat_turns.add(seat_turns, now + MATCH_SHOWS_WITHIN, request);
-        self.rooms.add(rooms, now + MATCH_SHOWS_WITHIN, request);
-        self.spectators.add(spectators, now + SPECTATOR_SHOWS_WITHIN, request);
+        let promised = self.promised(now, capacity);
+        let Amount { seats, seat_turns, spectators, rooms, .. } = demand.amount();
+        capacity.check(promised, demand)?;
+        watched.map_or(Ok(()), |it| capacity.check_time(promised, spectators, it))?;
+        self.seats.add(seats, now + MATCH_SHOWS_WITHIN);
+        self.seat_turns.add(seat_turns, now + MATCH_SHOWS_WITHIN);
+        self.rooms.add(rooms, now + MATCH_SHOWS_WITHIN);
+        self.passes.add(now, spectators, watched, request);
         Ok(())
     }
 
-    /// Gives back the spectators' places of a request that has failed.
-    pub fn release(&mut self, request: RequestId) {
-        let Pending { queue, total, .. } = &mut self.spectators;
-        for (amount, ..) in queue.iter_mut().filter(|(.., whose)| *whose == request) {
-            *total -= std::mem::take(amount);
-        }
-    }
-
     /// The load that the nodes report, plus what has been admitted and is still to come.
-    pub fn promised(&mut self, now: Instant, reported: Amount) -> Amount {
+    pub fn promised(&mut self, now: Instant, capacity: &Capacity) -> Amount {
+        let reported = capacity.used;
+        self.passes.settle(now, reported.spectators, &capacity.arrivals);
         Amount {
             seats: self.seats.promised(now, reported.seats),
             seat_turns: self.seat_turns.promised(now, reported.seat_turns),
-            spectators: self.spectators.promised(now, reported.spectators),
+            spectators: reported.spectators + self.passes.count(),
+            spectator_packets: reported.spectator_packets + self.passes.packets_per_s(),
             rooms: self.rooms.promised(now, reported.rooms),
         }
     }
@@ -64,16 +60,16 @@ impl Reservations {
 /// The reservations of one quantity.
 #[derive(Default)]
 struct Pending {
-    /// Each has an amount, the time at which it expires, and its request. The oldest is first.
-    queue: VecDeque<(u64, Instant, RequestId)>,
+    /// Each has an amount and the time at which it expires. The oldest is first.
+    queue: VecDeque<(u64, Instant)>,
     total: u64,
     last_reported: u64,
 }
 
 impl Pending {
-    fn add(&mut self, amount: u64, expires: Instant, request: RequestId) {
+    fn add(&mut self, amount: u64, expires: Instant) {
         if amount > 0 {
-            self.queue.push_back((amount, expires, request));
+            self.queue.push_back((amount, expires));
             self.total += amount;
         }
     }
@@ -81,7 +77,7 @@ impl Pending {
     fn promised(&mut self, now: Instant, reported: u64) -> u64 {
         let mut arrived = reported.saturating_sub(self.last_reported);
         self.last_reported = reported;
-        while let Some((amount, expires, _)) = self.queue.front_mut() {
+        while let Some((amount, expires)) = self.queue.front_mut() {
             let settled = if *expires <= now { *amount } else { arrived.min(*amount) };
             arrived = arrived.saturating_sub(settled);
             self.total -= settled;

@@ -1,6 +1,8 @@
+mod spectators;
+
 use super::costs::{Costs, RAW_UDP, STREAM, UDP};
 use super::headroom::Headroom;
-use super::reservations::{MATCH_SHOWS_WITHIN, SPECTATOR_SHOWS_WITHIN};
+use super::reservations::MATCH_SHOWS_WITHIN;
 use super::*;
 use ironfield_core_host::GroupSize;
 use ironfield_protocol::{GroupId, NodeInfo};
@@ -218,18 +220,20 @@ fn a_reservation_counts_until_it_shows_in_the_load_or_expires() {
     for demand in
         [Demand::Spectators(100), Demand::Spectators(50), Demand::Match { seats: 4, turn_hz: 10 }]
     {
-        reservations.reserve(start, &capacity, demand, RequestId::random()).unwrap();
+        reservations.reserve(start, &capacity, demand, None, RequestId::random()).unwrap();
     }
     let mut promised = |after, spectators| {
-        reservations.promised(start + after, Amount { spectators, ..Amount::default() })
+        let mut capacity = Capacity::of(&cell(3, 0)).unwrap();
+        capacity.used.spectators = spectators;
+        reservations.promised(start + after, &capacity)
     };
     assert_eq!(
         promised(Duration::ZERO, 0),
-        Amount { seats: 4, seat_turns: 40, rooms: 1, spectators: 150 }
+        Amount { seats: 4, seat_turns: 40, rooms: 1, spectators: 150, spectator_packets: 0 }
     );
     assert_eq!(promised(Duration::ZERO, 120).spectators, 150);
     assert_eq!(promised(MATCH_SHOWS_WITHIN, 110), Amount { spectators: 140, ..Amount::default() });
-    assert_eq!(promised(SPECTATOR_SHOWS_WITHIN, 110).spectators, 110);
+    assert_eq!(promised(Duration::from_secs(30), 110).spectators, 110);
 }
 
 #[test]
@@ -238,12 +242,12 @@ fn a_failed_request_gives_back_its_own_places_and_no_others() {
     let capacity = Capacity::of(&cell(3, 0)).unwrap();
     for (count, request) in [(100, 1), (50, 2), (7, 1)] {
         reservations
-            .reserve(now, &capacity, Demand::Spectators(count), RequestId(request))
+            .reserve(now, &capacity, Demand::Spectators(count), None, RequestId(request))
             .unwrap();
     }
     for _ in 0..2 {
-        reservations.release(RequestId(1));
-        assert_eq!(reservations.promised(now, Amount::default()).spectators, 50);
+        reservations.passes.release(RequestId(1));
+        assert_eq!(reservations.promised(now, &capacity).spectators, 50);
     }
 }
 
@@ -253,7 +257,9 @@ fn admits(nodes: &[NodeLoad], (matches, seats): (u32, u8), spectators: u32) -> b
     let capacity = Capacity::of(nodes).unwrap();
     let demands = (0..matches).map(|_| Demand::Match { seats, turn_hz: 10 });
     let mut demands = demands.chain([Demand::Spectators(spectators)]);
-    demands.all(|demand| reservations.reserve(now, &capacity, demand, RequestId::random()).is_ok())
+    demands.all(|demand| {
+        reservations.reserve(now, &capacity, demand, None, RequestId::random()).is_ok()
+    })
 }
 
 #[test]
@@ -306,7 +312,7 @@ fn fill(mut nodes: Vec<NodeLoad>, per_s: u64, come_after_s: usize, hz: u64, edge
         let (capacity, now) = (Capacity::of(&nodes).unwrap(), start + Duration::from_secs(second));
         let demand = Demand::Match { seats: 5, turn_hz: hz as u8 };
         let is_admitted =
-            |_: &u64| reservations.reserve(now, &capacity, demand, RequestId(0)).is_ok();
+            |_: &u64| reservations.reserve(now, &capacity, demand, None, RequestId(0)).is_ok();
         taken.push(ago(0) + 5 * (0..per_s).take_while(is_admitted).count() as u64);
     }
     taken[300]
@@ -392,7 +398,8 @@ fn new_matches_are_charged_by_their_own_rate_and_by_what_costly_players_have_cos
         let (capacity, now) = (Capacity::of(&nodes).unwrap(), Instant::now());
         let (mut reservations, demand) =
             (Reservations::default(), Demand::Match { seats: 5, turn_hz });
-        (0..matches).all(|_| reservations.reserve(now, &capacity, demand, RequestId(0)).is_ok())
+        (0..matches)
+            .all(|_| reservations.reserve(now, &capacity, demand, None, RequestId(0)).is_ok())
     };
     assert!(fits(30, 690, 60) && !fits(30, 700, 60) && fits(30, 6000, 2));
     assert!(fits(400, 30, 60) && !fits(400, 31, 60));

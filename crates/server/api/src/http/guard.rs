@@ -3,6 +3,7 @@
 use super::Shared;
 use super::connection::Caller;
 use super::key_shares::{KeyShares, Resource, Slot};
+use super::pace::Pace;
 use super::readiness::Readiness;
 use crate::envelope::SERVED_KEY;
 use crate::{Error, Result};
@@ -25,6 +26,7 @@ const SHORT_BODY_BYTES: u64 = 256;
 pub struct Limits {
     pub(super) shares: KeyShares,
     pub(super) readiness: Readiness,
+    pub(super) broadcasts: Arc<Pace>,
 }
 
 impl Limits {
@@ -66,6 +68,8 @@ pub async fn require_api_key(
     let is_http_1 = request.version() < Version::HTTP_2;
     let is_long = request.body().size_hint().upper().is_none_or(|len| len > SHORT_BODY_BYTES);
     let mut response = next.run(request).await;
+    // A cache that was put in front of the broadcasts must keep nothing else.
+    response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     // A refusal may leave some of a long body unread. That ends the connection, so the caller is told.
     if is_http_1 && (!is_kept || is_long && !response.status().is_success()) {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));

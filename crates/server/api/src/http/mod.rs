@@ -1,6 +1,7 @@
 //! The HTTP server: its routes, and the keys and limits that guard them.
 
 mod audit;
+mod broadcast;
 mod connection;
 pub mod console;
 mod divergences;
@@ -64,6 +65,7 @@ fn router(node: Arc<Node>) -> Router {
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], OPENAPI)))
+        .route(public::BROADCAST_FILE, get(broadcast::file))
         .merge(keyed)
         .merge(internal)
         .with_state(node)

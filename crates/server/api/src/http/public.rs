@@ -12,6 +12,7 @@ use crate::cluster::Scrape;
 use crate::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
 use crate::members::RunOf;
+use crate::passes::BroadcastRequest;
 use crate::recorded::{Recorded, Resumed, blocking};
 use crate::results::FeedQuery;
 use crate::rpc::Rpc;
@@ -32,7 +33,10 @@ use ironfield_server_net::keys::{KeyName, Scope};
 use serde::Deserialize;
 use std::sync::Arc;
 
-/// Every route, with the narrowest scope of key that may call it.
+/// The one route that takes no API key.
+pub const BROADCAST_FILE: &str = "/v1/broadcasts/{id}/{ticket}/{file}";
+
+/// Every other route, with the narrowest scope of key that may call it.
 pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
     use Scope::{Matchmaker, Operator, ReadOnly};
     let on_process = |command: fn(NodeId, RunId) -> AdminCommand| {
@@ -80,6 +84,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Matchmaker, "/v1/matches", post(create))
         .add(Matchmaker, "/v1/matches/from-replay", post(resume))
         .add(Matchmaker, "/v1/matches/{id}/passes", post(passes))
+        .add(Matchmaker, "/v1/matches/{id}/broadcast", post(broadcast))
         .add(Matchmaker, "/v1/matches/{id}/end", post(end))
         .add(Matchmaker, "/v1/matches/{id}/suspend", post(suspend))
         .add(Matchmaker, "/v1/matches/{id}/save", post(save))
@@ -334,6 +339,15 @@ async fn passes(
     Json(request): Json<PassRequest>,
 ) -> Result<Reply<Passes>> {
     node.passes(id, request).await.map(Reply)
+}
+
+async fn broadcast(
+    State(node): Shared,
+    _: Query<Nothing>,
+    Id(id): Id<MatchId>,
+    Json(request): Json<BroadcastRequest>,
+) -> Result<Reply<Pass>> {
+    node.broadcast_pass(id, request).await.map(Reply)
 }
 
 #[derive(Deserialize)]

@@ -56,6 +56,8 @@ const COUNTERS: &[Description] = &[
         "Requests for a match or for spectators that a cell had no room for, by kind",
     ),
     ("ironfield_api_requests_total", "Requests under /v1, by status"),
+    ("ironfield_broadcast_requests_total", "Requests for the files of broadcasts, by status"),
+    ("ironfield_broadcast_bytes_total", "Bytes in the answers to those requests"),
     (
         "ironfield_edge_turns_overdue_total",
         "Writes of turns that began after their deadline; if it keeps rising, add cores or gateways",
@@ -195,6 +197,10 @@ const GAUGES: &[Description] = &[
         "Clients that the cell could carry without one machine or zone; matches stop at 95%, spectators at 85%",
     ),
     ("ironfield_cell_rooms", "Rooms in the cell"),
+    (
+        "ironfield_cell_spectators_ratio",
+        "The share of its edges' time for spectators that the cell has promised. Passes stop at 1, and at 0.5 for other cells' matches",
+    ),
     (
         "ironfield_cell_busy_ratio",
         "The share of its scarcest resource that the cell would use with one machine or zone gone. New matches stop at 0.8",

@@ -35,6 +35,7 @@ pub fn router(dev: Arc<Dev>) -> Router {
         .route("/dev/matches/{id}/diverge", post(diverge))
         .route("/v1/{*rest}", any(forward))
         .route_layer(from_fn_with_state(dev.clone(), check_key))
+        .route("/v1/broadcasts/{*rest}", get(forward))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
         .with_state(dev)
         .merge(ironfield_server_api::console::routes())

@@ -32,6 +32,9 @@ fn every_operation_works_over_tls_as_it_is_described() {
     let clients =
         [&created.passes[0], &more.passes[0], &more.passes[1]].map(|pass| play(pass, true));
     api.status_once(id, |status| status.room.turns > 30);
+    let caches = json!({ "caches": [lab.url(1)] });
+    let Pass { ticket, .. } = api.post(&format!("/v1/matches/{id}/broadcast"), caches).json();
+    api.call(&format!("GET /v1/broadcasts/{id}/{ticket}/head.bin")).bytes();
     api.call(&format!("GET /v1/matches/{id}/replay")).assert_refused(409, Conflict, "not ended");
     let ended: MatchStatus = api.call(&format!("POST /v1/matches/{id}/end")).json();
     assert_eq!(ended.room.phase, Phase::Ended);

@@ -77,6 +77,11 @@ fn every_scope_is_tried_on_every_route_and_every_attempt_at_a_change_is_audited(
                 assert_eq!((status(&outsiders[0]), &operation["security"]), (200, &json!([])));
                 continue;
             }
+            if pattern.starts_with("/v1/broadcasts/") {
+                // It takes a ticket, for which no key will do.
+                assert_eq!((status(&clients[2].1), &operation["security"]), (403, &json!([])));
+                continue;
+            }
             let needed = scope_needed(method, pattern);
             assert_eq!(operation["security"], json!([{ "key": [needed.to_string()] }]), "{line}");
             outsiders.iter().for_each(|api| assert_eq!(status(api), 401, "{line}"));
