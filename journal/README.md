@@ -109,6 +109,7 @@ before the first release.
 | [idempotency](idempotency.md) | Idempotency keys survive when cells are added or retired. |
 | [large-tables](large-tables.md) | Old keys move into immutable tablets, so no compaction grows with their number. |
 | [overflow](overflow.md) | A large audience is shared with the gateways, and then the hosts, of other cells. |
+| [broadcast](broadcast.md) | Passes that do not fit are refused. A larger audience watches immutable chunks through a cache. |
 | [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
 | [forged-snapshots](forged-snapshots.md) | Snapshots are held under their digest, and served only while they are the winner. |
 | [saves](saves.md) | A suspended match's snapshot is in the archive, and its backing in the log. |

@@ -5,16 +5,12 @@
 // `journal/hidden-tabs.md` has the run in a tab that really was hidden.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { build } from "esbuild";
 import type { Pass } from "../sdk/src/index.js";
 import { openPage } from "./support/browser.js";
 import { join } from "./support/player.js";
+import { readmePage } from "./support/readme.js";
 import { startHosts, until } from "./support/server.js";
-
-const WEB = fileURLToPath(new URL("..", import.meta.url));
 
 const HIDE = `{
   const noop = () => 0;
@@ -23,23 +19,6 @@ const HIDE = `{
   Object.defineProperty(document, "hidden", { value: true });
   document.dispatchEvent(new Event("visibilitychange"));
 }`;
-
-async function readmePage(pass: Pass): Promise<string> {
-  const example = /```ts\n(.*?)```/s.exec(readFileSync(`${WEB}/sdk/README.md`, "utf8"))![1];
-  const contents = `
-    import { referenceGame as game } from "./game/game.js";
-    const [pass, canvas, draw] = [${JSON.stringify(pass)}, {}, () => {}];
-    ${example}
-    window.client = client;`;
-  const { outputFiles } = await build({
-    stdin: { contents, resolveDir: WEB, loader: "ts" },
-    alias: { ironfield: "./sdk/src/index.ts" },
-    absWorkingDir: WEB,
-    bundle: true,
-    write: false,
-  });
-  return outputFiles[0]!.text;
-}
 
 test("a hidden page plays on, and fails over when its edge falls silent", async (t) => {
   const hosts = await startHosts(t);

@@ -1,6 +1,7 @@
 // The half of the SDK that faces the game. The game takes requests and notices from it, and gives
 // it inputs and hashes. `session.ts` is the half that faces the network.
 
+import type { Fetch } from "./caches.js";
 import { dialDefault, type Dial } from "./connection.js";
 import { OUTCOME_BYTES_MAX } from "./limits.js";
 import type { EdgeAddress } from "./messages.js";
@@ -13,6 +14,7 @@ import { Session } from "./session.js";
 import { SignalError, type Signal } from "./signals.js";
 import type { SeatStats } from "./smoothness.js";
 import { periodMs, type MatchSpec } from "./spec.js";
+import { Viewer } from "./viewer.js";
 
 /** Everything that a client needs in order to join. The matchmaker gets it from the HTTP API. */
 export interface Pass {
@@ -24,6 +26,8 @@ export interface Pass {
   ticket: string;
   /** The servers to connect to, in the order in which to try them. */
   edges: EdgeAddress[];
+  /** In a pass for a broadcast, which lists no edges, the URLs of the caches to try. */
+  caches?: string[];
 }
 
 /** Settings for a `Client`. Every one has a default. */
@@ -57,6 +61,8 @@ export interface Options {
    * authority.
    */
   dial?: Dial;
+  /** The same for the files of a broadcast. The default is the global `fetch`. */
+  fetch?: Fetch;
 }
 
 /** Measurements for a game's network display. */
@@ -117,6 +123,10 @@ export class Client {
       resync,
       dial,
     });
+    if (pass.caches?.length) {
+      const get = options.fetch ?? fetch;
+      this.session.viewer = new Viewer(this.session, pass.match_id, jitterBuffer, get);
+    }
     this.renew(pass);
   }
 
@@ -272,6 +282,7 @@ export class Client {
    */
   leave(): void {
     const { session } = this;
+    this.playback.stopPacing();
     session.outbox.setIntent({ kind: "want_departure" });
     // A game that is catching up is not answering the turns that it plays.
     session.outbox.setIntent({ kind: "leave" }, session.caughtUp ? this.playedTurns : null);
@@ -292,6 +303,10 @@ export class Client {
     if (pass.match_id !== this.passFor.matchId || (pass.seat ?? null) !== this.passFor.seat) {
       throw new Error("the pass is for another match or seat; make a new client for it");
     }
+    if (!pass.caches?.length !== !this.session.viewer) {
+      throw new Error("only one of the two passes is for a broadcast; make a new client");
+    }
+    this.session.viewer?.renew(pass.ticket, pass.caches ?? []);
     this.session.renew(pass.ticket, pass.edges);
   }
 
@@ -340,7 +355,7 @@ export class Client {
 
   /** Why a connection last failed. Look here when a client never manages to join. */
   get lastError(): Error | null {
-    return this.session.route.lastError;
+    return (this.session.viewer?.caches ?? this.session.route).lastError;
   }
 
   /** Whether the client has ended or failed. */

@@ -1,5 +1,6 @@
 // The Ironfield client for browsers and Node. For a tutorial, see docs/guide.md in the repository.
 
+export type { Fetch } from "./caches.js";
 export { Client, type Options, type Pass, type Stats } from "./client.js";
 export type { Dial, Socket } from "./connection.js";
 export { checkDeterminism } from "./determinism.js";

@@ -244,7 +244,7 @@ function readMessage(from: Reader): ServerMessage {
     case "welcome":
       return { kind, welcome: readWelcome(from) };
     case "snapshot":
-      return { kind, header: { claim: readClaim(from), link: from.hash(), packedLen: from.u32() } };
+      return { kind, header: readSnapshotHeader(from) };
     case "refused":
       return { kind, seq: from.u32(), why: from.oneOf(REFUSALS) };
     case "upload_wanted":
@@ -280,6 +280,10 @@ function readWelcome(from: Reader): Welcome {
     firstSeq: from.u32(),
     silenceMs: from.u32(),
   };
+}
+
+export function readSnapshotHeader(from: Reader): SnapshotHeader {
+  return { claim: readClaim(from), link: from.hash(), packedLen: from.u32() };
 }
 
 function readClaim(from: Reader): SnapshotClaim {

@@ -82,6 +82,8 @@ export class Playback {
   lagging: number[] = [];
   /** Whether the queue is so long that further turns should wait on the server. */
   isFull = false;
+  /** Whether each turn waits for its time however many are waiting, as those of a broadcast do. */
+  isPaced = false;
   /** A request that must be handed out before the next turn. */
   private request: Request | null = null;
   /** The waiting turns, by number. Unlike an array, a map is cheap to take the first entry from. */
@@ -129,6 +131,10 @@ export class Playback {
     this.isFull ||= this.waitingBytes > WAITING_BYTES_MAX;
   }
 
+  stopPacing(): void {
+    if (this.isPaced) this.turns.forEach((waiting) => (waiting.release = 0));
+  }
+
   /** Returns the next request that is due. `seat` is `null` for a spectator. */
   next(now: number, spec: MatchSpec, seat: number | null): Request | null {
     const [request, waiting] = [this.request, this.turns.get(this.played)];
@@ -137,7 +143,7 @@ export class Playback {
       return request;
     }
     if (!waiting || !this.isBetweenTurns) return null;
-    if (now < waiting.release && this.turns.size <= BEHIND_TURNS) return null;
+    if (now < waiting.release && (this.isPaced || this.turns.size <= BEHIND_TURNS)) return null;
     const { turn } = waiting;
     this.turns.delete(this.played++);
     this.waitingBytes -= turn.bytes.length + TURN_OVERHEAD_BYTES;

@@ -20,6 +20,7 @@ import { Standby } from "./standby.js";
 import { Stream } from "./stream.js";
 import { parseTurn, type Turn } from "./turn.js";
 import { CHUNK_TOKEN, Uploads } from "./uploads.js";
+import type { Viewer } from "./viewer.js";
 
 /** How the detail of a `bye` begins if the next turn is on no disk, so that no edge can help. */
 const TURNS_LOST = "turns lost:";
@@ -90,6 +91,8 @@ export class Session {
   readonly jitter = new Jitter();
   readonly route: Route;
   readonly standby: Standby;
+  /** What takes the place of those two, if the pass is for a broadcast. */
+  viewer: Viewer | null = null;
   /** What plays the game in a hidden page, which has no frames. */
   advance: (() => void) | null = null;
   private readonly hedge = new Hedge();
@@ -253,7 +256,7 @@ export class Session {
   }
 
   /** Gives up the snapshot of `turn`, and starts again from one of a turn below `before`. */
-  private reject(turn: number, before = turn): void {
+  reject(turn: number, before = turn): void {
     const another = ++this.rejections < REJECTIONS_MAX;
     this.notify({ kind: "snapshot_rejected", turn });
     this.giveUpWorld(another ? { kind: "snapshot", before } : FROM_SEED);
@@ -270,7 +273,7 @@ export class Session {
   }
 
   private start(): void {
-    if (!this.route.hasEdges) return this.fail("no_edges");
+    if (!this.route.hasEdges && !this.viewer) return this.fail("no_edges");
     [this.stage, this.chainBreaks, this.cutOffAt] = ["receiving", 0, null];
     let [last, skipped] = [performance.now(), false];
     const tickUnlessLate = () => {
@@ -290,6 +293,7 @@ export class Session {
   }
 
   private tick(): void {
+    if (this.viewer) return this.viewer.tick(performance.now());
     if (!this.stream.playback.isFull) {
       if (this.spec && this.stream.isFlowing) this.tickStandby(this.spec);
       this.route.tick();
@@ -316,18 +320,19 @@ export class Session {
   }
 
   private closeAll(): void {
+    this.viewer?.caches.abandon();
     this.route.closeAll();
     this.standby.closeAll();
   }
 
-  private fail(why: Failure["why"], turns?: number): void {
+  fail(why: Failure["why"], turns?: number): void {
     // Only `renew` makes it try again, which is then the player's choice to take the seat back.
     if (why === "displaced") this.login = null;
     this.stop("failed");
     this.notify({ kind: "failed", failure: new Failure(why, turns) });
   }
 
-  private cutOff(turns: number): void {
+  cutOff(turns: number): void {
     this.cutOffAt = turns;
     this.stop("complete");
   }
@@ -466,7 +471,7 @@ export class Session {
   }
 
   /** Takes a turn from any connection. The first copy to arrive is the one that counts. */
-  private readTurn(turn: Turn, spec: MatchSpec): void {
+  readTurn(turn: Turn, spec: MatchSpec): void {
     const verdict = this.stream.turn(turn, spec);
     if (verdict === "next") {
       this.chainBreaks = 0;
@@ -504,7 +509,7 @@ export class Session {
       this.route.progressed(now, nextDue, this.jitter.meanMs);
       this.hedge.newTurn(now, periodMs(spec));
     }
-    this.stream.playback.push(turn, release);
+    this.stream.playback.push(turn, this.viewer?.release(now, spec, turn.number) ?? release);
     if (last) this.stop("complete");
     else if (this.stream.playback.isFull) this.closeAll();
     this.completeIfLeft();

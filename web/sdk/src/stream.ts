@@ -90,7 +90,7 @@ export class Stream {
     return "next";
   }
 
-  private beginFromSeed(spec: MatchSpec): void {
+  beginFromSeed(spec: MatchSpec): void {
     [this.position, this.download] = [{ next: 0, link: genesis(spec) }, null];
     this.playback.begin(spec);
   }

@@ -82,7 +82,7 @@ pub enum Refusal {
     NoSuchMatch,
     #[error("this node is serving all that it may; viewers must come through a cache")]
     Busy,
-    #[error("this node cannot get that file just now, or takes no clients; try again")]
+    #[error("this node cannot get that file just now; try again")]
     Unavailable,
 }
 

@@ -11,6 +11,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod adjudication;
+mod caches;
 #[expect(clippy::disallowed_types, reason = "it drives the session")]
 mod client;
 mod determinism;
@@ -20,6 +21,7 @@ mod jitter;
 mod notice;
 mod outbox;
 mod output;
+mod pacing;
 mod playback;
 pub mod protocol;
 mod request;
@@ -34,6 +36,7 @@ mod trace;
 mod upload;
 
 pub use adjudication::{AdjudicationError, FormerOccupant, Ruling, adjudicate};
+pub use caches::Fetch;
 pub use client::{Client, Options};
 pub use determinism::{Game, Nondeterminism, check_determinism};
 pub use ironfield_protocol::parts::PartsError;

@@ -9,7 +9,7 @@ use std::time::Duration;
 pub enum Notice {
     /// An edge has accepted the client.
     Connected {
-        /// The edge's node id.
+        /// The edge's node id, or 0 for the viewer of a broadcast.
         node: NodeId,
         /// Whether the client has been connected before.
         again: bool,
@@ -95,7 +95,7 @@ pub enum Failure {
     NoEdges,
 }
 
-/// `renew` was given a pass for another match or another seat. The client keeps the one that it had.
+/// `renew` was given a pass for another match or another seat, or only one of the two is for a broadcast. The client keeps the one that it had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the pass is for another match or seat; make a new client for it")]
 pub struct WrongPass;

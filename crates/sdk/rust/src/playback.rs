@@ -10,6 +10,8 @@ use std::collections::VecDeque;
 /// When this many bytes of turns are waiting, the session stops reading. Further turns then wait on
 /// the server.
 const WAITING_BYTES_HIGH: usize = 256 << 10;
+/// The same for a viewer, which keeps several seconds of turns in hand.
+const PACED_BYTES_HIGH: usize = 4 << 20;
 /// When this many bytes are waiting, the session disconnects for a while. Only an owner that
 /// ignores `wants_bytes` can get here.
 const WAITING_BYTES_MAX: usize = 16 << 20;
@@ -64,6 +66,8 @@ pub(crate) struct Playback {
     request: Option<Request>,
     turns: VecDeque<Waiting>,
     waiting_bytes: usize,
+    /// Whether each turn waits for its time however many are waiting, as those of a broadcast do.
+    pub is_paced: bool,
     /// The number of the next turn to play.
     pub played: TurnNumber,
     /// The number of turns that the match had when this playback began.
@@ -117,6 +121,12 @@ impl Playback {
         ironfield_prefetch::end_of_ring(self.turns.as_slices());
     }
 
+    pub fn stop_pacing(&mut self) {
+        if std::mem::take(&mut self.is_paced) {
+            self.turns.iter_mut().for_each(|waiting| waiting.release = Time::ZERO);
+        }
+    }
+
     pub fn turns_waiting(&self) -> usize {
         self.turns.len()
     }
@@ -126,7 +136,7 @@ impl Playback {
     }
 
     pub fn is_full(&self) -> bool {
-        self.waiting_bytes > WAITING_BYTES_HIGH
+        self.waiting_bytes > if self.is_paced { PACED_BYTES_HIGH } else { WAITING_BYTES_HIGH }
     }
 
     pub fn is_overfull(&self) -> bool {
@@ -142,7 +152,7 @@ impl Playback {
         match self.turns.front() {
             _ if self.request.is_some() => Time::ZERO,
             Some(_) if !self.is_between_turns() => Time::NEVER,
-            Some(_) if self.turns.len() > BEHIND_TURNS => Time::ZERO,
+            Some(_) if self.turns.len() > BEHIND_TURNS && !self.is_paced => Time::ZERO,
             Some(waiting) => waiting.release,
             None => Time::NEVER,
         }

@@ -1,5 +1,6 @@
 //! A player or a spectator. It runs the real SDK and the demo game, and may misbehave in one way.
 
+pub mod cache;
 mod signals;
 mod udp;
 
@@ -74,6 +75,8 @@ pub struct Bot {
     script: Script,
     sockets: Vec<(ConnId, Socket)>,
     udp: UdpSockets,
+    /// What a viewer has in place of those.
+    cache: Option<cache::Path>,
     delay: Duration,
     wake_at: Time,
     next_input: Time,
@@ -118,15 +121,19 @@ impl Bot {
         let pause_at = plan.pause_at.filter(|_| pass.seat.is_some()).map(|at| Time::ZERO + at);
         let delay = world.draw_bot_delay();
         world.events.at(now, Event::Bot(index));
+        let is_viewer = !pass.caches.is_empty();
+        let mut checker = world.oracle.checker(room, pass.seat, generation, behaviour);
+        checker.is_viewer = is_viewer;
         Bot {
             index,
             behaviour,
             session: join(&pass, world),
-            checker: world.oracle.checker(room, pass.seat, generation, behaviour),
+            checker,
             game: None,
             script: Script::new(plan.spec.seed, pass.seat.unwrap_or(Seat(0))),
             sockets: Vec::new(),
             udp: UdpSockets::new(index),
+            cache: is_viewer.then(|| cache::Path::new(index, room, world)),
             delay,
             wake_at: now,
             next_input: if pass.seat.is_some() { now } else { Time::NEVER },
@@ -191,6 +198,10 @@ impl Bot {
 
     pub fn on_packet(&mut self, socket: Socket, packet: Packet, world: &mut World) {
         let now = world.events.now;
+        if let Some(cache) = &mut self.cache {
+            cache.on_packet(now, socket, packet);
+            return self.frame(world);
+        }
         let Some(&(conn, _)) = self.sockets.iter().find(|(_, held)| *held == socket) else {
             return;
         };
@@ -226,6 +237,7 @@ impl Bot {
             return;
         }
         let now = world.events.now;
+        self.cache.iter_mut().for_each(|cache| cache.deliver(now, &mut self.session));
         self.session.tick(now);
         self.report_to_checker(world);
         while now >= self.next_play
@@ -242,6 +254,7 @@ impl Bot {
         let mut due =
             self.session.deadline().min(self.session.next_request_at().max(self.next_play));
         due = due.min(self.udp.deadline());
+        due = due.min(self.cache.as_ref().map_or(Time::NEVER, cache::Path::deadline));
         if !self.session.is_over() {
             due = due.min(self.next_input).min(self.next_misbehaviour).min(self.repacker.due());
         }
@@ -452,6 +465,7 @@ impl Bot {
     }
 
     fn use_network(&mut self, world: &mut World) {
+        self.cache.iter_mut().for_each(|cache| cache.run(&mut self.session, world));
         loop {
             while let Some(mut effect) = self.session.next_effect() {
                 if let (Effect::Send { bytes, .. }, Behaviour::Repacking) =

@@ -34,6 +34,8 @@ pub struct Flood {
 /// By default, work takes no time.
 #[derive(Clone, Debug, Default)]
 pub struct Load {
+    /// Whether a viewer of the broadcast joins along with each spectator.
+    pub has_viewers: bool,
     pub costs: Costs,
     pub flood: Option<Flood>,
     pub overload: Option<Overload>,

@@ -1,7 +1,7 @@
 //! The whole logic of one client in one match, without a clock or I/O.
 //!
 //! This file manages the connections and timers. `receive` handles an edge's messages, `failover`
-//! uses the standby connection, and `play` faces the game.
+//! uses the standby connection, `viewer` watches a broadcast, and `play` faces the game.
 
 mod failover;
 #[cfg(feature = "test-hooks")]
@@ -12,6 +12,7 @@ mod receive;
 mod resync;
 mod signals;
 mod smoothness;
+mod viewer;
 
 pub use signals::{Signal, SignalError};
 pub use smoothness::SeatStats;
@@ -106,6 +107,7 @@ enum SessionState {
 /// and [`closed`](Self::closed). It calls [`tick`](Self::tick) at each
 /// [`deadline`](Self::deadline). After every call, it carries out the effects from
 /// [`next_effect`](Self::next_effect).
+/// With a pass for a broadcast there are none, and it makes the requests from [`next_fetch`](Self::next_fetch).
 pub struct Session {
     config: Config,
     ticket: String,
@@ -142,6 +144,8 @@ pub struct Session {
     signals: signals::Signals,
     parts: parts::Parts,
     resync: resync::Resync,
+    /// What takes the place of the route, if the pass is for a broadcast.
+    viewer: Option<Box<viewer::Viewer>>,
     smoothness: smoothness::Smoothness,
     out: Output,
 }
@@ -193,6 +197,8 @@ impl Session {
             signals: Default::default(),
             parts: Default::default(),
             resync: Default::default(),
+            viewer: (!pass.caches.is_empty())
+                .then(|| viewer::Viewer::new(pass.caches, seed).into()),
             smoothness: Default::default(),
             out: Output::default(),
         };
@@ -242,6 +248,7 @@ impl Session {
     }
 
     fn close_all(&mut self) {
+        self.viewer.iter_mut().for_each(|viewer| viewer.caches.abandon());
         self.route.close_all(&mut self.out);
         self.standby.close_all(&mut self.out);
     }
@@ -260,6 +267,10 @@ impl Session {
     /// Takes the last connection that was refused, went silent or broke the protocol, and the reason.
     pub(crate) fn take_setback(&mut self) -> Option<(ConnId, String)> {
         self.out.setback.take()
+    }
+
+    pub(crate) fn is_viewer(&self) -> bool {
+        self.viewer.is_some()
     }
 
     pub(crate) fn is_standby(&mut self, conn: ConnId) -> bool {
@@ -306,6 +317,9 @@ impl Session {
         if self.state != SessionState::Receiving {
             return;
         }
+        if self.is_viewer() {
+            return self.tick_viewer(now);
+        }
         if !self.route.has_edges() {
             return self.fail(Failure::NoEdges);
         }
@@ -329,6 +343,9 @@ impl Session {
     pub fn deadline(&self) -> Time {
         if self.state != SessionState::Receiving {
             return Time::NEVER;
+        }
+        if let Some(due) = self.viewer_deadline() {
+            return due;
         }
         let route = if self.wants_bytes() {
             self.route.deadline().min(self.standby_deadline())
@@ -378,11 +395,15 @@ impl Session {
     /// Switches to a new pass for the same seat or spectator. A session that has failed tries
     /// again, and takes its seat back if another game had taken it.
     pub fn renew(&mut self, now: Time, pass: Pass) -> Result<(), WrongPass> {
-        if (pass.match_id, pass.seat) != self.pass_for {
+        if (pass.match_id, pass.seat) != self.pass_for || pass.caches.is_empty() == self.is_viewer()
+        {
             return Err(WrongPass);
         }
         if self.state == SessionState::Failed && seated_from(&pass) > 0 {
             (self.seated_from, self.departure) = (seated_from(&pass), None);
+        }
+        if let Some(viewer) = &mut self.viewer {
+            viewer.caches.renew(pass.caches);
         }
         self.ticket = pass.ticket;
         self.standby.learn(&pass.edges);

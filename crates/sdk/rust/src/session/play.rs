@@ -224,6 +224,7 @@ impl Session {
     /// Gives up the seat for good, or stops watching. `Notice::Ended` says when that is done, or
     /// `Notice::LeaveRefused` that the player's rivals have come back meanwhile.
     pub fn leave(&mut self, now: Time) {
+        self.playback.stop_pacing();
         // A game that is catching up is not answering the turns that it plays.
         self.outbox.set_leave(self.caught_up.then_some(self.playback.played));
         self.complete_if_left();

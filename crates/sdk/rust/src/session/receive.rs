@@ -101,7 +101,7 @@ impl Session {
                 self.read_welcome(now, conn, welcome)?
             }
             ServerMessage::Snapshot(header) if welcomed => self.read_header(now, header)?,
-            ServerMessage::Chunk(chunk) if welcomed => self.read_chunk(now, conn, chunk)?,
+            ServerMessage::Chunk(chunk) if welcomed => self.read_chunk(now, Some(conn), chunk)?,
             ServerMessage::Refused { seq, why } if welcomed => {
                 self.outbox.refused(now, seq, why, &mut self.out);
             }
@@ -231,7 +231,7 @@ impl Session {
         }
     }
 
-    fn begin_from_seed(&mut self) {
+    pub(super) fn begin_from_seed(&mut self) {
         if let Some(spec) = &self.spec {
             self.position = Position::Flowing { next: 0, link: Link::genesis(spec) };
             self.playback.begin(spec);
@@ -239,7 +239,11 @@ impl Session {
         }
     }
 
-    fn read_header(&mut self, now: Time, header: SnapshotHeader) -> Result<(), ProtocolViolation> {
+    pub(super) fn read_header(
+        &mut self,
+        now: Time,
+        header: SnapshotHeader,
+    ) -> Result<(), ProtocolViolation> {
         match (&mut self.position, &self.spec) {
             (Position::Undecided { start: Start::Snapshot { before }, download }, Some(spec))
                 if header.claim.turn < *before =>
@@ -254,10 +258,10 @@ impl Session {
         }
     }
 
-    fn read_chunk(
+    pub(super) fn read_chunk(
         &mut self,
         now: Time,
-        conn: ConnId,
+        conn: Option<ConnId>,
         chunk: &[u8],
     ) -> Result<(), ProtocolViolation> {
         let Position::Undecided { download: slot @ Some(_), .. } = &mut self.position else {
@@ -273,8 +277,10 @@ impl Session {
             self.position = Position::Flowing { next: claim.turn + 1, link };
             self.playback.restore(claim, state);
             self.route.download_patience = Duration::ZERO;
-            self.out.send(now, conn, ClientMessage::Loaded { turn: claim.turn });
-            self.ask_for_departure(now, conn);
+            if let Some(conn) = conn {
+                self.out.send(now, conn, ClientMessage::Loaded { turn: claim.turn });
+                self.ask_for_departure(now, conn);
+            }
             self.complete_if_left();
         } else {
             self.reject_snapshot(now, claim.turn);
@@ -305,7 +311,7 @@ impl Session {
         Ok(())
     }
 
-    fn extend_chain(&mut self, now: Time, turn: &Turn) -> Result<(), ProtocolViolation> {
+    pub(super) fn extend_chain(&mut self, now: Time, turn: &Turn) -> Result<(), ProtocolViolation> {
         if matches!(self.position, Position::Undecided { .. }) && turn.number() == 0 {
             self.begin_from_seed();
         }
@@ -373,6 +379,12 @@ impl Session {
             release = if self.config.jitter_buffer { even } else { now };
             self.hedge.new_turn(now, spec.period());
             self.route.progressed(now, self.hedge.turn_due(), self.jitter.mean);
+        }
+        if let (Some(viewer), Some(spec)) = (&mut self.viewer, &self.spec)
+            && self.config.jitter_buffer
+        {
+            release = viewer.release(now, spec, self.head.saturating_sub(turn.number() + 1));
+            self.playback.is_paced = true;
         }
         self.playback.push(turn, has_events, release);
         if last {

@@ -55,6 +55,15 @@ struct UdpTarget {
 }
 
 impl Target {
+    /// The target of a URL whose scheme is `scheme`, or that with an `s` for TLS.
+    pub fn of_url(uri: &Uri, scheme: &str) -> Option<Target> {
+        let suffix = uri.scheme_str()?.strip_prefix(scheme);
+        let tls = suffix.filter(|suffix| ["", "s"].contains(suffix))? == "s";
+        let (host, port) =
+            (bare(uri.host()?), uri.port_u16().unwrap_or(if tls { 443 } else { 80 }));
+        Some(Target { host, port, tls, websocket: None, udp: None, address: None })
+    }
+
     pub fn drop_fallback(&mut self) {
         self.udp.iter_mut().for_each(|udp| udp.fallback = None);
     }
@@ -75,6 +84,14 @@ pub(super) struct DialContext {
 }
 
 impl DialContext {
+    /// A cache is no node of the cluster, and has a public certificate as a rule.
+    pub fn for_caches(dialer: &Dialer) -> DialContext {
+        DialContext {
+            trust: Some(dialer.trust.with_public_authorities()),
+            ..DialContext::default()
+        }
+    }
+
     fn trust(&mut self, shared: &Trust) -> &Trust {
         self.trust.get_or_insert_with(|| shared.for_one_client())
     }
@@ -242,14 +259,6 @@ fn socket_target(address: &str, tls: bool) -> Option<Target> {
 
 fn websocket_target(url: &str) -> Option<Target> {
     let uri: Uri = url.parse().ok()?;
-    let tls = uri.scheme_str().filter(|&scheme| scheme == "ws" || scheme == "wss")? == "wss";
-    let port = uri.port_u16().unwrap_or(if tls { 443 } else { 80 });
-    Some(Target {
-        host: bare(uri.host()?),
-        port,
-        tls,
-        websocket: Some(uri),
-        udp: None,
-        address: None,
-    })
+    let target = Target::of_url(&uri, "ws")?;
+    Some(Target { websocket: Some(uri), ..target })
 }

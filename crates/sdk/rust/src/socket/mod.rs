@@ -2,6 +2,7 @@
 
 mod dialer;
 mod fallback;
+mod http;
 mod resolver;
 mod stream;
 mod tls;
@@ -54,6 +55,8 @@ pub struct Sockets {
     context: DialContext,
     first_token: usize,
     open: Vec<Socket>,
+    /// What a viewer has in place of those.
+    fetcher: Option<Box<http::Fetcher>>,
     last_driven: Time,
     last_error: Option<io::Error>,
 }
@@ -69,6 +72,7 @@ impl Sockets {
             context: DialContext::default(),
             first_token: first_token.0,
             open: Vec::new(),
+            fetcher: None,
             last_driven: Time::ZERO,
             last_error: None,
         }
@@ -76,6 +80,9 @@ impl Sockets {
 
     /// Notes an event that has one of its tokens. `drive` acts on it.
     pub fn on_event(&mut self, event: &Event) {
+        if let Some(fetcher) = &mut self.fetcher {
+            fetcher.wake(event.is_read_closed() || event.is_error());
+        }
         for socket in self.open.iter_mut().filter(|socket| socket.token == event.token()) {
             socket.wake(event.is_read_closed() || event.is_error());
         }
@@ -85,6 +92,11 @@ impl Sockets {
     /// and after any call to the session. With nothing to do, it makes no system call.
     pub fn drive(&mut self, now: Time, session: &mut Session, dialer: &mut Dialer) {
         self.last_driven = now;
+        if session.is_viewer() {
+            let new = || http::Fetcher::new(Token(self.first_token), dialer).into();
+            let error = self.fetcher.get_or_insert_with(new).drive(now, session, dialer);
+            return self.last_error = error.or(self.last_error.take());
+        }
         // A busy owner may not have handled this socket's event yet, so read before concluding that
         // a turn is late. A needless hedge or failover would make the owner busier still.
         if session.is_about_to_raise_an_alarm(now) {
@@ -128,7 +140,7 @@ impl Sockets {
         let deadlines = self.open.iter().map(|socket| {
             if has_unread(socket) && session.wants_bytes() { self.last_driven } else { socket.due }
         });
-        deadlines.fold(session.deadline(), Time::min)
+        deadlines.chain(self.fetcher.as_ref().map(|it| it.due)).fold(session.deadline(), Time::min)
     }
 
     /// Why a connection last failed.
@@ -140,6 +152,7 @@ impl Sockets {
     #[cfg(feature = "test-hooks")]
     pub fn close(&mut self) {
         self.open.clear();
+        self.fetcher = None;
     }
 
     /// Starts to load what the next turn will use. The depth counts from the list of sockets.

@@ -10,3 +10,4 @@ mod smoothness;
 mod snapshots;
 mod standby;
 mod turns;
+mod viewer;

@@ -250,6 +250,27 @@ fn c_and_python_play_each_other_through_a_killed_host() {
 }
 
 #[test]
+fn c_and_csharp_watch_a_broadcast() {
+    let running = start(Transport::Tls);
+    compile_c(&running);
+    compile_csharp(&running);
+    let spec = MatchSpec { turn_hz: 30, snapshot_every_turns: 20, ..MatchSpec::default() };
+    let Created { status, passes } = running.api.create("broadcast", &spec).unwrap();
+    let mut clients = Vec::from_iter(passes.iter().map(|pass| c_player(&running, pass, "tls")));
+    clients[0].await_said("turn", 40);
+    let caches = json!({ "caches": running.cluster.access().urls });
+    let pass: Pass = running.post(&format!("/v1/matches/{}/broadcast", status.id), &caches);
+    for command in [c_command, csharp_command] {
+        let mut viewer = Player::spawn(&mut command(&running, &pass, "tls"));
+        viewer.await_said("restored", 1);
+        clients.push(viewer);
+    }
+    running.api.end(status.id).unwrap();
+    clients.iter_mut().for_each(|client| client.await_said("ended", 1));
+    assert!(clients.iter().all(|client| client.said("ended") == clients[0].said("ended")));
+}
+
+#[test]
 fn c_plays_through_a_frozen_host_over_tls_and_over_websocket() {
     for (transport, name) in [(Transport::Tls, "tls"), (Transport::Websocket, "websocket")] {
         let running = start(transport);

@@ -9,6 +9,7 @@ mod archive;
 mod archive_faults;
 mod archive_place;
 mod bad_buckets;
+mod broadcast;
 mod cells;
 mod cheats;
 mod defaults;

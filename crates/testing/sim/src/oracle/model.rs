@@ -152,6 +152,10 @@ impl MatchModel {
         turn > self.fresh && !Turn::parse(&self.turns[turn as usize - 1].bytes).is_ok_and(pauses)
     }
 
+    pub fn bytes(&self, turn: TurnNumber) -> Option<&[u8]> {
+        self.turns.get(turn as usize).map(|saved| &saved.bytes[..])
+    }
+
     /// The true hash after a turn.
     pub fn hash(&self, turn: TurnNumber) -> Option<StateHash> {
         self.turns.get(turn as usize).map(|saved| saved.hash)

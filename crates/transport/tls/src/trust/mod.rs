@@ -32,6 +32,8 @@ pub const DATAGRAM_KEY_TAG: &str = "IRONFIELD DATAGRAM KEY";
 #[derive(Clone, Debug)]
 pub struct Trust {
     tls: Arc<ClientConfig>,
+    /// The authorities that `tls` was made from, if they came from a file.
+    roots: Option<Arc<RootCertStore>>,
     datagram_key: Option<[u8; 32]>,
 }
 
@@ -60,7 +62,11 @@ impl Trust {
                 _ => {}
             }
         }
-        Ok(Trust { tls: tls_config(roots, clock)?, datagram_key })
+        Ok(Trust {
+            tls: tls_config(roots.clone(), clock)?,
+            roots: Some(roots.into()),
+            datagram_key,
+        })
     }
 
     /// The rustls configuration that verifies servers against these authorities.
@@ -73,7 +79,14 @@ impl Trust {
     pub fn for_one_client(&self) -> Trust {
         let mut tls = ClientConfig::clone(&self.tls);
         tls.resumption = Resumption::store(Arc::new(sessions::Sessions::default()));
-        Trust { tls: Arc::new(tls), ..*self }
+        Trust { tls: Arc::new(tls), ..self.clone() }
+    }
+
+    /// Returns a copy that trusts the public authorities as well, unless this was made from a rustls configuration.
+    pub fn with_public_authorities(&self) -> Trust {
+        let Some(own) = &self.roots else { return self.clone() };
+        let roots = own.roots.iter().chain(webpki_roots::TLS_SERVER_ROOTS).cloned().collect();
+        tls_config(roots, self.tls.time_provider.clone()).expect("the list is not empty").into()
     }
 
     /// The public X25519 key to which a datagram handshake is addressed.
@@ -95,7 +108,7 @@ impl Default for Trust {
 
 impl From<Arc<ClientConfig>> for Trust {
     fn from(tls: Arc<ClientConfig>) -> Trust {
-        Trust { tls, datagram_key: None }
+        Trust { tls, roots: None, datagram_key: None }
     }
 }
 

@@ -1,0 +1,38 @@
+//! A real nginx in front of a lab's hosts, with the configuration that is shipped.
+
+use crate::lab::{Lab, root, tool, until};
+use ironfield_loadtest::cluster::ChildGuard;
+
+pub struct Nginx {
+    pub url: String,
+    _process: ChildGuard,
+}
+
+impl Nginx {
+    pub fn start(lab: &mut Lab) -> Nginx {
+        let address = lab.ports.claim().unwrap();
+        let mut site = std::fs::read_to_string(root().join("deploy/nginx.conf")).unwrap();
+        for (id, server) in &lab.servers {
+            site = site.replace(&format!("10.0.0.{id}:7000"), &server.api.to_string());
+        }
+        let site = site
+            .replace("listen 443", &format!("listen {address}"))
+            .replace("/etc/nginx/watch.crt", "keys/node.pem")
+            .replace("/etc/nginx/watch.key", "keys/node.pem")
+            .replace("/etc/ironfield/", "")
+            .replace("/var/cache/nginx/", "");
+        let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
+        let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).concat();
+        let main = "daemon off; master_process off; pid nginx.pid; events {}";
+        std::fs::write(lab.path("nginx.conf"), format!("{main} http {{ {temporary}\n{site} }}"))
+            .unwrap();
+        let mut nginx = tool("nginx");
+        nginx.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(lab.path(""));
+        let mut process = lab.spawn(nginx, "nginx");
+        until("nginx listens", || {
+            assert!(process.is_running(), "{:?}", std::fs::read_to_string(lab.path("nginx.log")));
+            std::net::TcpStream::connect(address).ok()
+        });
+        Nginx { url: format!("https://{address}"), _process: process }
+    }
+}

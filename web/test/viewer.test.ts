@@ -1,0 +1,132 @@
+// A viewer of a broadcast, against a cache that does only what a test tells it.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setImmediate as settle } from "node:timers/promises";
+import { concatBytes } from "@noble/hashes/utils.js";
+import { checksum } from "../sdk/src/broadcast.js";
+import { Client, Runner, type Notice } from "../sdk/src/index.js";
+import { claimOf, pack } from "../sdk/src/packing.js";
+import { Writer } from "../sdk/src/postcard.js";
+import { parseTurn } from "../sdk/src/turn.js";
+import { counting, items, Log, writeSpec } from "./support/script.js";
+
+const [LIVE, ENDED, CUT_OFF] = [0, 1, 2];
+const PASS = { match_id: "ab", seat: null, ticket: "T", edges: [], caches: ["one", "two"] };
+
+const range = (from: number, until: number) => [...Array(until - from).keys()].map((n) => from + n);
+const sealed = (name: string, bytes: Uint8Array) => concatBytes(bytes, checksum("ab", name, bytes));
+
+/** A match of 1,000 turns. A fault is a status, or a body in place of the right one. */
+function viewing(t: TestContext, turns: number) {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const log = new Log();
+  for (const turn of range(0, 1000)) log.add(...(turn === 999 ? [items.ended] : []));
+  const cache = {
+    ...{ turns, stage: LIVE, withdrawn: [] as number[] | null, offered: 0 },
+    fault: (_url: string): number | Uint8Array | null => null,
+  };
+  const contents = (name: string) => {
+    const [[kind, first, count], to] = [name.split(/[-.]/), new Writer()];
+    const state = counting.save({ turns: BigInt(cache.offered + 1) });
+    if (kind === "snapshot") return pack(state);
+    if (kind === "spec") writeSpec(to);
+    if (kind === "turns") log.turns.slice(+first!, +first! + +count!).forEach((it) => to.bytes(it));
+    if (kind === "head") {
+      to.u32(cache.turns).u8(cache.stage).bool(!!cache.withdrawn);
+      cache.withdrawn?.reduce((to, turn) => to.u32(turn), to.u32(cache.withdrawn.length));
+    }
+    if (kind === "offer" && to.bool(cache.offered > 0) && cache.offered > 0) {
+      const { turn, hash, digest, len } = claimOf(cache.offered, BigInt(cache.offered + 1), state);
+      to.u32(turn).hash(hash).fixed(digest).u32(len).hash(parseTurn(log.turns[turn]!).link);
+      to.u32(pack(state).length).fixed(digest);
+    }
+    return to.finish();
+  };
+  const fetch = async (url: string) => {
+    const name = url.split("/").at(-1)!;
+    const answer = cache.fault(url) ?? sealed(name, contents(name));
+    return typeof answer === "number"
+      ? new Response("", { status: answer })
+      : new Response(answer.slice());
+  };
+  const [client, played, times] = [new Client(PASS, { fetch }), [] as number[], [] as number[]];
+  const runner = new Runner(client, {
+    ...counting,
+    step(world, turn) {
+      assert.deepEqual(turn.bytes, log.turns[Number(world.turns++)]);
+      played.push(turn.number);
+      times.push(now);
+    },
+  });
+  /** Returns the notices of that time. */
+  const run = async (seconds: number) => {
+    for (const until = now + 1000 * seconds; now < until; runner.advance()) {
+      now += 20;
+      t.mock.timers.tick(20);
+      await settle();
+    }
+    const notices: Notice[] = [];
+    for (let notice; (notice = client.nextNotice());) notices.push(notice);
+    return notices.map((notice) => (notice.kind === "failed" ? notice.failure.why : notice.kind));
+  };
+  return { client, cache, contents, played, times, run };
+}
+
+test("a viewer plays evenly, though the head is stale and moves in steps", async (t) => {
+  const { cache, played, times, run } = viewing(t, 0);
+  for (let visible = 600; visible < 1000; visible += 20) {
+    cache.turns = visible - (visible % 16);
+    await run(2);
+  }
+  [cache.turns, cache.stage] = [1000, ENDED];
+  assert.deepEqual(await run(10), ["ended"]);
+  assert.deepEqual(played, range(0, 1000));
+  assert.ok(range(600, 1000).every((turn) => times[turn]! - times[turn - 1]! === 100));
+});
+
+test("a viewer plays no turn of a wrong chunk, and fetches its halves", async (t) => {
+  const { cache, contents, played, run } = viewing(t, 64);
+  const faults: Record<string, Uint8Array> = {
+    "turns-0-64.bin": sealed("turns-0-64.bin", new Uint8Array()),
+    "turns-0-32.bin": sealed("turns-0-32.bin", contents("turns-0-32.bin")).subarray(0, 100),
+    "turns-0-16.bin": sealed("turns-16-16.bin", contents("turns-16-16.bin")),
+    "turns-0-8.bin": sealed(
+      "turns-0-8.bin",
+      concatBytes(...["turns-4-4", "turns-0-4"].map(contents)),
+    ),
+    "turns-0-4.bin": sealed("turns-0-4.bin", contents("turns-0-4").fill(0, -1)),
+  };
+  cache.fault = (url) => faults[url.split("/").at(-1)!] ?? null;
+  await run(15);
+  assert.deepEqual(played, range(0, 64));
+});
+
+test("a viewer gives up a withdrawn snapshot, and any other once it has missed the end", async (t) => {
+  const { cache, played, run } = viewing(t, 128);
+  cache.offered = 99;
+  await run(10);
+  assert.deepEqual(played.splice(0), range(100, 128));
+  [cache.turns, cache.withdrawn] = [256, [99]];
+  assert.ok((await run(5)).includes("snapshot_rejected") && played.length === 0);
+  cache.offered = 199;
+  await run(15);
+  assert.deepEqual(played.splice(0), range(200, 256));
+  [cache.turns, cache.stage, cache.withdrawn] = [1000, ENDED, null];
+  await run(3);
+  assert.deepEqual(played, range(0, 1000));
+});
+
+test("a viewer moves to the next cache, renews its pass, and is told of a cut-off", async (t) => {
+  const { client, cache, played, run } = viewing(t, 64);
+  cache.fault = (url) => (url.startsWith("one/") ? 502 : null);
+  assert.deepEqual(await run(10), ["connected", "caught_up"]);
+  cache.fault = (url) => (url.includes("/T/") ? 401 : null);
+  assert.deepEqual(await run(10), ["interrupted", "expired_ticket"]);
+  [cache.turns, cache.stage] = [75, CUT_OFF];
+  client.renew({ ...PASS, ticket: "U" });
+  assert.deepEqual(await run(10), ["connected", "cut_off"]);
+  assert.deepEqual(played, range(0, 75));
+});
