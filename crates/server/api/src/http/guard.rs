@@ -97,9 +97,13 @@ pub async fn require_peer(
 /// Records the metrics of a request.
 pub async fn measure(request: Request, next: Next) -> Response {
     let started = Instant::now();
+    let may_wait =
+        request.uri().query().is_some_and(|all| all.split('&').any(|it| it.starts_with("wait=")));
     let response = next.run(request).await;
     let status = response.status().as_str().to_owned();
     metrics::counter!("ironfield_api_requests_total", "status" => status).increment(1);
-    metrics::histogram!("ironfield_api_request_seconds").record(started.elapsed());
+    if !may_wait {
+        metrics::histogram!("ironfield_api_request_seconds").record(started.elapsed());
+    }
     response
 }

@@ -158,6 +158,10 @@ const COUNTERS: &[Description] = &[
         "Copies of archived objects made in place of lost or damaged ones",
     ),
     (
+        "ironfield_archive_expiry_failures_total",
+        "Sweeps that could not delete all that had expired",
+    ),
+    (
         "ironfield_archive_failures_total",
         "Attempts to archive a match that failed and will be repeated",
     ),
