@@ -11,6 +11,7 @@ mod jobs;
 mod joining;
 mod key_group;
 mod late_reports;
+mod listing;
 mod lookup;
 mod membership;
 mod orders;

@@ -295,9 +295,22 @@ impl Room {
         self.state.policy
     }
 
-    /// The backend's ids for the match's players.
-    pub fn players(&self) -> impl Iterator<Item = &str> {
-        self.state.results.players.values().map(String::as_str)
+    /// The ids of all who have had a seat.
+    pub fn players(&self) -> impl Iterator<Item = &str> + Clone {
+        self.state
+            .results
+            .players
+            .values()
+            .chain(self.state.seating.former_players())
+            .map(String::as_str)
+    }
+
+    pub fn created_unix_s(&self) -> Option<u64> {
+        self.state.results.created_unix_s
+    }
+
+    pub fn ended_unix_s(&self) -> Option<u64> {
+        self.state.results.ended_unix_s
     }
 
     /// The players, times and outcomes that are saved so far.

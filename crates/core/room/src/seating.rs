@@ -51,6 +51,10 @@ struct Tenure {
 }
 
 impl Seating {
+    pub fn former_players(&self) -> impl Iterator<Item = &String> + Clone {
+        self.occupants.values().flatten().flat_map(|occupant| &occupant.player)
+    }
+
     /// The seats that were assigned after the start, and whose players are due after `turn`.
     pub fn due_after(&self, turn: TurnNumber) -> SeatSet {
         self.tenures.iter().filter(|(_, it)| it.due > Some(turn)).map(|(&seat, _)| seat).collect()

@@ -35,6 +35,7 @@ mod retirement;
 mod roll_call;
 mod rpc;
 mod saves;
+mod search;
 mod seed;
 pub mod telemetry;
 mod transfer;

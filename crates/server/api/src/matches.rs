@@ -66,7 +66,7 @@ async fn status_after(node: &Node, id: MatchId, call: Call) -> Result<MatchStatu
     without_a_stale_denial(lookup, || archive.has_checked_founding()).await
 }
 
-async fn archived_status(node: &Node, id: MatchId, otherwise: Error) -> Result<MatchStatus> {
+pub async fn archived_status(node: &Node, id: MatchId, otherwise: Error) -> Result<MatchStatus> {
     let json = node.find_archived(id, Part::Status, otherwise).await?;
     read_json(json).await.map_err(|error| Error::caused_by("the archived status", error))
 }
@@ -121,6 +121,18 @@ pub fn gone(refusal: Refusal) -> Error {
 }
 
 impl Node {
+    /// Waits for a host's answer, but only briefly if its last call failed.
+    pub(crate) async fn unless_silent<T>(
+        &self,
+        host: &NodeInfo,
+        answer: impl Future<Output = Result<T>>,
+    ) -> Option<T> {
+        if !self.is_me(host) && self.membership.liveness().suspects(host) {
+            return tokio::time::timeout(SUSPECT_TIMEOUT, answer).await.ok()?.ok();
+        }
+        answer.await.ok()
+    }
+
     /// Returns one page of matches in order of id. An id begins with its cell, so the listing goes
     /// through the cells in order.
     pub(crate) async fn list(&self, query: MatchQuery) -> Result<MatchPage> {
@@ -196,12 +208,8 @@ impl Rpc for List {
         let List { after, search, phase, limit } = self;
         let (hosts, mut page) = (node.own_hosts(), MatchPage::default());
         let list = AtCore(Call::List { after, search, phase, limit });
-        let ask = async |host: &NodeInfo| {
-            let answer = try_join(node.call(host, &list), node.call(host, &KnownHosts));
-            if !node.is_me(host) && node.membership.liveness().suspects(host) {
-                return tokio::time::timeout(SUSPECT_TIMEOUT, answer).await.ok()?.ok();
-            }
-            answer.await.ok()
+        let ask = |host| {
+            node.unless_silent(host, try_join(node.call(host, &list), node.call(host, &KnownHosts)))
         };
         let (mut groups, mut groups_led) = (BTreeSet::new(), BTreeSet::new());
         let mut named = Vec::new();

@@ -106,7 +106,9 @@ impl Archive {
     /// segments.
     pub async fn take_repair(&self, name: Name, blob: Blob, archived_unix_s: u64) -> Result<()> {
         self.ensure_room(blob.size()).await?;
-        self.store.put_copy(name, blob, archived_unix_s).await
+        self.store.put_copy(name, blob.clone(), archived_unix_s).await?;
+        self.note_arrival(name, blob).await;
+        Ok(())
     }
 
     /// The folder may share its disk with the data directory, so repair stays well clear of the reserve.

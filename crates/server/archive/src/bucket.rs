@@ -110,6 +110,11 @@ impl Bucket {
         self.upload(bytes.len(), put).await.map(drop)
     }
 
+    /// Stores a small object, in the place of any that has its name.
+    pub async fn replace(&self, path: &Path, bytes: bytes::Bytes) -> Result<()> {
+        self.upload(bytes.len(), self.patient.put(path, bytes.into())).await.map(drop)
+    }
+
     /// Makes a request that sends this many bytes.
     async fn upload<T>(
         &self,

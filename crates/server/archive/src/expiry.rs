@@ -4,7 +4,7 @@
 //! slow one dates a new object in the past. So both use the median of the machines' clocks. Where
 //! there are two medians, each takes the one that keeps the object longer.
 
-use crate::layout::{FEED, REPLAYS};
+use crate::layout::{FEED, INDEX, REPLAYS};
 use crate::{Archive, Cell, Name, Result};
 use anyhow::Context;
 use std::sync::Mutex;
@@ -119,7 +119,7 @@ impl Archive {
         Ok(cutoff)
     }
 
-    fn cutoff(&self, cell: &impl Cell, section: &str) -> Result<u64> {
+    pub(crate) fn cutoff(&self, cell: &impl Cell, section: &str) -> Result<u64> {
         let retention =
             if section == FEED { FEED_RETENTION } else { self.identity.retention(cell)? };
         Ok(self.clock.now()?.earliest.saturating_sub(retention.as_secs()))
@@ -128,7 +128,9 @@ impl Archive {
     pub(crate) async fn keep_expiring(&self, cell: &impl Cell) {
         let replays = async {
             if let Some(retention) = self.identity.own_retention() {
-                self.keep_sweeping(cell, REPLAYS, retention).await;
+                let [replays, index] =
+                    [REPLAYS, INDEX].map(|it| self.keep_sweeping(cell, it, retention));
+                tokio::join!(replays, index);
             }
         };
         tokio::join!(replays, self.keep_sweeping(cell, FEED, FEED_RETENTION));

@@ -1,6 +1,6 @@
 //! An archive folder on a file system. Every method may block.
 
-use crate::layout::{self, CUT_OFFS, FEED, FORKS, Partition, REPLAYS};
+use crate::layout::{self, CUT_OFFS, FEED, FORKS, INDEX, Partition, REPLAYS};
 use crate::stamp::Stamp;
 use crate::store::{FOLDERS, FOREIGN_FOLDER};
 use crate::{Blob, Home, Lookup, Name};
@@ -59,7 +59,7 @@ impl Folder {
     /// Closes the objects to other users, whatever umask they were written or copied in with. The group's bits stay,
     /// since they also limit what an access list grants.
     pub fn close_to_others(&self) -> io::Result<()> {
-        for path in [REPLAYS, FEED].map(|section| self.root.join(section)) {
+        for path in [REPLAYS, FEED, INDEX].map(|section| self.root.join(section)) {
             if let Some(about) =
                 unless_missing(fs::metadata(&path))?.filter(|it| it.mode() & 0o007 != 0)
             {
@@ -79,7 +79,24 @@ impl Folder {
     }
 
     pub fn delete(&self, name: Name) -> io::Result<()> {
-        unless_missing(fs::remove_file(self.path(name))).map(drop)
+        self.delete_file(&layout::path(self.cell, name))
+    }
+
+    pub fn delete_file(&self, path: &str) -> io::Result<()> {
+        unless_missing(fs::remove_file(self.root.join(path))).map(drop)
+    }
+
+    /// Reads a small file that is no object. One that is missing is empty.
+    pub fn read_file(&self, path: &str) -> io::Result<Vec<u8>> {
+        Ok(unless_missing(fs::read(self.root.join(path)))?.unwrap_or_default())
+    }
+
+    /// Writes such a file atomically. A power cut may undo that.
+    pub fn replace_file(&self, path: &str, blob: &Blob, unix_s: u64) -> io::Result<()> {
+        let path = self.root.join(path);
+        create_durably(parent_of(&path))?;
+        self.draft(blob, unix_s)?.persist(path)?;
+        Ok(())
     }
 
     /// The folder as an object store.

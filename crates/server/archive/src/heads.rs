@@ -125,9 +125,28 @@ impl Archive {
     ) -> Result<Backlog> {
         self.store.reach_own()?;
         let (reliable, reports) = self.gather_heads(cell).await;
+        let untold = self.untold_streams(cell, cells, &reliable, &reports).await?;
+        self.backlog(cells, cursor, reliable, untold).await
+    }
+
+    /// The same, as far as this host has been told.
+    pub(crate) async fn known_backlog(
+        &self,
+        cells: &[CellId],
+        cursor: &Positions,
+    ) -> Result<Backlog> {
+        self.backlog(cells, cursor, Reliable::All, BTreeSet::new()).await
+    }
+
+    async fn backlog(
+        &self,
+        cells: &[CellId],
+        cursor: &Positions,
+        reliable: Reliable,
+        mut to_list: BTreeSet<Stream>,
+    ) -> Result<Backlog> {
         let mut heads = self.feed.state().heads.0.clone();
         heads.retain(|(_, owner), _| cells.contains(owner));
-        let mut to_list = self.untold_streams(cell, cells, &reliable, &reports).await?;
         let (mut backlog, next_in) =
             (Backlog::new(), |(stream, _): Stream| cursor.get(&stream).copied().unwrap_or(0));
         for (&stream, head) in &heads {
@@ -221,24 +240,30 @@ impl Archive {
             let situation = self.situation(cell);
             if self.store.reach_own().is_ok() && !self.has_looked_in(&situation) {
                 match self.look_at_feed(cell).await {
-                    Ok(_) => self.feed.state().looked_in = Some(situation),
+                    Ok(()) => self.feed.state().looked_in = Some(situation),
                     Err(_) => sleep(RETRY_AFTER).await,
                 }
             }
         }
     }
 
-    /// Lists the end of every stream, and returns the heads that it has found.
-    pub(crate) async fn look_at_feed(&self, cell: &impl Cell) -> Result<Heads> {
+    /// A cursor that has passed all that is in the bucket now.
+    pub(crate) async fn end_of_feed(&self, cell: &impl Cell) -> Result<Positions> {
+        self.look_at_feed(cell).await?;
+        Ok(self.feed.state().heads.0.iter().map(|(it, head)| (it.0, head.newest + 1)).collect())
+    }
+
+    /// Lists the end of every stream.
+    async fn look_at_feed(&self, cell: &impl Cell) -> Result<()> {
         let streams = self.store.streams_of(&self.cells(cell)).await?;
         let heads = self.store.heads_of(&streams).await?;
         let mut gone = self.feed.state().heads.0.clone();
         gone.retain(|it, head| !heads.0.contains_key(it) && self.has_batch_expired(head.unix_s));
         let mut state = self.feed.state();
         state.heads.0.retain(|stream, head| gone.get(stream) != Some(head));
-        state.heads.merge(heads.0.clone());
+        state.heads.merge(heads.0);
         state.found = streams;
         self.feed.news.send_replace(());
-        Ok(heads)
+        Ok(())
     }
 }

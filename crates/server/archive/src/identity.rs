@@ -226,6 +226,11 @@ impl Identity {
         self.state().own.record.as_ref().is_some_and(|record| record.place == FOLDERS)
     }
 
+    /// How often the archive has moved.
+    pub fn moves(&self) -> u64 {
+        self.state().own.record.as_ref().map_or(0, |record| record.moves)
+    }
+
     pub fn stage(&self, me: NodeId) -> Stage {
         self.state().roster.stage(me)
     }

@@ -9,6 +9,7 @@
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.cut    a replay of the turns that a cut-off kept
 //! replays/<cell>/<group>/cut-off/<match>.<turns>.json   the status that goes with it
 //! feed/<cell>/<stream>/<shelf>/<number>.json   a batch of the feed, or in stream 0 a reader's bookmark
+//! index/<cell>/                                the search index; in a folder, under <host>/
 //! cells/<cell>/mark                            in a bucket: what tells it from another
 //! cells/<cell>/marks/<cluster>                 in a folder: whose it is
 //! cells/<cell>/foundings/<number>              one for each time that the cell was founded
@@ -25,6 +26,7 @@ pub const REPLAYS: &str = "replays";
 pub const FORKS: &str = "forks";
 pub const CUT_OFFS: &str = "cut-off";
 pub const FEED: &str = "feed";
+pub const INDEX: &str = "index";
 pub const CELLS: &str = "cells";
 
 /// A stream's batches are in subfolders of this many, so that reading its tail lists little of it.

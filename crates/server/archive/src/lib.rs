@@ -16,6 +16,8 @@
 //! An object is written once: only a damaged copy is ever replaced. `matches` makes a match that is
 //! offered twice agree with what is stored, and `cut_offs` ranks the prefixes of one that was cut off.
 //!
+//! `index` finds matches by player, label and date.
+//!
 //! Hosts may also share one folder. They then find that every copy is already there.
 //! This crate opens no socket to its peers: the process supplies them as a [`Cell`].
 
@@ -29,10 +31,12 @@ mod cell;
 mod checksum;
 mod cut_offs;
 mod expiry;
+mod find;
 mod folder;
 mod gaps;
 mod heads;
 mod identity;
+mod index;
 mod ingest;
 mod inventory;
 mod layout;
@@ -44,7 +48,6 @@ mod page;
 mod read_back;
 mod saves;
 mod scrub;
-mod search;
 mod stamp;
 mod store;
 pub mod streaming;
@@ -57,6 +60,7 @@ pub use checksum::{Checksum, read_json};
 pub use cut_offs::Part;
 pub use heads::Backlog;
 pub use identity::{Comparers, Home, Inquiry, News, OldDisk, Versions, Whereabouts};
+pub use index::indexers;
 pub use inventory::{Difference, Summary};
 pub use ironfield_core_archive::{
     Attachment, Batch, COPIES_NEEDED, Head, HeadsReport, Keeper, Name, PAGE_EVENTS, Positions,
@@ -78,7 +82,8 @@ pub struct Archive {
     identity: identity::Identity,
     feed: heads::Knowledge,
     /// Limits the batches and statuses that all readers together fetch at once, since each may take a connection.
-    small_reads: tokio::sync::Semaphore,
+    pub small_reads: tokio::sync::Semaphore,
+    index: index::Index,
     gaps: gaps::Gaps,
     bookmarks: bookmarks::Allowance,
     ingest: ingest::Queue,
@@ -92,7 +97,7 @@ impl Archive {
     pub fn new(mut store: Store, home: Home, retention: Option<Duration>) -> Archive {
         store.settle_in(&home);
         let identity = identity::Identity::new(&store, home, retention);
-        let (gaps, bookmarks, ingest, monitor, clock, obstacle) = Default::default();
+        let (index, gaps, bookmarks, ingest, monitor, clock, obstacle) = Default::default();
         let feed = heads::Knowledge::new(store.cell);
         let small_reads = tokio::sync::Semaphore::new(ironfield_core_archive::FETCHES_MAX);
         Archive {
@@ -100,6 +105,7 @@ impl Archive {
             identity,
             feed,
             small_reads,
+            index,
             gaps,
             bookmarks,
             ingest,
@@ -130,6 +136,7 @@ impl Archive {
             self.keep_identifying(cell),
             self.keep_ingesting(cell),
             self.keep_looking_at_feed(cell),
+            self.keep_indexing(cell),
             self.keep_monitoring(cell),
             self.keep_watching_folder(),
             self.keep_scrubbing(cell),

@@ -2,6 +2,7 @@
 
 mod feed;
 mod foundings;
+mod index;
 mod sweep;
 mod tokens;
 mod writes;
@@ -307,21 +308,36 @@ impl Store {
     /// Every object of this cell, and of those that it has inherited.
     pub(crate) async fn all_names(&self, inherited: Vec<CellId>) -> Result<Vec<Name>> {
         let mut names = Vec::new();
-        let Place::Bucket(Bucket { objects, .. }) = self.reach()? else {
+        if self.is_folder() {
+            self.reach()?;
             for partition in self.partitions(inherited).await? {
                 names.extend(self.in_folder(move |folder| folder.list(partition)).await?);
             }
             return Ok(names);
-        };
-        for cell in [self.cell].into_iter().chain(inherited) {
-            for section in [REPLAYS, FEED] {
-                let mut listing = objects.list(Some(&format!("{section}/{cell}").into()));
-                while let Some(object) = listing.try_next().await? {
-                    names.extend(layout::name_at(self.cell, object.location.as_ref()));
+        }
+        for section in [REPLAYS, FEED] {
+            self.list_bucket(section, &inherited, |name, _| names.push(name)).await?;
+        }
+        Ok(names)
+    }
+
+    /// Visits each object that the same cells have in this section of a bucket, with its date.
+    async fn list_bucket(
+        &self,
+        section: &str,
+        inherited: &[CellId],
+        mut visit: impl FnMut(Name, u64),
+    ) -> Result<()> {
+        for cell in [&[self.cell], inherited].concat() {
+            let mut listing =
+                self.bucket()?.objects.list(Some(&format!("{section}/{cell}").into()));
+            while let Some(object) = listing.try_next().await? {
+                if let Some(name) = layout::name_at(self.cell, object.location.as_ref()) {
+                    visit(name, object.last_modified.timestamp() as u64);
                 }
             }
         }
-        Ok(names)
+        Ok(())
     }
 
     /// The partition's objects in this host's folder, less those that are known to be damaged.

@@ -8,6 +8,7 @@ use crate::timeline::data::Timeline;
 use crate::timeline::minutes::MinuteCounts;
 use bytes::Bytes;
 use ironfield_core_room::Order;
+use ironfield_core_search::{Filter, Findings};
 use ironfield_protocol::api::{ArchivedSnapshot, MatchStatus, Phase};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::format::OptionalSince;
@@ -65,7 +66,7 @@ pub enum Call {
     /// Asks where the turns of an ended match are, while its replicas still hold it. The answer is
     /// `Reply::Recording`.
     Recording(MatchId),
-    /// Lists the matches led by this host whose id or label contains `search`, in order of id. The
+    /// Lists the matches led by this host whose id, label or player contains `search`, in order of id. The
     /// answer is `Reply::Matches`.
     List { after: Option<MatchId>, search: String, phase: Option<Phase>, limit: usize },
     /// Asks how this host sees its cell. The answer is `Reply::Overview`.
@@ -107,6 +108,8 @@ pub enum Call {
     Clear(Needs<2>, KeyRequest, BTreeSet<CellId>),
     /// Asks for this host's own copy of a match's timeline. The answer is `Reply::Timeline`.
     Timeline(Needs<2>, MatchId),
+    /// Finds the newest of the matches led by this host that fit, up to that many. The answer is `Reply::Found`.
+    Search(Needs<2>, Box<Filter>, usize),
 }
 
 /// A step in suspending or forking a match.
@@ -145,6 +148,8 @@ pub enum Reply {
     /// The turn that holds an announcement, or will, and the match's status.
     Announced(Needs<2>, TurnNumber, Box<MatchStatus>),
     Timeline(Needs<2>, Box<TimelineCopy>),
+    /// What a search has found, and a listing of no matches that says which groups it has covered.
+    Found(Needs<2>, Findings, Listing),
 }
 
 /// The reason why a [`Call`] failed.

@@ -1,12 +1,9 @@
 //! The HTTP API's calls on a host. Those about one group are passed on to its leader.
 
-use crate::api::call::{Call, CallId, Listing, Refusal, Reply};
+use crate::api::call::{Call, CallId, Refusal, Reply};
 use crate::cell::placement;
 use crate::host::state::Host;
-use ironfield_protocol::api::{MatchPage, Phase};
-use ironfield_protocol::{GroupId, MatchId};
-
-const LIST_MAX: usize = 1000;
+use ironfield_protocol::GroupId;
 
 impl Host {
     pub(super) fn on_call(&mut self, id: CallId, call: Call) {
@@ -35,6 +32,9 @@ impl Host {
             },
             Call::List { after, search, phase, limit } => {
                 Ok(Reply::Matches(self.list(after, &search, phase, limit)))
+            }
+            Call::Search(needs, filter, limit) => {
+                Ok(Reply::Found(needs, self.search(&filter, limit), self.listing(Vec::new())))
             }
             Call::MaySave(_) => cx.require_saves().map(|_| Reply::Done),
             Call::Timeline(needs, room) => self.copy_timeline(needs, room),
@@ -88,44 +88,5 @@ impl Host {
         }
         let hint = hint.filter(|&host| host != cx.me() && !cx.cell.is_silent(cx.now, host));
         cx.out.reply(id, Err(Refusal::NotLeader { hint }));
-    }
-
-    fn list(
-        &mut self,
-        after: Option<MatchId>,
-        search: &str,
-        phase: Option<Phase>,
-        limit: usize,
-    ) -> Listing {
-        let led = self.replicas.active().filter(|group| group.leader().is_some());
-        let rooms = led.flat_map(|group| group.state.rooms()).map(|(_, hosted)| hosted);
-        // Formatting thousands of ids takes a millisecond, during which turns wait, so it is done
-        // only if the search could match one.
-        let may_be_id = search.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let mut ids: Vec<_> = rooms
-            .filter(|hosted| Some(hosted.id) > after)
-            .filter(|hosted| phase.is_none_or(|phase| hosted.phase() == phase))
-            .filter(|hosted| {
-                hosted.label.contains(search)
-                    || hosted.room.players().any(|id| id.contains(search))
-                    || may_be_id && hosted.id.to_string().contains(search)
-            })
-            .map(|hosted| hosted.id)
-            .collect();
-        ids.sort_unstable();
-        let status = |id: MatchId| {
-            let leading = self.replicas.leading(id.group(), &mut self.cx)?;
-            Some(leading.status(leading.state.find(id).ok()?.1))
-        };
-        Listing {
-            matches: MatchPage::fill(ids.into_iter().filter_map(status), limit.min(LIST_MAX)).0,
-            groups: self
-                .replicas
-                .iter()
-                .filter(|it| it.1.sealed().is_none())
-                .map(|it| it.0)
-                .collect(),
-            groups_led: self.replicas.led().map(|(id, _)| id).collect(),
-        }
     }
 }

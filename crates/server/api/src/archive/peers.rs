@@ -308,7 +308,7 @@ impl Transfer for Put {
         }
         let stored = match is_repair {
             true => archive.take_repair(name, blob, archived_unix_s).await,
-            false => archive.store().put(name, blob, archived_unix_s).await,
+            false => archive.take(name, blob, archived_unix_s).await,
         };
         stored.map_err(failed)?;
         Ok(None)

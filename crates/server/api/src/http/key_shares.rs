@@ -24,6 +24,8 @@ pub enum Resource {
     ForwardedCall,
     /// A question that this host is putting to every other, as for a listing.
     Survey,
+    /// A search that this node is putting to the cells.
+    Search,
     /// A read of the feed that may wait for news.
     Wait,
     Upload,
@@ -33,9 +35,20 @@ pub enum Resource {
 }
 
 impl Resource {
-    const ALL: [Resource; 9] = {
+    const ALL: [Resource; 10] = {
         use Resource::*;
-        [Connection, Request, CoreCall, ForwardedCall, Survey, Wait, Upload, Download, RefusalLine]
+        [
+            Connection,
+            Request,
+            CoreCall,
+            ForwardedCall,
+            Survey,
+            Search,
+            Wait,
+            Upload,
+            Download,
+            RefusalLine,
+        ]
     };
 
     fn max_for_one_key(self) -> usize {
@@ -48,7 +61,7 @@ impl Resource {
             Resource::CoreCall => 512,
             // A connection between two nodes carries 1,024 at once, and the rest wait in one queue.
             Resource::ForwardedCall | Resource::Wait => 256,
-            Resource::Survey => 32,
+            Resource::Survey | Resource::Search => 32,
             // Each takes about 4 MiB of memory, and as much disk as its size. One that was compressed
             // with a larger Zstandard window needs that much memory too, up to 128 MiB.
             Resource::Upload => 4,

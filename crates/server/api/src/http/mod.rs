@@ -28,6 +28,7 @@ use crate::archive::{self, peers};
 use crate::removal;
 use crate::rpc::{self, Rpc};
 use crate::saves::rpcs as saves;
+use crate::search::rpcs as search;
 use crate::transfer::{self, Transfer};
 use crate::{Error, Node, health};
 use crate::{
@@ -165,6 +166,10 @@ fn rpcs() -> Vec<Route> {
         route::<saves::EnsureUpgraded>(),
         route::<saves::ListForks>(),
         route::<saves::OwnForks>(),
+        route::<search::ArchivedStatus>(),
+        route::<search::SearchCell>(),
+        route::<search::SearchReplicas>(),
+        route::<search::SearchStore>(),
         transfer::<peers::Get>(),
         transfer::<peers::Put>(),
         transfer::<replays::Assemble>(),

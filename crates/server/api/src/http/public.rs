@@ -17,6 +17,7 @@ use crate::recorded::{Recorded, Resumed, blocking};
 use crate::results::FeedQuery;
 use crate::rpc::Rpc;
 use crate::saves::ForkRequest;
+use crate::search::SearchQuery;
 use crate::seed::Seed;
 use crate::{Error, Node, Result};
 use axum::body::Body;
@@ -69,6 +70,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(ReadOnly, "/v1/matches/{id}", get(inspect))
         .add(ReadOnly, "/v1/matches/{id}/replay", get(download))
         .add(ReadOnly, "/v1/matches/{id}/forks", get(forks))
+        .add(ReadOnly, "/v1/search", get(search))
         .add(ReadOnly, "/v1/feed", get(results))
         .add(ReadOnly, "/v1/cells", get(cells))
         .add(ReadOnly, "/v1/cluster", get(cluster))
@@ -372,6 +374,13 @@ async fn download(
     };
     let slot = node.limits.shares.take(api_key, Resource::Download).await?;
     Ok(super::download::respond(node.replay(id, packing.codec, with_result).await?, slot))
+}
+
+async fn search(
+    State(node): Shared,
+    Query(query): Query<SearchQuery>,
+) -> Result<impl IntoResponse> {
+    node.search(query).await.map(Reply)
 }
 
 async fn results(

@@ -10,7 +10,7 @@ use crate::{Error, Node, Result};
 use bytes::Bytes;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
 use ironfield_protocol::format::{Format, OptionalSince};
-use ironfield_protocol::{CellId, NodeId};
+use ironfield_protocol::{CellId, NodeId, NodeInfo};
 use ironfield_server_archive::{
     Backlog, COPIES_NEEDED, Cell, Comparers, NextBatches, PAGE_EVENTS, Positions,
     with_failure_domains,
@@ -124,8 +124,17 @@ pub struct Survey {
 
 impl Survey {
     pub async fn take(node: &Node, cells: Vec<CellId>, cursor: &Positions) -> Survey {
-        let keepers = node.archive_keepers();
-        let lists = node.call_each(&keepers, &ListBatches { cells, cursor: cursor.clone() }).await;
+        Survey::of(node, &node.archive_keepers(), cells, cursor).await
+    }
+
+    /// The same, in which any host but these counts as silent.
+    pub async fn of(
+        node: &Node,
+        keepers: &[NodeInfo],
+        cells: Vec<CellId>,
+        cursor: &Positions,
+    ) -> Survey {
+        let lists = node.call_each(keepers, &ListBatches { cells, cursor: cursor.clone() }).await;
         let asked = Vec::from_iter(keepers.iter().map(|host| host.id));
         let named = Vec::from_iter(lists.iter().flatten().flat_map(|list| &list.hosts).copied());
         let mut silent = node.left_out(&asked, named).await;

@@ -4,6 +4,7 @@ use super::ReadResults;
 use crate::http::Resource;
 use crate::{Error, Node, Result};
 use bytes::Bytes;
+use ironfield_core_search::{Text, players_of};
 use ironfield_protocol::CellId;
 use ironfield_protocol::api::{FeedEvent, FeedPage};
 use serde::Deserialize;
@@ -27,7 +28,8 @@ pub struct FeedQuery {
     cell: Option<CellId>,
     #[serde(default)]
     cursor: String,
-    search: Option<String>,
+    #[serde(default)]
+    search: String,
     /// Whether the reader knows the event `cut_off`.
     #[serde(default)]
     cut_off: bool,
@@ -46,7 +48,7 @@ impl Node {
         }
         let until = Instant::now() + Duration::from_secs_f64(query.wait);
         let _slot = if query.wait > 0.0 { self.limits.take(Resource::Wait).await? } else { None };
-        let cell = query.cell.unwrap_or(self.info.cell);
+        let (cell, search) = (query.cell.unwrap_or(self.info.cell), Text::new(&query.search));
         loop {
             let asked = Instant::now();
             let wait = CALL_WAIT_MAX.min(until - asked);
@@ -54,11 +56,11 @@ impl Node {
                 ReadResults::from_cursor(cell, &query.cursor, key.clone(), query.cut_off, wait)?;
             let json = self.call_cell(self.membership.view().heir_of(cell), &request).await?;
             let has_caught_up = json.starts_with(EMPTY);
-            if !has_caught_up && query.search.is_none() {
+            if !has_caught_up && search.is_empty() {
                 return Ok(json);
             }
             let mut page: FeedPage = serde_json::from_slice(&json).map_err(Error::unavailable)?;
-            page.events.retain(|event| query.search.as_ref().is_none_or(|it| mentions(event, it)));
+            page.events.retain(|event| mentions(event, &search));
             if !page.events.is_empty() || Instant::now() >= until {
                 return Ok(serde_json::to_vec(&page).expect("events serialise").into());
             }
@@ -71,13 +73,11 @@ impl Node {
 }
 
 /// Whether the event's match has `search` in its label or in a player's id.
-fn mentions(event: &FeedEvent, search: &str) -> bool {
+fn mentions(event: &FeedEvent, search: &Text) -> bool {
     match event {
-        FeedEvent::Divergence { label, .. } => label.contains(search),
+        FeedEvent::Divergence { label, .. } => search.is_in(label),
         FeedEvent::Result { status } | FeedEvent::CutOff { status } => {
-            let seats = status.result.iter().flat_map(|result| &result.seats);
-            let mut names = seats.flat_map(|seat| &seat.player).chain([&status.label]);
-            names.any(|name| name.contains(search))
+            search.is_in(&status.label) || players_of(status).any(|id| search.is_in(id))
         }
     }
 }

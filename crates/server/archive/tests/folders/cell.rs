@@ -280,6 +280,6 @@ impl ironfield_server_archive::Cell for Host<'_> {
     }
 
     async fn put(&self, host: NodeId, name: Name, blob: Blob, date: u64) -> Result<()> {
-        self.reach(host)?.store().put(name, blob, date).await
+        self.reach(host)?.take(name, blob, date).await
     }
 }

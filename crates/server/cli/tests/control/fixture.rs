@@ -127,6 +127,7 @@ fn a_cell_carries_on_from_the_disks_of_every_format() {
         assert_eq!(api.status_once(id, |_| true), expected.archived);
         assert_eq!(Digest::of(&replay(&api, id)), expected.archived_replay);
         crate::lab::until("the feed has the old result", || has_result(&api, id));
+        assert_eq!(crate::search::labels(&api, &format!("search={id}")).len(), 1);
 
         let MatchStatus { id, room, policy, result, .. } = expected.officiated;
         let now = api.status_once(id, |_| true);

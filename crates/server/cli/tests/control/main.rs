@@ -39,6 +39,7 @@ mod removal;
 mod retirement;
 mod saves;
 mod scopes;
+mod search;
 mod season;
 mod seats;
 mod seaweed;

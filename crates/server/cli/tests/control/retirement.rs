@@ -3,6 +3,7 @@
 use crate::archive_faults::folder;
 use crate::cells::{await_cells, init, join, start_etcd};
 use crate::lab::{Lab, text, until};
+use crate::search::{Page, labels};
 use ironfield_loadtest::cluster::{ChildGuard, disk};
 use ironfield_protocol::api::{FeedEvent, FeedPage, ProblemCode};
 use ironfield_protocol::{CellId, MatchId};
@@ -55,7 +56,9 @@ fn a_cell_is_retired_only_once_it_has_archived_every_match_and_its_heir_serves_t
     let api = lab.api(11);
     let id = api.create("last", json!({ "cell": 2 })).status.id;
     let ((_, heirs_cursor), (_, cursor)) = (feed(&lab, "cell=1"), feed(&lab, "cell=2"));
+    assert_eq!(labels(&api, "").len(), 1);
     LEAVING.into_iter().for_each(|id| lab.kill(id));
+    assert_eq!(api.call("GET /v1/search").json::<Page>().incomplete_cells, [2]);
     assert_refused(&lab, "admin retire-cell 2", "may hold matches");
     LEAVING.into_iter().for_each(|id| lab.start(id));
     LEAVING.into_iter().for_each(|id| lab.await_members(id, 3));
@@ -86,6 +89,8 @@ fn a_cell_is_retired_only_once_it_has_archived_every_match_and_its_heir_serves_t
         assert_eq!(feed(&lab, &format!("{}&cursor={cursor}", &query[..6])).0, []);
     }
     lab.api(12).call(&format!("GET /v1/matches/{id}/replay")).bytes();
+    let found = ["cell=2", "over=true", "limit=5"].map(|query| labels(&api, query).len());
+    assert_eq!(found, [2, 2, 14]);
     // An order about one of its matches is answered as for any that has ended.
     let order = |(verb, body)| lab.api(12).post(&format!("/v1/matches/{id}/{verb}"), body).status;
     let orders = [("end", json!({})), ("pause", json!({})), ("passes", json!({ "seat": 0 }))];

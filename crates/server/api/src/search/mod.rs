@@ -1,0 +1,104 @@
+//! Finds matches, live or archived, by player, label and date (`GET /v1/search`).
+//!
+//! Each cell gives only the keys of its newest hits. Statuses are fetched for those that make the page.
+
+mod query;
+pub mod rpcs;
+
+pub use query::SearchQuery;
+
+use crate::http::Resource;
+use crate::matches::Inspect;
+use crate::{Node, Result};
+use futures_util::future::try_join;
+use futures_util::{StreamExt, stream};
+use ironfield_core_search::{Findings, Key, Version};
+use ironfield_protocol::CellId;
+use ironfield_protocol::api::{MatchStatus, ProblemCode};
+use rpcs::{ArchivedStatus, Search, SearchCell};
+use serde::Serialize;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+const CALLS_AT_ONCE: usize = 64;
+
+/// After this long, a page that is short stays so.
+const FILL_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Default, Serialize)]
+pub struct SearchPage {
+    matches: Vec<MatchStatus>,
+    /// The `cursor` of the next page, unless this is the last.
+    next: Option<String>,
+    /// The cells of which some matches may be missing.
+    incomplete_cells: BTreeSet<CellId>,
+}
+
+impl Node {
+    pub(crate) async fn search(&self, query: SearchQuery) -> Result<SearchPage> {
+        let (mut filter, limit) = (query.filter()?, query.limit()?);
+        let cells = match query.cell {
+            Some(cell) => vec![self.membership.view().heir_of(cell)],
+            None => self.ensure_cells_known().map(|_| self.membership.view().cells())?,
+        };
+        filter.cell = query.cell.filter(|cell| !cells.contains(cell));
+        let _slot = self.limits.take(Resource::Search).await?;
+        let (mut page, began) = (SearchPage::default(), Instant::now());
+        loop {
+            let search = Search { filter: filter.clone(), limit: limit - page.matches.len() };
+            let found = self.find_keys(&cells, search, &mut page).await?;
+            filter.newest = found.next;
+            self.add_statuses(found, &mut page).await;
+            if filter.newest.is_none() || page.matches.len() == limit || began.elapsed() > FILL_TIME
+            {
+                return Ok(SearchPage { next: filter.newest.map(query::cursor_at), ..page });
+            }
+        }
+    }
+
+    /// It fails only if no cell answers.
+    async fn find_keys(
+        &self,
+        cells: &[CellId],
+        search: Search,
+        page: &mut SearchPage,
+    ) -> Result<Findings> {
+        let request = &SearchCell(search);
+        let ask = |cell| async move {
+            (cell, try_join(self.reach(cell), self.call_cell(cell, request)).await)
+        };
+        let mut answers = stream::iter(cells.to_vec()).map(ask).buffer_unordered(CALLS_AT_ONCE);
+        let (mut found, mut failures) = (Findings::default(), 0);
+        while let Some((cell, answer)) = answers.next().await {
+            failures += usize::from(answer.is_err());
+            let ((), part) =
+                if failures == cells.len() { answer? } else { answer.unwrap_or_default() };
+            page.incomplete_cells.extend((!part.is_whole).then_some(cell));
+            found.merge(part.found, request.0.limit);
+        }
+        Ok(found)
+    }
+
+    async fn add_statuses(&self, found: Findings, page: &mut SearchPage) {
+        let fetch = |(key, version): (Key, Version)| async move {
+            let cell = self.cell_to_read(key.id);
+            let status = match version {
+                Version::OnReplicas => self.call_cell(cell, &Inspect(key.id)).await,
+                _ => self.call_cell(cell, &ArchivedStatus(key.id)).await,
+            };
+            (cell, key, version, status)
+        };
+        let mut statuses =
+            stream::iter(found.hits.into_iter().rev()).map(fetch).buffered(CALLS_AT_ONCE);
+        while let Some((cell, key, version, status)) = statuses.next().await {
+            match status {
+                // Its result has turned up, and has a place of its own.
+                Ok(status) if matches!(version, Version::CutOff(_)) && Key::of(&status) != key => {}
+                Ok(status) if page.matches.iter().any(|it| it.id == status.id) => {}
+                Ok(status) => page.matches.push(status),
+                Err(error) if error.code() == ProblemCode::NotFound => {}
+                Err(_) => page.incomplete_cells.extend([cell]),
+            }
+        }
+    }
+}

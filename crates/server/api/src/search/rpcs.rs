@@ -1,0 +1,162 @@
+//! What a search asks of a cell, and of each of its hosts.
+
+use crate::http::Resource;
+use crate::leader::{AtCore, unexpected};
+use crate::matches::archived_status;
+use crate::results::Survey;
+use crate::roll_call::KnownHosts;
+use crate::rpc::Rpc;
+use crate::{Error, Node, Result};
+use futures_util::future::join_all;
+use ironfield_core_host::{Call, Listing, Reply};
+use ironfield_core_search::{Filter, Findings};
+use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_protocol::{MatchId, NodeId, NodeInfo};
+use ironfield_server_archive::indexers;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Asks for the keys of the newest `limit` matches that fit.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Search {
+    pub filter: Filter,
+    pub limit: usize,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Part {
+    pub found: Findings,
+    /// Whether everything was searched that should have been.
+    pub is_whole: bool,
+}
+
+/// Has a host search all of its cell.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SearchCell(pub Search);
+
+impl Rpc for SearchCell {
+    const NAME: &str = "search";
+    const SINCE: Format = Format(2);
+    type Response = Part;
+
+    async fn handle(self, node: &Node) -> Result<Part> {
+        let _slot = node.limits.take(Resource::Survey).await?;
+        // In this order, a match that goes to the archive meanwhile is not missed.
+        let (mut part, heard) = self.on_replicas(node).await;
+        if self.0.filter.is_over != Some(false) {
+            let archived = match node.host()?.archive.store().is_folder() {
+                true => self.in_folders(node, &heard, part.is_whole).await,
+                false => self.in_bucket(node, &heard).await,
+            };
+            part.found.merge(archived.found, self.0.limit);
+            part.is_whole &= archived.is_whole;
+        }
+        Ok(part)
+    }
+}
+
+impl SearchCell {
+    /// Beside what the leaders have found, it returns the hosts that have answered.
+    async fn on_replicas(&self, node: &Node) -> (Part, Vec<NodeInfo>) {
+        let (hosts, request) = (node.own_hosts(), SearchReplicas(self.0.clone()));
+        let asked = Vec::from_iter(hosts.iter().map(|it| it.id));
+        let answers =
+            join_all(hosts.iter().map(|it| node.unless_silent(it, node.call(it, &request)))).await;
+        let (mut found, mut heard, mut named) = (Findings::default(), Vec::new(), Vec::new());
+        let (mut groups, mut groups_led) = (BTreeSet::new(), BTreeSet::new());
+        for (host, answer) in hosts.into_iter().zip(answers) {
+            let Some((more, listing, known)) = answer else { continue };
+            found.merge(more, self.0.limit);
+            groups.extend(listing.groups);
+            groups_led.extend(listing.groups_led);
+            named.extend(known);
+            heard.push(host);
+        }
+        // Three silent hosts may have a group of which the others know nothing.
+        let are_all_led = groups.is_subset(&groups_led) && asked.len() - heard.len() < 3;
+        let is_whole = are_all_led && node.left_out(&asked, named).await.is_empty();
+        (Part { found, is_whole }, heard)
+    }
+
+    async fn in_folders(&self, node: &Node, hosts: &[NodeInfo], may_be_whole: bool) -> Part {
+        let mut lacking = BTreeSet::from_iter(node.own_hosts().iter().map(|it| it.id));
+        let mut found = Findings::default();
+        for (host, answer) in
+            hosts.iter().zip(node.call_each(hosts, &SearchStore(self.0.clone())).await)
+        {
+            let part = answer.unwrap_or_default();
+            found.merge(part.found, self.0.limit);
+            lacking.retain(|&it| it != host.id || !part.is_whole);
+        }
+        // A status is kept as a batch of the feed is, so the same hosts can be spared.
+        let can_be_spared = async {
+            let mut survey = Survey::of(node, hosts, vec![], &Default::default()).await;
+            survey.silent = lacking.union(&survey.silent.into_iter().collect()).copied().collect();
+            survey.ensure_is_whole(node).await.is_ok()
+        };
+        Part { found, is_whole: may_be_whole && (lacking.is_empty() || can_be_spared.await) }
+    }
+
+    async fn in_bucket(&self, node: &Node, hosts: &[NodeInfo]) -> Part {
+        let request = SearchStore(self.0.clone());
+        for id in indexers(node) {
+            if let Some(host) = hosts.iter().find(|it| it.id == id)
+                && let Ok(part) = node.call(host, &request).await
+            {
+                return part;
+            }
+        }
+        Part::default()
+    }
+}
+
+/// Has a host search the matches that it leads. It also names its groups, and the hosts that it knows.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SearchReplicas(Search);
+
+impl Rpc for SearchReplicas {
+    const NAME: &str = "search-replicas";
+    const SINCE: Format = Format(2);
+    type Response = (Findings, Listing, Vec<NodeId>);
+
+    async fn handle(self, node: &Node) -> Result<Self::Response> {
+        let needs = Needs::met_by(Format::NEWEST).ok_or_else(unexpected)?;
+        let call = Call::Search(needs, Box::new(self.0.filter), self.0.limit);
+        let Reply::Found(_, found, listing) = AtCore(call).handle(node).await?? else {
+            return Err(unexpected());
+        };
+        Ok((found, listing, KnownHosts.handle(node).await?))
+    }
+}
+
+/// Has a host search its folder, or the bucket.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SearchStore(Search);
+
+impl Rpc for SearchStore {
+    const NAME: &str = "search-store";
+    const SINCE: Format = Format(2);
+    type Response = Part;
+
+    async fn handle(self, node: &Node) -> Result<Part> {
+        let searched = node.host()?.archive.search(node, self.0.filter, self.0.limit).await;
+        let (found, is_whole) = searched.map_err(crate::archive::failed)?;
+        Ok(Part { found, is_whole })
+    }
+}
+
+/// Asks a host for the status of a match that is known to be archived, so that no leader need be sought.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ArchivedStatus(pub MatchId);
+
+impl Rpc for ArchivedStatus {
+    const NAME: &str = "archived-status";
+    const SINCE: Format = Format(2);
+    type Response = MatchStatus;
+
+    async fn handle(self, node: &Node) -> Result<MatchStatus> {
+        let _slot = node.host()?.archive.small_reads.acquire().await;
+        archived_status(node, self.0, Error::not_found("the archive no longer has it")).await
+    }
+}

@@ -1,0 +1,164 @@
+//! Finding matches, live or archived, by player, label and date.
+
+use crate::archive::{HASTY, plan_s3, start_s3};
+use crate::archive_faults::{archive_a_match, folder};
+use crate::lab::{Lab, until};
+use crate::openapi::Api;
+use crate::seaweed::{IN_BUCKET, Seaweed};
+use ironfield_loadtest::cluster::disk;
+use ironfield_protocol::api::ProblemCode::BadRequest;
+use ironfield_protocol::api::{FeedPage, MatchPage, MatchStatus};
+use ironfield_protocol::{CellId, GroupId, MatchId};
+use serde::Deserialize;
+use serde_json::json;
+use std::fs;
+use std::path::Path;
+
+#[derive(Deserialize)]
+pub struct Page {
+    pub matches: Vec<MatchStatus>,
+    next: Option<String>,
+    pub incomplete_cells: Vec<u16>,
+}
+
+/// The labels on all the pages of a search. Each page is asked for until it is complete.
+pub fn labels(api: &Api, query: &str) -> Vec<String> {
+    let (mut labels, mut next) = (Vec::new(), Some(String::new()));
+    while let Some(cursor) = next {
+        let page = until("a complete page", || {
+            let page: Page = api.try_get(&format!("/v1/search?{query}&cursor={cursor}"))?;
+            page.incomplete_cells.is_empty().then_some(page)
+        });
+        labels.extend(page.matches.into_iter().map(|it| it.label));
+        next = page.next;
+    }
+    labels
+}
+
+fn all_who_had_a_seat_are_found(mut lab: Lab) {
+    let api = lab.api(1);
+    let body = json!({ "label": "Große Belagerung", "spec": { "seats": 3 }, "players": ["Ёжик", "bob", null] });
+    let id = api.create("siege", body).status.id;
+    api.create("other", json!({ "label": "other", "players": ["bobby", "ann"] }));
+    api.post(&format!("/v1/matches/{id}/seats/1/reissue"), json!({ "player": "Zoé" })).bytes();
+    api.post(&format!("/v1/matches/{id}/seats/2/assign"), json!({ "player": "Işık" })).bytes();
+    let check = |api: &Api, is_over: bool| {
+        let by_id = format!("search={}", id.to_string()[16..24].to_uppercase());
+        for query in [
+            "player=ёЖИК",
+            "player=BOB",
+            "player=ZOE\u{301}",
+            "player=+IŞIK+",
+            "label=GROSSE",
+            &by_id,
+        ] {
+            assert_eq!(labels(api, query), ["Große Belagerung"], "{query}");
+        }
+        let counts =
+            ["search=OB", "label=bob", "player=bob&label=other", "to=2020-01-01", "over=true"];
+        assert_eq!(counts.map(|it| labels(api, it).len()), [2, 0, 0, 0, is_over.into()]);
+    };
+    check(&lab.api(2), false);
+    assert_eq!(api.call("GET /v1/matches?search=BOB").json::<MatchPage>().matches.len(), 2);
+    api.call(&format!("POST /v1/matches/{id}/end")).bytes();
+    check(&lab.api(3), true);
+    api.status_once(id, |status| status.replicas.is_empty());
+    check(&lab.api(3), true);
+    assert_eq!(api.call("GET /v1/feed?search=BOB").json::<FeedPage>().events.len(), 1);
+    lab.kill(1);
+    check(&lab.api(2), true);
+    lab.kill(3);
+    until("it says so", || {
+        (lab.api(2).try_get::<Page>("/v1/search")?.incomplete_cells == [0]).then_some(())
+    });
+    for (query, words) in
+        [("from=yesterday", "`from`"), ("cursor=x", "`cursor`"), ("limit=201", "`limit`")]
+    {
+        lab.api(2).call(&format!("GET /v1/search?{query}")).assert_refused(400, BadRequest, words);
+    }
+}
+
+#[test]
+fn all_who_had_a_seat_are_found_live_and_in_folders() {
+    all_who_had_a_seat_are_found(Lab::new(false).with_cell(HASTY));
+}
+
+#[test]
+fn all_who_had_a_seat_are_found_live_and_in_a_bucket() {
+    let mut lab = Lab::new(false);
+    let _bucket = Seaweed::start(&mut lab);
+    all_who_had_a_seat_are_found(lab.with_cell(IN_BUCKET));
+}
+
+/// Enough to fill a few files of the index.
+const OLD_MATCHES: u64 = 600;
+
+/// Writes copies of a status as an earlier build would have, for matches that ended hourly from the start of 2025.
+fn write_old_matches(mut status: MatchStatus, root_of: impl Fn(u64) -> Vec<std::path::PathBuf>) {
+    for number in 0..OLD_MATCHES {
+        status.id = MatchId::new(CellId(0), GroupId([(number % 7) as u8; 6]), number);
+        status.label = format!("old-{number}");
+        let result = status.result.as_mut().unwrap();
+        result.ended_unix_s = Some(1_735_689_600 + 3600 * number);
+        result.seats = vec![Default::default(); 40];
+        (0..).zip(&mut result.seats).for_each(|(seat, it)| it.player = Some(format!("{seat:064}")));
+        result.seats[0].player = Some(format!("P{}", number % 250));
+        for root in root_of(number) {
+            let group = root.join(format!("replays/0/{}", status.id.group()));
+            fs::create_dir_all(&group).unwrap();
+            fs::write(
+                group.join(format!("{}.json", status.id)),
+                serde_json::to_vec(&status).unwrap(),
+            )
+            .unwrap();
+        }
+    }
+}
+
+/// Searches those matches, before and after every file of the `indexes` is damaged.
+fn old_matches_are_found(mut lab: Lab, indexes: &[&Path]) {
+    let old = |numbers: &mut dyn Iterator<Item = u64>| {
+        Vec::from_iter(numbers.map(|it| format!("old-{it}")))
+    };
+    for _ in 0..2 {
+        (1..=3).for_each(|host| lab.start(host));
+        let api = lab.api(2);
+        assert_eq!(labels(&api, "player=p7&limit=2"), old(&mut [507, 257, 7].into_iter()));
+        assert_eq!(labels(&api, "from=2025-01-02&to=2025-01-02&limit=5"), old(&mut (24..48).rev()));
+        assert_eq!(
+            labels(&api, "limit=200"),
+            [vec!["new".into()], old(&mut (0..OLD_MATCHES).rev())].concat()
+        );
+        (1..=3).for_each(|host| lab.kill(host));
+        let files =
+            indexes.iter().flat_map(|it| disk::files(it)).filter(|it| !it.ends_with("manifest"));
+        assert!(files.map(|it| fs::write(it, b"rot").unwrap()).count() >= 2);
+    }
+}
+
+fn stop_after_a_match(lab: &mut Lab) -> MatchStatus {
+    let status = lab.api(1).status_once(archive_a_match(lab, "new"), |_| true);
+    (1..=3).for_each(|host| lab.kill(host));
+    status
+}
+
+#[test]
+fn matches_from_before_the_index_are_found_in_folders_and_damage_to_it_hides_none() {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    let status = stop_after_a_match(&mut lab);
+    write_old_matches(status, |it| [it, it + 1].map(|it| folder(&lab, it as u32 % 3 + 1)).into());
+    let [a, b, c] = [1, 2, 3].map(|host| folder(&lab, host).join("index"));
+    old_matches_are_found(lab, &[&a, &b, &c]);
+}
+
+#[test]
+fn matches_from_before_the_index_are_found_in_a_bucket_and_damage_to_it_hides_none() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = lab.with_cell(IN_BUCKET);
+    let (status, index) = (stop_after_a_match(&mut lab), lab.path("s3/bucket/index"));
+    write_old_matches(status, |_| vec![lab.path("s3/bucket")]);
+    fs::remove_dir_all(&index).ok();
+    old_matches_are_found(lab, &[&index]);
+}
