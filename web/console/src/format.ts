@@ -28,6 +28,10 @@ export function clock(seconds: number): string {
   return `${hours > 0 ? `${hours}:${two(minutes)}` : minutes}:${two(seconds % 60)}`;
 }
 
+export function date(unixS: number | null | undefined): string {
+  return unixS ? new Date(unixS * 1000).toLocaleString() : "–";
+}
+
 export function age(seconds: number): string {
   if (seconds < 120) return `${seconds} s`;
   if (seconds < 7200) return `${Math.floor(seconds / 60)} min`;

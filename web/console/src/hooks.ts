@@ -90,3 +90,15 @@ export function useUnchangedFor(value: unknown, ms: number): boolean {
   }, [value]);
   return old !== undefined && old.value === value;
 }
+
+const TYPING_MS = 250;
+
+/** A text as it was when its typing last paused. */
+export function useSettled(text: string): string {
+  const [settled, setSettled] = useState(text);
+  useEffect(() => {
+    const timer = setTimeout(() => setSettled(text), TYPING_MS);
+    return () => clearTimeout(timer);
+  }, [text]);
+  return settled;
+}

@@ -153,9 +153,10 @@ export interface Dev {
   hosts: { id: number; running: boolean }[];
 }
 
-export interface FeedPage {
-  events: ({ kind: "result" | "cut_off"; status: MatchStatus } | { kind: "divergence" })[];
-  cursor: string;
+export interface SearchPage {
+  matches: MatchStatus[];
+  next: string | null;
+  incomplete_cells: number[];
 }
 
 /** The answer to `GET /v1/key`. */

@@ -1,24 +1,21 @@
 // The list of matches. The servers search and page, so the browser only ever holds one page.
 
-import { useEffect, useState } from "preact/hooks";
 import { get } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
 import { clock, count, matchName, plural, searchFor, sentence, SEATS_LISTED } from "../format.js";
-import { useFetched, usePageParameters } from "../hooks.js";
+import { useFetched, usePageParameters, useSettled } from "../hooks.js";
 import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
+import { Pager, pagingIn, type Paging } from "../parts/pager.js";
 import { isOver, PHASES, type MatchPage, type MatchStatus } from "../wire.js";
 import { presenceOf } from "./match.js";
 
 const PAGE_ROWS = 25;
 const REFRESH_MS = 2000;
-const TYPING_MS = 250;
 
 export function MatchesPage() {
   const [parameters, change] = usePageParameters();
   const [typed, phase] = [parameters.get("search") ?? "", parameters.get("phase") ?? ""];
   const search = useSettled(searchFor(typed));
-  const cursors = parameters.get("after")?.split(" ") ?? [];
-  const setCursors = (cursors: string[]) => change({ after: cursors.join(" ") });
   return (
     <>
       <Heading title="Matches" about="Every match that is not yet in the archive, in all cells">
@@ -40,26 +37,14 @@ export function MatchesPage() {
           ))}
         </select>
       </Heading>
-      <Pages key={`${phase}/${search}`} {...{ search, phase, cursors, setCursors }} />
+      <Pages key={`${phase}/${search}`} {...{ search, phase }} {...pagingIn(parameters, change)} />
     </>
   );
 }
 
-function useSettled(text: string): string {
-  const [settled, setSettled] = useState(text);
-  useEffect(() => {
-    const timer = setTimeout(() => setSettled(text), TYPING_MS);
-    return () => clearTimeout(timer);
-  }, [text]);
-  return settled;
-}
-
-interface Position {
+interface Position extends Paging {
   search: string;
   phase: string;
-  /** The cursor at which each page after the first began, up to the current page. */
-  cursors: string[];
-  setCursors(cursors: string[]): void;
 }
 
 function Pages({ search, phase, cursors, setCursors }: Position) {
@@ -88,17 +73,7 @@ function Pages({ search, phase, cursors, setCursors }: Position) {
             Your matchmaker creates one with <code>POST /v1/matches</code>.
           </Empty>
         )}
-        {(after || next) && (
-          <footer>
-            <span>Page {cursors.length + 1}</span>
-            <button disabled={!after} onClick={() => setCursors(cursors.slice(0, -1))}>
-              Previous
-            </button>
-            <button disabled={!next} onClick={() => next && setCursors([...cursors, next])}>
-              Next
-            </button>
-          </footer>
-        )}
+        <Pager {...{ cursors, setCursors, next }} />
       </Card>
     </>
   );

@@ -1,74 +1,131 @@
-// The replays page. It lists finished matches from the results feed, and opens any other by its id.
+// The replays page. It searches the matches that are over, in all cells, newest first.
 
-import { useMemo } from "preact/hooks";
 import { get } from "../api.js";
-import { useCell } from "../cell.js";
-import { useFetched } from "../hooks.js";
-import { Card, Empty, Heading, Problem } from "../parts/basics.js";
-import type { FeedPage, MatchStatus } from "../wire.js";
-import { MatchTable } from "./matches.js";
+import { clock, date, matchName, searchFor } from "../format.js";
+import { useFetched, usePageParameters, useSettled } from "../hooks.js";
+import { Badge, Card, Empty, Heading, PhaseBadge, Problem, Table } from "../parts/basics.js";
+import { Pager, pagingIn, type Paging } from "../parts/pager.js";
+import { parseMatchId } from "../pasted.js";
+import type { MatchStatus, SearchPage } from "../wire.js";
 
-const REFRESH_MS = 2000;
-const ROWS = 50;
-/**
- * The limit on how much of the results feed is read. The feed can only be read forwards, and a
- * league's is too long for a browser to reach its end.
- */
-const EVENTS_MAX = 5000;
+const PAGE_ROWS = 25;
+/** Each row may cost a request to a bucket, so this list is refreshed less often than the others. */
+const REFRESH_MS = 10_000;
 
 export function ReplaysPage() {
-  const { cell } = useCell().cluster;
-  const follow = useMemo(() => feedFollower(cell), [cell]);
-  const { value, error } = useFetched(follow, [follow], REFRESH_MS);
-  const open = (event: SubmitEvent) => {
-    event.preventDefault();
-    location.hash = `#/replays/${new FormData(event.target as HTMLFormElement).get("id")}`;
+  const [parameters, change] = usePageParameters();
+  const field = (name: string) => ({
+    value: parameters.get(name) ?? "",
+    onInput: (event: { currentTarget: HTMLInputElement }) =>
+      change({ [name]: event.currentTarget.value, after: "" }),
+  });
+  const [typed, first, last] = [field("search"), field("from"), field("to")];
+  const id = parseMatchId(typed.value);
+  const search = useSettled(id instanceof Error ? searchFor(typed.value) : id);
+  const filter = {
+    search,
+    from: unixS(first.value, "00:00:00"),
+    to: unixS(last.value, "23:59:59"),
   };
   return (
     <>
-      <Heading title="Replays" about="Matches that are over and have gone to the archive">
-        <form class="actions" onSubmit={open}>
-          <input type="search" name="id" placeholder="Match id" pattern="[0-9a-f]{32}" required />
-          <button>Open</button>
-        </form>
+      <Heading title="Replays" about="Matches that are over, in all cells, newest first">
+        <input
+          type="search"
+          placeholder="Search by player, label or id"
+          aria-label="Search"
+          {...typed}
+        />
+        <label>
+          From <input type="date" {...first} />
+        </label>
+        <label>
+          To <input type="date" {...last} />
+        </label>
       </Heading>
-      <Problem error={error} />
-      {value?.gaveUp && (
-        <div class="notice info">
-          The archive is too large to list, so these are only a few. Open any other by its id.
-        </div>
-      )}
-      {value && (
-        <Card>
-          {value.matches.length > 0 ? (
-            <MatchTable matches={value.matches} />
-          ) : (
-            <Empty title="No replays yet">One appears here a few seconds after a match ends.</Empty>
-          )}
-        </Card>
-      )}
+      <Pages key={JSON.stringify(filter)} filter={filter} {...pagingIn(parameters, change)} />
     </>
   );
 }
 
-/** A result outranks a cut-off of the same match, and a longer cut-off a shorter one. */
-const rank = ({ cut_off }: MatchStatus) => cut_off?.turns ?? Infinity;
+/** A time of day in this browser's zone. A year that is still being typed, such as 0020, is no date. */
+function unixS(day: string, time: string): string {
+  const seconds = String(new Date(`${day}T${time}`).getTime() / 1000);
+  return /^\d{9,10}$/.test(seconds) ? seconds : "";
+}
 
-function feedFollower(cell: number) {
-  let [cursor, read] = ["", 0];
-  let matches: MatchStatus[] = [];
-  return async () => {
-    while (read < EVENTS_MAX) {
-      const page: FeedPage = await get("/v1/feed", { cell: String(cell), cursor, cut_off: "true" });
-      [cursor, read] = [page.cursor, read + page.events.length];
-      for (const event of page.events) {
-        if (event.kind === "divergence") continue;
-        const known = matches.find(({ id }) => id === event.status.id);
-        if (known && rank(known) > rank(event.status)) continue;
-        matches = [event.status, ...matches.filter((it) => it !== known)].slice(0, ROWS);
-      }
-      if (page.events.length === 0) break;
-    }
-    return { matches, gaveUp: read >= EVENTS_MAX };
-  };
+type Filter = Record<"search" | "from" | "to", string>;
+
+function Pages({ filter, ...paging }: { filter: Filter } & Paging) {
+  const cursor = paging.cursors.at(-1) ?? "";
+  const query = { ...filter, over: "true", cursor, limit: String(PAGE_ROWS) };
+  const { value: page, error } = useFetched(
+    () => get<SearchPage>("/v1/search", query),
+    [cursor],
+    REFRESH_MS,
+  );
+  if (!page) return <Problem error={error} />;
+  const next = page.next === cursor ? null : page.next;
+  return (
+    <>
+      <Problem error={error} />
+      {page.incomplete_cells.length > 0 && (
+        <div class="notice warn">
+          Matches of cell {page.incomplete_cells.join(", ")} may be missing. Hosts there do not
+          answer, or are still indexing the archive.
+        </div>
+      )}
+      <Card>
+        {page.matches.length > 0 ? (
+          <ReplayTable matches={page.matches} />
+        ) : next ? (
+          <Empty title="None found so far">Next searches further back.</Empty>
+        ) : cursor || Object.values(filter).some(Boolean) ? (
+          <Empty title="No replay fits">
+            <a href={`#/matches?${new URLSearchParams({ search: filter.search })}`}>
+              Look among the live matches
+            </a>
+          </Empty>
+        ) : (
+          <Empty title="No replays yet">One appears here a few seconds after a match ends.</Empty>
+        )}
+        <Pager {...paging} next={next} />
+      </Card>
+    </>
+  );
+}
+
+/** Everybody who has had a seat. */
+function playersOf({ result }: MatchStatus): string {
+  const ids = result?.seats.flatMap((seat) => [...seat.occupants, seat].map((it) => it.player));
+  return [...new Set(ids?.filter(Boolean))].join(", ");
+}
+
+function ReplayTable({ matches }: { matches: MatchStatus[] }) {
+  return (
+    <div class="matches">
+      <Table columns={["Match", "Players", "Date", "#Length", "Id", ""]}>
+        {matches.map((match) => (
+          <tr key={match.id}>
+            <td class="clipped">
+              <a href={`#/matches/${match.id}`}>{matchName(match)}</a>
+            </td>
+            <td class="clipped" title={playersOf(match)}>
+              {playersOf(match) || "–"}
+            </td>
+            <td>
+              {date(match.result?.ended_unix_s ?? match.result?.created_unix_s)}{" "}
+              {match.cut_off && <PhaseBadge phase={match.room.phase} />}
+              {match.room.divergences.length > 0 && <Badge tone="bad">Diverged</Badge>}
+            </td>
+            <td class="number">{clock(match.room.turns / match.spec.turn_hz)}</td>
+            <td class="mono dim">{match.id}</td>
+            <td class="number">
+              <a href={`#/replays/${match.id}`}>Replay</a>
+            </td>
+          </tr>
+        ))}
+      </Table>
+    </div>
+  );
 }

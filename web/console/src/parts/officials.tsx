@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import { post } from "../api.js";
 import { useMayManageMatches } from "../cell.js";
-import { count, matchName, sentence } from "../format.js";
+import { count, matchName, sentence, date } from "../format.js";
 import type { Agreement, MatchStatus, SeatResult } from "../wire.js";
 import { Action, Badge, Card, Facts, SeatName, Table, type Tone } from "./basics.js";
 
@@ -120,7 +120,6 @@ function Occupants({ seat: { player, open, occupants } }: { seat: SeatResult }) 
 
 export function Times({ match: { result } }: { match: MatchStatus }) {
   if (!result) return null;
-  const date = (unixS: number | null) => (unixS ? new Date(unixS * 1000).toLocaleString() : "–");
   const facts = {
     Created: date(result.created_unix_s),
     Started: date(result.started_unix_s),
