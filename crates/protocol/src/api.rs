@@ -407,6 +407,8 @@ pub struct Play {
     pub rough_minutes: u64,
     /// Those of `rough_minutes` with a stall that the servers caused.
     pub rough_by_servers: u64,
+    /// How many matches are not over.
+    pub matches: u64,
     /// How many matches should be getting turns, and have had none for 2 s.
     pub matches_standing: u64,
     /// The share of its scarcest resource that the cell would use with one machine or zone gone, once that is known.

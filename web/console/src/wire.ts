@@ -110,6 +110,19 @@ export interface Cluster {
   nodes: NodeStatus[];
   groups: GroupStatus[];
   problems: string[];
+  /** It is `null` if an older host has answered. */
+  play: Play | null;
+}
+
+export interface Play {
+  players: number;
+  smooth_share: number | null;
+  player_minutes: number;
+  rough_minutes: number;
+  rough_by_servers: number;
+  matches: number;
+  matches_standing: number;
+  busy_ratio: number | null;
 }
 
 export interface NodeStatus {

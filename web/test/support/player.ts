@@ -3,12 +3,17 @@ import WebSocket from "ws";
 import { referenceGame } from "../../game/game.js";
 import type { World } from "../../game/world.js";
 import { Client, formatHash, hasEvent, Runner } from "../../sdk/src/index.js";
-import type { Notice, Pass, Turn } from "../../sdk/src/index.js";
+import type { Dial, Notice, Pass, Turn } from "../../sdk/src/index.js";
 import type { Api } from "./server.js";
 
 /** A client that plays the reference game, and keeps what happened to it. */
-export function join(t: TestContext, api: Api, pass: Pass) {
-  const client = new Client(pass, { dial: (url) => new WebSocket(url, { ca: api.ca }) });
+export function join(
+  t: TestContext,
+  api: Api,
+  pass: Pass,
+  dial: Dial = (url) => new WebSocket(url, { ca: api.ca }),
+) {
+  const client = new Client(pass, { dial });
   const seen = { client, notices: [] as Notice[], sent: [] as number[], first: -1, hash: "" };
   const step = (world: World, turn: Turn) => {
     referenceGame.step(world, turn);

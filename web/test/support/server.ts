@@ -88,7 +88,7 @@ export interface Host {
 }
 
 /** Three hosts that speak only TLS: https, and wss. */
-export async function startHosts(t: TestContext): Promise<Host[]> {
+export async function startHosts(t: TestContext, ...more: string[]): Promise<Host[]> {
   const [binary, folder] = [program("ironfield"), mkdtempSync(join(tmpdir(), "ironfield-web-"))];
   const keys = join(folder, "keys");
   execFileSync(binary, ["keys", "new", keys], { stdio: "ignore" });
@@ -106,7 +106,7 @@ export async function startHosts(t: TestContext): Promise<Host[]> {
   const hosts = places.map((place) => {
     const flags = { ...place, keys, data: join(folder, `host-${place.id}`), threads: 1 };
     const args = Object.entries(flags).map(([flag, value]) => `--${flag}=${value}`);
-    const process = spawn(binary, ["host", ...args, ...peers], { stdio: "ignore", env });
+    const process = spawn(binary, ["host", ...args, ...peers, ...more], { stdio: "ignore", env });
     return { id: place.id, api: new Api(`https://${place.api}`, key, ca), process, keyOf };
   });
   t.after(async () => {

@@ -38,6 +38,7 @@ mod saves;
 mod search;
 mod seed;
 pub mod telemetry;
+mod timeline;
 mod transfer;
 mod wanted_cells;
 

@@ -19,6 +19,7 @@ import { PhaseBadge, Problem, SeatName, Table, type Tone } from "../parts/basics
 import { MatchFaults } from "../parts/dev.js";
 import { StartOrPause, Players, Times } from "../parts/officials.js";
 import { Family, ForkMatch, SuspendMatch } from "../parts/saves.js";
+import { TimelineCard } from "../timeline/card.js";
 import type { CutOff, Divergence, MatchStatus, Phase, SeatStatus } from "../wire.js";
 import { groupOf, isOver } from "../wire.js";
 
@@ -51,7 +52,13 @@ export function MatchPage({ id }: { id: string }) {
       <Problem error={error} />
     </>
   );
-  if (!match) return trouble;
+  if (!match)
+    return (
+      <>
+        {trouble}
+        {standsStill && <TimelineCard id={id} />}
+      </>
+    );
   const { room, spec, leader } = match;
   const connected = room.seats.filter((seat) => presenceOf(seat, room.phase).connected).length;
   const title = (
@@ -95,6 +102,7 @@ export function MatchPage({ id }: { id: string }) {
           </Metric>
         </Card>
       </div>
+      <TimelineCard id={id} match={match} />
       <div class="columns aside">
         <div class="stack">
           <Players match={match} />

@@ -6,6 +6,7 @@ import type { Load } from "../history.js";
 import { Badge, Card, Empty, Metric, Heading, Swatch, Table, type Tone } from "../parts/basics.js";
 import { Chart, nodeColour, ranked } from "../parts/chart.js";
 import { HostSwitch } from "../parts/dev.js";
+import { PlayMetrics } from "../parts/play.js";
 import type { GroupStatus, NodeStatus } from "../wire.js";
 
 const GROUP_ROWS = 8;
@@ -19,7 +20,12 @@ export function OverviewPage() {
     `Cell ${cluster.cell}`,
     plural(hosts, "host"),
     ...(gateways > 0 ? [plural(gateways, "gateway")] : []),
-    plural(sum(cluster.groups.map((group) => group.rooms)), "match", "matches"),
+    ...(cluster.play
+      ? [
+          plural(cluster.play.matches, "live match", "live matches"),
+          plural(cluster.play.players, "player"),
+        ]
+      : []),
   ];
   return (
     <>
@@ -27,6 +33,7 @@ export function OverviewPage() {
       {cluster.problems.length > 0 && (
         <div class="notice warn">{cluster.problems.map(sentence).join(" ")}</div>
       )}
+      <PlayMetrics />
       <div class="columns four">
         <Trend name="Turns saved" measure="turnsPerS" unit="/s" />
         <Trend

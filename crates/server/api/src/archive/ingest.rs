@@ -43,7 +43,8 @@ impl Node {
         match job {
             ArchiveJob::Store { status, replay, receipt } => {
                 let id = status.id;
-                match archive.add_match(self, *status, replay).await {
+                let timeline = self.attach_timeline(id).await.unwrap_or_default();
+                match archive.add_match_with(self, *status, replay, timeline).await {
                     Ok(()) => receipt.stored(),
                     Err(error) => {
                         metrics::counter!("ironfield_archive_failures_total").increment(1);

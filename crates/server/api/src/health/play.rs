@@ -8,8 +8,13 @@ use std::collections::BTreeMap;
 
 pub fn of(evidence: &Evidence, busy_ratio: Option<f64>) -> Play {
     let (mut minutes, mut standing) = (MinuteCounts::default(), BTreeMap::new());
+    let mut live = BTreeMap::new();
     for (_, core) in evidence.cores() {
         minutes += core.recent_minutes;
+        for group in &core.groups {
+            let most = live.entry(group.id).or_default();
+            *most = group.matches_live.max(group.matches_standing.unwrap_or(0)).max(*most);
+        }
         // A replica that is only cut off sees no turns either, so the least count holds.
         for (id, count) in core.groups.iter().filter_map(|it| Some((it.id, it.matches_standing?))) {
             standing.entry(id).and_modify(|least| *least = count.min(*least)).or_insert(count);
@@ -21,6 +26,7 @@ pub fn of(evidence: &Evidence, busy_ratio: Option<f64>) -> Play {
         player_minutes: minutes.played,
         rough_minutes: minutes.rough.min(minutes.played),
         rough_by_servers: minutes.rough_by_servers.min(minutes.played),
+        matches: live.into_values().map(u64::from).sum(),
         matches_standing: standing.into_values().map(u64::from).sum(),
         busy_ratio,
     }

@@ -139,6 +139,7 @@ fn rpcs() -> Vec<Route> {
         route::<results::ReadResults>(),
         route::<crate::retirement::ConfirmEmpty>(),
         route::<crate::retirement::CouldInherit>(),
+        route::<crate::timeline::ReadTimeline>(),
         route::<health::GetReport>(),
         route::<health::CheckHealth>(),
         route::<health::Summarize>(),

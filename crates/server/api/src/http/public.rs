@@ -70,6 +70,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(ReadOnly, "/v1/matches/{id}", get(inspect))
         .add(ReadOnly, "/v1/matches/{id}/replay", get(download))
         .add(ReadOnly, "/v1/matches/{id}/forks", get(forks))
+        .add(ReadOnly, "/v1/matches/{id}/timeline", get(timeline))
         .add(ReadOnly, "/v1/search", get(search))
         .add(ReadOnly, "/v1/feed", get(results))
         .add(ReadOnly, "/v1/cells", get(cells))
@@ -223,6 +224,10 @@ async fn fork(
     // It goes on if the caller hangs up, and keeps its slot, so that no fork is left half loaded.
     let fork = tokio::spawn(async move { (node.fork(id, key.as_deref(), request).await, slot).0 });
     fork.await.map_err(Error::unavailable)?.map(created)
+}
+
+async fn timeline(State(node): Shared, Id(id): Id<MatchId>) -> Result<impl IntoResponse> {
+    Ok(([(header::CONTENT_TYPE, "application/json")], node.timeline(id).await?))
 }
 
 async fn forks(

@@ -75,9 +75,13 @@ fn every_operation_works_over_tls_as_it_is_described() {
     sound_group.assert_refused(409, Conflict, "nothing changed");
     let saved = api.create_running("saved");
     api.status_once(saved, |status| status.room.turns > 0);
-    for (method, verb) in
-        [("POST", "save"), ("POST", "suspend"), ("POST", "fork"), ("GET", "forks")]
-    {
+    for (method, verb) in [
+        ("POST", "save"),
+        ("POST", "suspend"),
+        ("POST", "fork"),
+        ("GET", "forks"),
+        ("GET", "timeline"),
+    ] {
         api.call(&format!("{method} /v1/matches/{saved}/{verb}")).bytes();
     }
     // These only once players have diverged, which `desyncs.rs` arranges.

@@ -1,0 +1,52 @@
+// How the cell's players are doing, and how many more it could take.
+
+import { useCell } from "../cell.js";
+import { count, plural } from "../format.js";
+import { Card, Metric, type Tone } from "./basics.js";
+
+/** The `busy_ratio` at which a cell refuses new matches. */
+const FULL_AT = 0.8;
+
+export function PlayMetrics() {
+  const { play } = useCell().cluster;
+  if (!play) return null;
+  const { smooth_share: smooth, matches_standing: standing, busy_ratio: busy } = play;
+  const headroom = busy === null ? null : Math.max(0, 1 - busy / FULL_AT);
+  const rough = `${count(play.rough_minutes)} of ${count(play.player_minutes)} rough in 5 min`;
+  const blame = play.rough_minutes > 0 ? `, ${count(play.rough_by_servers)} by the servers` : "";
+  return (
+    <div class="columns four play">
+      <Card>
+        <Metric
+          name="Smooth player-minutes"
+          note={smooth === null ? "no play in 5 min" : rough + blame}
+        >
+          <Share share={smooth} good={0.99} fair={0.95} digits={1} />
+        </Metric>
+      </Card>
+      <Card>
+        <Metric name="Standing still" note="running, but no turn for 2 s">
+          <output class={standing > 0 ? "bad" : ""}>{plural(standing, "match", "matches")}</output>
+        </Metric>
+      </Card>
+      <Card>
+        <Metric name="Players" note="connected to this cell">
+          {count(play.players)}
+        </Metric>
+      </Card>
+      <Card>
+        <Metric name="Headroom" note="free with one machine or zone gone">
+          <Share share={headroom} good={0.25} fair={0.1} digits={0} />
+        </Metric>
+      </Card>
+    </div>
+  );
+}
+
+/** A share is rounded down, so that only a perfect one shows as 100%. */
+function Share(props: { share: number | null; good: number; fair: number; digits: number }) {
+  const { share, good, fair, digits } = props;
+  if (share === null) return <>–</>;
+  const tone: Tone = share >= good ? "good" : share >= fair ? "warn" : "bad";
+  return <output class={tone}>{Math.floor(share * 10 ** (2 + digits)) / 10 ** digits}%</output>;
+}

@@ -1,0 +1,274 @@
+// A match's timeline: what probably went wrong, in words, and then a track for the room and for each seat.
+
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import { ApiError, get } from "../api.js";
+import { count, plural, SEATS_LISTED, sum } from "../format.js";
+import { useFetched } from "../hooks.js";
+import { Badge, Card, Empty, SeatName, Table } from "../parts/basics.js";
+import { isOver, type MatchStatus } from "../wire.js";
+import { duration, roomFindings, seatFindings, timeOfDay, TRANSPORTS } from "./findings.js";
+import { usualRoundTripMs, type Finding } from "./findings.js";
+import { lengthMs, type Connection, type Period, type SeatTimeline } from "./wire.js";
+import type { Span, Stall, Timeline } from "./wire.js";
+
+const REFRESH_MS = 5000;
+const FINDINGS_LISTED = 6;
+/** The least round trip, and the loss, at which a bar fills its track. */
+const FULL_ROUND_TRIP_MS = 100;
+const FULL_LOSS_PERCENT = 20;
+
+const CAUSES = { room: "the whole match", edge: "the edge", player: "line or device" };
+
+/** The part of a track that a time takes up. */
+type Place = (period: Period) => { left: string; width: string };
+
+/** It needs no status, since a match that stands still has none. */
+export function TimelineCard({ id, match }: { id: string; match?: MatchStatus }) {
+  const isLive = !match || !isOver(match.room.phase);
+  const load = () => get<Timeline>(`/v1/matches/${id}/timeline`);
+  const { value, error } = useFetched(load, [id, isLive], isLive ? REFRESH_MS : undefined);
+  if (value) return <Loaded timeline={value} match={match} />;
+  if (!match || !error) return null;
+  const isAbsent = error instanceof ApiError && error.status === 404;
+  return (
+    <Card title="Timeline">
+      <Empty title={isAbsent ? "None was kept for this match" : "It cannot be read just now"} />
+    </Card>
+  );
+}
+
+function Loaded({ timeline, match }: { timeline: Timeline; match?: MatchStatus }) {
+  const [wanted, setWanted] = useState("");
+  const periodMs = match ? 1000 / match.spec.turn_hz : 0;
+  const all = timeline.seats.map((line, seat) => {
+    const result = match?.result?.seats[seat];
+    const players = [...(result?.occupants ?? []), result].flatMap((it) => it?.player ?? []);
+    const player = [...new Set(players)].join(", then ");
+    const findings = seatFindings(
+      player ? `${player} (seat ${seat})` : `Seat ${seat}`,
+      line,
+      periodMs,
+    );
+    return { seat, line, player, findings, costMs: sum(findings.map((it) => it.costMs)) };
+  });
+  const isLarge = all.length > SEATS_LISTED;
+  const text = wanted.trim().toLowerCase();
+  const seats = all.filter((it) => it.player.toLowerCase().includes(text) || `${it.seat}` === text);
+  const worstFirst = (a: { costMs: number }, b: { costMs: number }) => b.costMs - a.costMs;
+  if (isLarge) seats.sort(worstFirst);
+  const findings = [...roomFindings(timeline), ...seats.flatMap((it) => it.findings)];
+  const shown = seats.slice(0, SEATS_LISTED);
+  const minutes = sum(timeline.seats.map((it) => it.minutes));
+  const smooth = minutes - sum(timeline.seats.map((it) => it.rough_minutes));
+  const whole = wholeOf(timeline);
+  const percent = (at: number) =>
+    100 * Math.min(Math.max((at - whole.from_unix_ms) / lengthMs(whole), 0), 1);
+  const place: Place = ({ from_unix_ms: from, until_unix_ms: until }) => ({
+    left: `${percent(from)}%`,
+    width: `${percent(until) - percent(from)}%`,
+  });
+  const roundTrips = shown.flatMap((it) => it.line.spans.map((span) => span.round_trip_ms ?? 0));
+  const fullMs = Math.max(FULL_ROUND_TRIP_MS, ...roundTrips);
+  return (
+    <Card title="Timeline" note={`${count(smooth)} of ${plural(minutes, "player-minute")} smooth`}>
+      <Findings findings={findings.sort(worstFirst)} hasPlay={minutes > 0} />
+      <div class="tracks">
+        <RoomTrack timeline={timeline} end={whole.until_unix_ms} place={place} />
+        {shown.map((it) => (
+          <SeatTrack key={it.seat} {...it} place={place} fullMs={fullMs} periodMs={periodMs} />
+        ))}
+        <div class="track-row">
+          <span class="dim">
+            {new Date(whole.from_unix_ms).toLocaleDateString("en-GB", { dateStyle: "medium" })}
+          </span>
+          <div class="track-times">
+            {[0, 0.5, 1].map((share) => (
+              <span>{timeOfDay(whole.from_unix_ms + share * lengthMs(whole))}</span>
+            ))}
+          </div>
+        </div>
+      </div>
+      <footer class="track-legend">
+        <Badge tone="info">Round trip, to {fullMs} ms</Badge>
+        <Badge tone="warn">Loss, to {FULL_LOSS_PERCENT}%</Badge>
+        <Badge tone="bad">Stall</Badge>
+        <Badge tone="idle">New leader or connection</Badge>
+        {isLarge && (
+          <input
+            type="search"
+            aria-label="Player or seat"
+            placeholder={`Player or seat (worst ${SEATS_LISTED} of ${all.length} shown)`}
+            onInput={(event) => setWanted(event.currentTarget.value)}
+          />
+        )}
+      </footer>
+    </Card>
+  );
+}
+
+/** The time from the first thing that the timeline has until the last. */
+function wholeOf({ standing_since_unix_ms: since, stalls, leaders, seats }: Timeline): Period {
+  const periods = [...stalls, ...seats.flatMap((it) => [...it.connections, ...it.stalls])];
+  const times = periods.flatMap((it) => [it.from_unix_ms, it.until_unix_ms]);
+  times.push(...leaders.map((it) => it.from_unix_ms));
+  if (since !== null || times.length === 0) times.push(since ?? Date.now(), Date.now());
+  // The first connections and leaders of a troubled match are no longer listed, but its first span is.
+  const from = Math.min(...times, ...seats.flatMap((it) => it.spans[0]?.until_unix_ms ?? []));
+  return { from_unix_ms: from, until_unix_ms: Math.max(from + 10_000, ...times) };
+}
+
+function Findings({ findings, hasPlay }: { findings: Finding[]; hasPlay: boolean }) {
+  const more = findings.length - FINDINGS_LISTED;
+  return (
+    <ul class="findings">
+      {findings.length === 0 && (
+        <li>
+          <Badge tone={hasPlay ? "good" : "idle"}>{hasPlay ? "Smooth" : "No play"}</Badge>
+          <p>
+            {hasPlay
+              ? "Nobody waited for a turn, and no game fell behind."
+              : "No player has been measured."}
+          </p>
+        </li>
+      )}
+      {findings.slice(0, FINDINGS_LISTED).map(({ cause, words }) => (
+        <li>
+          <Badge tone={cause === "Servers" ? "bad" : "warn"}>{cause}</Badge>
+          <p>{words}</p>
+        </li>
+      ))}
+      {more > 0 && <li class="dim">And {count(more)} more.</li>}
+    </ul>
+  );
+}
+
+function RoomTrack({ timeline, end, place }: { timeline: Timeline; end: number; place: Place }) {
+  const { leaders, stalls, standing_since_unix_ms: since } = timeline;
+  return (
+    <div class="track-row">
+      <Caption name="Servers">
+        {plural(Math.max(leaders.length - 1, 0), "change")} of leader
+      </Caption>
+      <div class="track">
+        {leaders.map(({ node, from_unix_ms, failover }, at) => (
+          <b
+            style={place({ from_unix_ms, until_unix_ms: leaders[at + 1]?.from_unix_ms ?? end })}
+            title={`Host ${node} led from ${timeOfDay(from_unix_ms)}${failover ? ", after a failover" : ""}`}
+          >
+            Host {node}
+          </b>
+        ))}
+        <StallMarks stalls={stalls} place={place} />
+        {since !== null && (
+          <i class="bad" style={place({ from_unix_ms: since, until_unix_ms: end })} />
+        )}
+      </div>
+    </div>
+  );
+}
+
+function Caption({ name, children }: { name: ComponentChildren; children: ComponentChildren }) {
+  return (
+    <div class="track-caption">
+      <span>{name}</span>
+      <small>{children}</small>
+    </div>
+  );
+}
+
+function StallMarks({ stalls, place }: { stalls: Stall[]; place: Place }) {
+  return stalls.map((it) => (
+    <i
+      class="bad"
+      style={place(it)}
+      title={`${timeOfDay(it.from_unix_ms)}: turn ${it.turn} took ${duration(lengthMs(it))}`}
+    />
+  ));
+}
+
+interface SeatProps {
+  seat: number;
+  line: SeatTimeline;
+  player: string;
+  place: Place;
+  fullMs: number;
+  periodMs: number;
+}
+
+const describe = (it: Connection) => `Node ${it.edge} · ${TRANSPORTS[it.transport]}`;
+
+function SeatTrack({ seat, line, player, place, fullMs, periodMs }: SeatProps) {
+  const [isOpen, setOpen] = useState(false);
+  const bar = (tone: string, span: Span, share: number) =>
+    share > 0 && (
+      <i class={tone} style={{ ...place(span), height: `${100 * Math.min(share, 1)}%` }} />
+    );
+  const usualMs = usualRoundTripMs(line);
+  const stalls = sum(line.spans.map((it) => it.stalls));
+  return (
+    <details onToggle={(event) => setOpen(event.currentTarget.open)}>
+      <summary class="track-row">
+        <Caption
+          name={
+            <>
+              <SeatName seat={seat} /> {player}
+            </>
+          }
+        >
+          {usualMs === undefined
+            ? "Never connected"
+            : `${usualMs} ms · ${plural(stalls, "stall")} · ${plural(line.reconnections, "reconnection")}`}
+        </Caption>
+        <div class="track">
+          {line.spans.map((span) => [
+            bar("info", span, (span.round_trip_ms ?? 0) / fullMs),
+            bar("warn", span, (span.loss_percent ?? 0) / FULL_LOSS_PERCENT),
+            bar("bad", span, span.stalls > 0 ? 0.06 : 0),
+          ])}
+          {line.connections.map((it) => (
+            <b style={place(it)}>{describe(it)}</b>
+          ))}
+          <StallMarks stalls={line.stalls} place={place} />
+        </div>
+      </summary>
+      {isOpen && <SeatTable line={line} periodMs={periodMs} />}
+    </details>
+  );
+}
+
+/** All that is known of one seat, in order of time. */
+function SeatTable({ line, periodMs }: { line: SeatTimeline; periodMs: number }) {
+  const event = (it: Period, words: string) => ({
+    at: it.from_unix_ms,
+    cells: <td colSpan={4}>{words}</td>,
+  });
+  const figures = (it: Span) => [
+    it.round_trip_ms === null ? "–" : `${it.round_trip_ms} ms`,
+    it.loss_percent === null ? "–" : `${it.loss_percent}%`,
+    it.lag_max_turns * periodMs > 0 ? duration(it.lag_max_turns * periodMs) : "–",
+    it.stalls,
+  ];
+  const rows = [
+    ...line.connections.map((it) => event(it, `Connected: ${describe(it)} · cell ${it.cell}`)),
+    ...line.stalls.map((it) =>
+      event(it, `Waited ${duration(lengthMs(it))} for turn ${it.turn}: ${CAUSES[it.cause]}`),
+    ),
+    ...line.spans.map((it) => ({
+      at: it.from_unix_ms,
+      cells: figures(it).map((figure) => <td class="number">{figure}</td>),
+    })),
+  ];
+  return (
+    <Table capped columns={["From", "#Round trip", "#Loss", "#Lag", "#Stalls"]}>
+      {rows
+        .sort((a, b) => a.at - b.at)
+        .map(({ at, cells }) => (
+          <tr>
+            <td class="dim">{timeOfDay(at)}</td>
+            {cells}
+          </tr>
+        ))}
+    </Table>
+  );
+}
