@@ -1,6 +1,7 @@
 //! The JSON bodies of the HTTP API. `docs/api.md` has the routes.
 
 mod cells;
+mod decommission;
 mod postmortems;
 mod seating;
 
@@ -16,6 +17,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 pub use crate::Pass;
 pub use cells::{CellLoad, CellSummary, Cells};
+pub use decommission::{Decommission, DecommissionState};
 pub use postmortems::{DivergenceReport, Postmortem, Side, SideParts, SideReport, SideState};
 pub use saves::{ArchivedSnapshot, Forks, Relative};
 pub use seating::{AssignRequest, Assigned, InputRequest, InputSaved};

@@ -4,3 +4,4 @@ pub mod call;
 pub mod creation;
 mod formats;
 pub mod keys;
+pub mod removal;

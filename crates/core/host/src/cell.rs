@@ -10,6 +10,7 @@ pub mod admissions;
 pub mod ages;
 pub mod contact;
 pub mod decisions;
+pub mod departures;
 pub mod failure_detector;
 pub mod formats;
 pub mod incarnation;
@@ -158,15 +159,34 @@ impl Cell {
     /// Takes the hosts that an operator has removed.
     pub fn set_removed(&mut self, hosts: BTreeSet<NodeId>) {
         self.removed = hosts;
+        self.pass_over_removed_hosts();
+    }
+
+    /// Whether the driver or the register says that an operator has removed that host.
+    fn is_removed(&self, host: NodeId) -> bool {
+        self.removed.contains(&host) || self.register.departures.is_removed(host)
+    }
+
+    pub fn pass_over_removed_hosts(&mut self) {
         self.revoke_admissions();
         self.drop_former_hosts();
     }
 
     fn drop_former_hosts(&mut self) {
-        let Cell { hosts, listed, removed, register, .. } = self;
+        let mut hosts = std::mem::take(&mut self.hosts);
         hosts.retain(|&host, _| {
-            listed.contains(&host) || register.incarnations.has(host) && !removed.contains(&host)
+            self.listed.contains(&host)
+                || self.register.incarnations.has(host) && !self.is_removed(host)
         });
+        self.hosts = hosts;
+    }
+
+    /// Shuts out every incarnation that the host has had, if it has run. Returns the one that does that.
+    pub fn fence(&mut self, host: NodeId) -> Option<Incarnation> {
+        let has_run = self.register.incarnations.has(host);
+        let fence = has_run.then(|| self.incarnation_of(host).successor(0))?;
+        self.register.incarnations.merge([(host, fence)]);
+        Some(fence)
     }
 
     /// Counts every host that the register names as one of the cell, unless it has been removed.
@@ -175,7 +195,7 @@ impl Cell {
     /// a match does not exist, are safe only once *every* host has answered.
     pub fn add_recorded_hosts(&mut self, now: Time) {
         for (host, _) in self.register.incarnations.iter() {
-            if host != self.me && !self.removed.contains(&host) {
+            if host != self.me && !self.is_removed(host) {
                 self.hosts.entry(host).or_insert_with(|| Peer::new(now, Member::unknown(host)));
             }
         }
@@ -357,7 +377,7 @@ impl Cell {
     pub fn note_unheld_groups(&mut self) {
         for (&group, &(_, leader, _)) in &self.leaders {
             if self.is_lost(leader)
-                || self.removed.contains(&leader)
+                || self.is_removed(leader)
                 || self.register.untraced.given_up.contains(&group)
             {
                 self.unheld.insert(group);
@@ -471,6 +491,7 @@ impl Cell {
 
     pub fn is_given_up(&self, host: NodeId) -> bool {
         self.register.decisions.verdict(host) != Verdict::InService
+            || self.register.departures.is_removed(host)
     }
 
     pub fn is_lost(&self, host: NodeId) -> bool {

@@ -3,6 +3,7 @@
 
 mod allocation;
 mod api;
+mod departures;
 mod disbanding;
 mod doubts;
 mod edges;
@@ -94,6 +95,7 @@ impl Host {
             lookups: Lookups::default(),
             last_tick: now,
             has_owned_up: false,
+            is_removed: false,
             disk_checked_by: Default::default(),
         }
     }
@@ -113,7 +115,7 @@ impl Host {
     /// Runs `work` unless the host has halted. The scope is for the rooms' records, which have no
     /// tag of their own and take the format of the command that carries them.
     fn in_format(&mut self, work: impl FnOnce(&mut Host)) {
-        if self.halted().is_none() {
+        if self.halted().is_none() && !self.is_removed {
             self.format().scope(|| work(self));
         }
     }

@@ -2,14 +2,14 @@
 //! health. One that changed nothing is answered with an error that says why, so repeating a command
 //! is harmless.
 
-use crate::archive::{Loss, failed};
+use crate::archive::Loss;
 use crate::drain::Drain;
 use crate::health::{CheckHealth, Evidence, listed};
 use crate::leader::AtCore;
 use crate::rpc::Rpc;
-use crate::{Error, Node, Result, retirement};
+use crate::{Error, Node, Result, removal, retirement};
 use ironfield_core_host::{Call, Overview, Refusal, Reply};
-use ironfield_protocol::api::{Cluster, NodeState};
+use ironfield_protocol::api::Cluster;
 use ironfield_protocol::{CellId, GroupId, NodeId};
 use ironfield_server_membership::RunId;
 use ironfield_server_membership::gossip::Introduction;
@@ -81,7 +81,7 @@ impl Rpc for AdminCommand {
                 tracing::warn!("an operator has given up every group of which no disk has a trace");
             }
             AdminCommand::AcceptArchive(loss) => node.accept_archive(loss).await?,
-            AdminCommand::Remove(id, run) => remove(node, id, run).await?,
+            AdminCommand::Remove(id, run) => removal::remove(node, id, run).await?,
             AdminCommand::CloseCell { as_of } => retirement::close(node, as_of).await?,
             AdminCommand::ReopenCell { as_of } => retirement::reopen(node, as_of).await?,
             AdminCommand::RetireCell { cell, accepts_loss, as_of } => {
@@ -137,22 +137,19 @@ fn ensure_host(node: &Node, id: NodeId) -> Result<()> {
 }
 
 /// A node counts as stopped when its API does not answer and no host hears it either.
-async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
+pub async fn ensure_stopped(node: &Node, id: NodeId) -> Result<()> {
     let deadline = Instant::now() + SILENCE_NOTICED_WITHIN;
     loop {
         let evidence = Evidence::gather(node).await;
-        let mut statuses = evidence.reports.iter().map(|report| &report.status);
-        if statuses.any(|status| status.info.id == id && status.state != NodeState::Unreachable) {
-            return Err(nothing_changed(format_args!("node {id} is still running; stop it first")));
-        }
         let hearers = evidence.hosts_that_hear(id);
-        if hearers.is_empty() {
-            return Ok(());
-        }
+        let since = match evidence.report_of(id) {
+            Some(_) => String::new(),
+            None if hearers.is_empty() => return Ok(()),
+            None => format!(", since host(s) {} hear it", listed(&hearers)),
+        };
         if Instant::now() > deadline {
             return Err(nothing_changed(format_args!(
-                "node {id} is still running, since host(s) {} hear it; stop it first",
-                listed(&hearers)
+                "node {id} is still running{since}; stop it first"
             )));
         }
         tokio::time::sleep(LOOK_AGAIN_AFTER).await;
@@ -173,9 +170,7 @@ async fn init(node: &Node, as_of: u64) -> Result<()> {
             return draft.save().await.map_err(Error::unavailable);
         }
     }
-    let Reply::Overview(overview) = AtCore(Call::Overview).handle(node).await?? else {
-        return Err(crate::leader::unexpected());
-    };
+    let overview = node.overview().await?;
     let heard = overview.hosts.iter().filter(|host| host.heard).map(|host| host.id);
     let founder = node.own_member(heard.fold(node.info.id, NodeId::min))?;
     match node.call(&founder, &AtCore(Call::AsOf(as_of, Box::new(Call::Init)))).await? {
@@ -197,30 +192,31 @@ async fn add(node: &Node, url: &str) -> Result<()> {
     }
 }
 
-async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
-    node.own_member(id)?;
-    ensure_stopped(node, id).await?;
-    if node.own_host(id).is_some() {
-        crate::removal::check(node, id).await.map_err(nothing_changed)?;
-        // An `accept-loss` whose node died may have told only the hosts' cores.
-        node.accept_lost_folder(id, false).await?;
-    }
-    node.ensure_same_run(id, run).await?;
-    if node.own_host(id).is_some() {
-        node.host()?.archive.forget(id).await.map_err(failed)?;
-    }
-    node.membership.update(|view| view.remove(id));
-    Ok(())
-}
-
 impl Node {
+    /// The cell as this host's core sees it.
+    pub(crate) async fn overview(&self) -> Result<Overview> {
+        match AtCore(Call::Overview).handle(self).await?? {
+            Reply::Overview(overview) => Ok(overview),
+            _ => Err(crate::leader::unexpected()),
+        }
+    }
+
+    pub(crate) async fn command_hosts(
+        &self,
+        call: Call,
+        as_of: u64,
+        subject: Option<NodeId>,
+    ) -> Result<()> {
+        self.call_hosts(Call::AsOf(as_of, Box::new(call)), subject).await
+    }
+
     /// Gives a command to the core of every host. `subject` is the host that it is about, if any.
     ///
     /// It succeeds if some core acted on it, none refused it, and no running host other than the
     /// subject missed it.
-    async fn command_hosts(&self, call: Call, as_of: u64, subject: Option<NodeId>) -> Result<()> {
+    pub(crate) async fn call_hosts(&self, call: Call, subject: Option<NodeId>) -> Result<()> {
         let hosts = self.own_hosts();
-        let answers = self.call_each(&hosts, &AtCore(Call::AsOf(as_of, Box::new(call)))).await;
+        let answers = self.call_each(&hosts, &AtCore(call)).await;
         let (mut acted, mut no_effect, mut missed) = (false, None, Vec::new());
         for (host, answer) in hosts.iter().map(|host| host.id).zip(answers) {
             match answer {

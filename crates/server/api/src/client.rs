@@ -42,6 +42,11 @@ impl Client {
         Ok(Client { http, url: url.trim_end_matches('/').into(), key: key.into() })
     }
 
+    /// A client of another node, with the same key and trust.
+    pub fn at(&self, url: &str) -> Client {
+        Client { url: url.trim_end_matches('/').into(), ..self.clone() }
+    }
+
     /// The settings that every HTTP client of ours starts from.
     pub fn builder(trust: Option<&Trust>) -> reqwest::ClientBuilder {
         crate::install_crypto();

@@ -12,11 +12,13 @@ mod client;
 mod clocks;
 mod cluster;
 mod create;
+mod decommission;
 mod divergences;
 mod drain;
 mod edge_list;
 mod envelope;
 mod error;
+mod gateways;
 mod health;
 mod http;
 mod leader;
@@ -57,7 +59,7 @@ use ironfield_server_net::{Faults, Keys};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 
 /// The parts of a host or gateway process that the API needs.
@@ -85,6 +87,8 @@ pub struct HostConfig {
     pub core: ironfield_server_host::Handle,
     /// The most replicas of rooms that the core takes.
     pub rooms_max: usize,
+    /// How long a node may be silent before the cell does without it.
+    pub replace_after: Duration,
     pub archive: Arc<Archive>,
     pub archive_jobs: mpsc::Receiver<ArchiveJob>,
 }
@@ -145,8 +149,9 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
     } = config;
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
+    let replace_after = host.as_ref().map(|host| host.replace_after).unwrap_or_default();
     let (host, archive_jobs) = host
-        .map(|HostConfig { core, rooms_max, archive, archive_jobs }| {
+        .map(|HostConfig { core, rooms_max, archive, archive_jobs, .. }| {
             (Host { core, rooms_max, archive }, archive_jobs)
         })
         .unzip();
@@ -191,6 +196,8 @@ pub fn start(config: Config) -> std::io::Result<Arc<Node>> {
         node.spawn(async |node| node.run_archive().await);
         node.spawn(|node| node.keep_archiving(jobs));
         node.spawn(async |node| node.keep_releasing_passes().await);
+        node.spawn(async |node| node.keep_decommissioning().await);
+        node.spawn(async move |node| node.keep_removing_dead_gateways(replace_after).await);
         node.spawn(async |node| node.keep_announcing_divergences().await);
     }
     Ok(node)

@@ -1,147 +1,150 @@
-//! Whether a stopped host can be removed without the loss of a turn, a replay or a result.
+//! Removing a node, and the evidence that no turn, replay or result is lost with a host.
 //!
-//! Once it is removed nobody waits for it, and what only it had is called "not found". So it takes
-//! evidence that it has the last copy of nothing, or an operator's word that its disk is gone.
+//! [`RemovalCase`] judges what the hosts' cores say of the groups, and [`Testimony`] what their archives say.
 
+use crate::admin::{ensure_stopped, nothing_changed};
+use crate::archive::failed;
 use crate::health::{Evidence, listed};
 use crate::rpc::Rpc;
-use crate::{Node, Result};
-use ironfield_core_host::HostView;
+use crate::{Error, Node, Result};
+use ironfield_core_host::{Obstacle, RemovalCase};
 use ironfield_protocol::NodeId;
-use ironfield_server_archive::{Reliance, Testimony};
+use ironfield_protocol::format::{Format, Needs};
+use ironfield_server_archive::Testimony;
+use ironfield_server_membership::RunId;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-/// One host that has forgotten a group hides nothing, since the group's third host reports it.
-const FORGETFUL_MAX: usize = 1;
-
-/// The error says what to wait for, or what to do.
-pub async fn check(node: &Node, id: NodeId) -> Result<(), String> {
-    let (mut others, question) = (node.own_hosts(), Testify(id));
-    others.retain(|host| host.id != id);
-    let (evidence, answers) =
-        tokio::join!(Evidence::gather(node), node.call_each(&others, &question));
-    let answers = others.iter().zip(answers);
-    let testimonies = answers.filter_map(|(host, it)| Some((host.id, it.ok()?))).collect();
-    Case { id, evidence, testimonies }.judge()
+/// Removes a node that has stopped, if it has not run since `run`.
+pub async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
+    node.own_member(id)?;
+    ensure_stopped(node, id).await?;
+    if node.own_host(id).is_none() {
+        node.ensure_same_run(id, run).await?;
+        node.membership.update(|view| view.remove(id));
+        return Ok(());
+    }
+    let inquiry = Inquiry::hold(node, id).await;
+    if !inquiry.case().is_surely_removed() {
+        inquiry.objection().map_or(Ok(()), |why| Err(nothing_changed(why)))?;
+        node.ensure_same_run(id, run).await?;
+        inquiry.record(node).await?;
+    }
+    forget(node, id, run).await
 }
 
-struct Case {
+/// Takes a stopped host, whose removal has been decided, out of the archive's roster and the list of members.
+pub async fn forget(node: &Node, id: NodeId, run: RunId) -> Result<()> {
+    let is_recorded = node.membership.versions().in_use() > Format::FIRST;
+    if is_recorded && !Inquiry::hold(node, id).await.case().is_recorded() {
+        return Err(Error::conflict(format_args!(
+            "not every host takes host {id} for removed; give the command again"
+        )));
+    }
+    node.ensure_same_run(id, run).await?;
+    node.host()?.archive.forget(id).await.map_err(failed)?;
+    node.ensure_same_run(id, run).await?;
+    node.membership.update(|view| if is_recorded { view.forget(id) } else { view.remove(id) });
+    tracing::info!(host = %id, "a host has been removed");
+    Ok(())
+}
+
+/// What every host has just said that bears on the removal of host `id`.
+pub struct Inquiry {
     id: NodeId,
-    evidence: Evidence,
+    pub evidence: Evidence,
     testimonies: BTreeMap<NodeId, Testimony>,
 }
 
-impl Case {
-    fn judge(&self) -> Result<(), String> {
-        let id = self.id;
-        let held = self.evidence.groups().iter().filter(|it| it.replicas.contains(&id)).count();
-        if held > 0 {
-            return Err(format!(
-                "{held} group(s) still count on host {id}; give it up, and let them be replaced first"
-            ));
-        }
-        self.no_silent_host_shares_a_group()?;
-        let is_founded = self.evidence.cores().any(|(_, core)| core.ready);
-        if self.is_seen(id, |it| it.lost) || is_founded && !self.is_seen(id, |it| it.has_run) {
-            return Ok(());
-        }
-        self.its_objects_are_elsewhere().and_then(|()| self.no_group_is_forgotten()).map_err(|why| {
-            format!(
-                "{why}. Start it until `health` has nothing to say of the archive; or, if its disk is \
-                 gone for good, run `ironfield admin accept-loss {id}` first"
-            )
-        })
+impl Inquiry {
+    pub async fn hold(node: &Node, id: NodeId) -> Inquiry {
+        let (mut others, question) = (node.own_hosts(), Testify(id));
+        others.retain(|host| host.id != id);
+        let (evidence, answers) =
+            tokio::join!(Evidence::gather(node), node.call_each(&others, &question));
+        let answers = others.iter().zip(answers);
+        let testimonies = answers.filter_map(|(host, it)| Some((host.id, it.ok()?))).collect();
+        Inquiry { id, evidence, testimonies }
     }
 
-    /// Whether some host that answered says this of `host`.
-    fn is_seen(&self, host: NodeId, is_so: impl Fn(&HostView) -> bool) -> bool {
-        let mut views = self.evidence.cores().flat_map(|(_, core)| &core.hosts);
-        views.any(|view| view.id == host && is_so(view))
-    }
-
-    /// A group whose other hosts are silent is in nobody's report.
-    fn no_silent_host_shares_a_group(&self) -> Result<(), String> {
+    pub fn case(&self) -> RemovalCase<'_> {
         let members = self.evidence.reports.iter().map(|report| &report.status.info);
-        let members = members.filter(|info| info.peer_address.is_some()).map(|info| info.id);
-        let known = self.evidence.cores().flat_map(|(_, core)| &core.hosts).map(|host| host.id);
-        let mut silent: BTreeSet<_> = members.chain(known).collect();
-        silent.retain(|&host| {
-            let has_answered = self.testimonies.contains_key(&host)
-                && self.evidence.cores().any(|(answered, _)| answered == host);
-            host != self.id && !has_answered && !self.is_seen(host, |it| it.lost || it.vacated)
-        });
-        if silent.is_empty() {
-            return Ok(());
+        let has_answered = |host| host == self.id || self.testimonies.contains_key(&host);
+        let in_doubt = self.evidence.cores().filter(|(_, core)| core.is_in_doubt);
+        RemovalCase {
+            host: self.id,
+            asked: members.filter(|it| it.peer_address.is_some()).map(|it| it.id).collect(),
+            cores: self.evidence.cores().filter(|it| has_answered(it.0)).collect(),
+            restarted: Testimony::restarted(
+                &self.testimonies,
+                &Vec::from_iter(in_doubt.map(|it| it.0)),
+            ),
         }
-        Err(format!(
-            "host(s) {} do not answer, and may share a group with host {}; start them, or accept \
-             their loss",
-            listed(&Vec::from_iter(silent)),
-            self.id
-        ))
     }
 
-    /// What the host last said to each of the others, if it had finished a check of its copies.
-    fn last_words(&self) -> impl Iterator<Item = &Reliance> {
-        let words = self.testimonies.values().filter_map(|it| it.reliance.as_ref());
-        words.filter(|reliance| !reliance.hosts.is_empty())
-    }
-
-    /// A group is in nobody's report if its other two hosts cannot tell of it. One that has restarted since this
-    /// host stopped may have done so with an empty disk, and one that is lost or removed says nothing.
-    fn no_group_is_forgotten(&self) -> Result<(), String> {
-        let id = self.id;
-        if self.is_seen(id, |it| it.vacated) {
-            return Ok(());
-        }
-        let may_have_forgotten = |&(host, &epoch): &(&NodeId, &u64)| {
-            self.testimonies.get(host).is_none_or(|now| now.epoch != epoch)
-                || self.evidence.cores().any(|(it, core)| it == *host && core.is_in_doubt)
-        };
-        let since = self.last_words().map(|it| it.hosts.iter().filter(may_have_forgotten).count());
-        // Its last word leaves out the hosts that it had given up on by then.
-        let views = self.evidence.cores().flat_map(|(_, core)| &core.hosts);
-        let before = views.filter(|it| it.id == id).map(|it| it.partners_given_up as usize).max();
-        if since.min().is_none_or(|since| since + before.unwrap_or(0) > FORGETFUL_MAX) {
-            return Err(format!(
+    /// Says what to wait for, or what to do, unless the host can be removed.
+    pub fn objection(&self) -> Option<String> {
+        let (id, case) = (self.id, self.case());
+        let of_groups = match case.obstacle() {
+            Some(Obstacle::Groups(held)) => {
+                let advice = match case.is_requested() {
+                    true => "they move once a spare host has room",
+                    false => "give it up, and let them be replaced first",
+                };
+                return Some(format!("{held} group(s) still count on host {id}; {advice}"));
+            }
+            Some(Obstacle::Silent(hosts)) => {
+                return Some(format!(
+                    "host(s) {} do not answer, and may share a group with host {id}; start them, or \
+                     accept their loss",
+                    listed(&hosts)
+                ));
+            }
+            Some(Obstacle::Forgotten) => Some(format!(
                 "host {id} may hold a group that its other hosts have forgotten, or that was lost with them"
-            ));
-        }
-        // Hosts that have forgotten a group may know its name, and no longer who is in it.
-        match self.evidence.groups().iter().find(|it| it.replicas.is_empty()) {
-            Some(group) => Err(format!("host {id} may have the only log of group {}", group.id)),
+            )),
+            Some(Obstacle::OnlyLog(group)) => {
+                Some(format!("host {id} may have the only log of group {group}"))
+            }
+            None if case.has_nothing_to_lose() => return None,
+            None => None,
+        };
+        let of_archive = Testimony::last_copies(&self.testimonies).map(|hosts| {
+            let why = match hosts.is_empty() {
+                true => "no running host has compared its folder with it".into(),
+                false => format!(
+                    "the folders of host(s) {} are damaged, gone or not in use, or may have been replaced since it last checked them",
+                    listed(&hosts)
+                ),
+            };
+            format!("host {id} may have the last copies of archived matches, since {why}")
+        });
+        let why = of_archive.or(of_groups);
+        let Some(own) = self.evidence.report_of(id) else {
+            return why.map(|why| {
+                format!(
+                    "{why}. Start it until `health` has nothing to say of the archive; or, if its disk is \
+                     gone for good, run `ironfield admin accept-loss {id}` first"
+                )
+            });
+        };
+        let has_folder = self.testimonies.values().any(|it| it.is_folder);
+        own.archive_problem
+            .as_ref()
+            .filter(|_| has_folder)
+            .map(|it| format!("host {id} {it}"))
+            .or(why)
+    }
+
+    /// Has the cell's register record the removal. Format 1 has no place for that.
+    pub async fn record(&self, node: &Node) -> Result<()> {
+        // An `accept-loss` whose node died may have told only the hosts' cores.
+        node.accept_lost_folder(self.id, false).await?;
+        let (case, format) = (self.case(), Needs::met_by(node.membership.versions().in_use()));
+        match format.filter(|_| !case.is_recorded()) {
+            Some(format) => node.call_hosts(case.call(format), Some(self.id)).await,
             None => Ok(()),
         }
-    }
-
-    fn its_objects_are_elsewhere(&self) -> Result<(), String> {
-        let is_empty = self.last_words().next().is_some()
-            && self.last_words().all(|it| !it.has_objects)
-            && self.testimonies.values().all(|it| !it.has_objects);
-        if is_empty || self.testimonies.values().all(|it| !it.is_folder) {
-            return Ok(());
-        }
-        let doubted = |reliance: &Reliance| -> Vec<NodeId> {
-            let is_intact = |host, epoch| {
-                self.testimonies.get(host).is_some_and(|now| now.epoch == epoch && now.is_sound)
-            };
-            reliance
-                .hosts
-                .iter()
-                .filter(|&(host, &epoch)| !is_intact(host, epoch))
-                .map(|it| *it.0)
-                .collect()
-        };
-        let why = match self.last_words().map(doubted).min_by_key(Vec::len) {
-            Some(hosts) if hosts.is_empty() => return Ok(()),
-            Some(hosts) => format!(
-                "the folders of host(s) {} are damaged, gone or not in use, or may have been replaced since it stopped",
-                listed(&hosts)
-            ),
-            None => "no running host has compared its folder with it".into(),
-        };
-        Err(format!("host {} may have the last copies of archived matches, since {why}", self.id))
     }
 }
 

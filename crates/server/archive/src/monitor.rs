@@ -98,6 +98,7 @@ struct State {
     has_objects: bool,
     /// What each host last said that it relies on. It is kept for as long as the host is a member.
     reliances: BTreeMap<NodeId, Reliance>,
+    successors: BTreeMap<NodeId, reliance::Successors>,
     /// Partitions that are known or suspected to be short of copies, and how often that was noted.
     short: BTreeMap<Partition, u64>,
     is_sampled: bool,
@@ -208,6 +209,7 @@ impl Default for Monitor {
             inherited: Vec::new(),
             has_objects: false,
             reliances: BTreeMap::new(),
+            successors: BTreeMap::new(),
             short: BTreeMap::new(),
             is_sampled: false,
             is_full: false,
@@ -357,7 +359,7 @@ impl Archive {
         if known.is_some_and(|peer| peer.answer.as_ref().is_none_or(|it| it.epoch != probe.epoch)) {
             self.monitor.wake.notify_one();
         }
-        state.reliances.insert(probe.from, probe.reliance);
+        state.note_word(probe.from, probe.epoch, probe.reliance);
         let checked_against = state.checked.get(&probe.from).map(|(epoch, _)| *epoch);
         ProbeAnswer {
             epoch: state.epoch,
@@ -447,22 +449,23 @@ impl Archive {
         };
         let answers = join_all(keepers.iter().map(|it| cell.probe(it.id, probe.clone()))).await;
         let (mut state, mut clocks, now) = (self.monitor.state(), BTreeMap::new(), Instant::now());
-        let State { peers, reliances, .. } = &mut *state;
-        peers.retain(|&id, _| keepers.iter().any(|keeper| keeper.id == id));
+        state.peers.retain(|&id, _| keepers.iter().any(|keeper| keeper.id == id));
         for (keeper, answer) in keepers.iter().zip(answers) {
             let (last, heard_at) =
-                peers.remove(&keeper.id).map_or((None, now), |it| (it.answer, it.heard_at));
+                state.peers.remove(&keeper.id).map_or((None, now), |it| (it.answer, it.heard_at));
             let (keeper, is_silent) =
                 (Keeper { is_suspect: false, ..keeper.clone() }, answer.is_err());
             let mut peer = Peer { keeper, answer: last, is_silent, heard_at };
             if let Ok(answer) = answer {
                 clocks.insert(peer.keeper.machine.clone(), answer.unix_s);
-                reliances.insert(peer.keeper.id, answer.reliance.clone());
+                state.note_word(peer.keeper.id, answer.epoch, answer.reliance.clone());
                 (peer.answer, peer.heard_at) = (Some(answer), now);
             }
-            peers.insert(peer.keeper.id, peer);
+            state.peers.insert(peer.keeper.id, peer);
         }
+        let State { peers, reliances, successors, .. } = &mut *state;
         reliances.retain(|id, _| peers.contains_key(id));
+        successors.retain(|id, _| peers.contains_key(id));
         self.clock.set(clocks.into_values().collect());
     }
 

@@ -1,4 +1,6 @@
-//! `ironfield admin`: each command is one request, and prints the cell's health afterwards.
+//! `ironfield admin`: most commands are one request, and print the cell's health afterwards.
+
+mod decommission;
 
 mod cells;
 
@@ -47,10 +49,13 @@ enum Command {
     /// Move a node's leaderships and clients elsewhere, until it is restarted. Refused if stopping
     /// it would cost a group its majority
     Drain { node: NodeId },
+    /// Take a host out of its cell for good: give it up, wait until it has handed everything over, drain it
+    /// and remove it. Its process then exits. Safe to repeat and to interrupt, since the cell finishes by itself
+    Decommission { host: NodeId },
     /// Rebuild a host's replicas on other hosts now, without waiting for it to come back
     GiveUp {
         host: NodeId,
-        /// Let it hold replicas again
+        /// Let it hold replicas again, and call off its decommissioning
         #[arg(long)]
         undo: bool,
     },
@@ -108,6 +113,16 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             client.request(Method::POST, "/v1/nodes").json(&AddNode { api: api.to_string() })
         }
         Command::Drain { node } => on(Method::POST, node, "/drain"),
+        Command::Decommission { host } => {
+            let done = decommission::run(client, args.cell, *host).await?;
+            match args.json {
+                true => println!("{}", serde_json::to_string_pretty(&done)?),
+                false => {
+                    println!("Host {host} is removed. Its id can be used again, on an empty disk.")
+                }
+            }
+            return Ok(ExitCode::SUCCESS);
+        }
         Command::GiveUp { host, undo: false } => on(Method::POST, host, "/give-up"),
         Command::GiveUp { host, undo: true } => on(Method::DELETE, host, "/give-up"),
         Command::Remove { node } => on(Method::DELETE, node, ""),

@@ -151,6 +151,9 @@ impl Driver {
             if let Some(unreadable) = self.core.halted() {
                 return self.membership.versions().halt(unreadable.clone());
             }
+            if self.core.is_removed() {
+                return self.membership.on_removed();
+            }
             self.record_founding();
             self.report_disk_checks();
             while let Some(effect) = self.core.poll() {

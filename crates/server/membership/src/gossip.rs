@@ -5,8 +5,9 @@
 //! and its records of cells, so a node that does not hear from etcd knows them too.
 //! Every node does this with every host, so the views of a cell converge soon after any change.
 
-use crate::{CellRecord, Entry, Load, Membership, Status};
+use crate::{CellRecord, Entry, Load, Membership, Status, View};
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{Identity, NodeId, NodeInfo};
@@ -24,6 +25,9 @@ const INTERVAL: Duration = Duration::from_secs(5);
 /// The interval for a peer that did not answer the last one, and for a host that has yet to hear
 /// of a change of load. A busy node's load changes all the time, so that is not sent at once.
 const SHORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How long a node that leaves waits for the hosts to hear of it. They tell each other too.
+const LEAVE_WITHIN: Duration = Duration::from_secs(1);
 
 /// What gossip needs from the process that it runs in.
 pub trait LocalNode: Sync {
@@ -113,6 +117,14 @@ impl Membership {
                 }
             }
         }
+    }
+
+    /// Removes this node from its cell, and tells the hosts. Each call carries its sender's entry.
+    pub async fn leave(&self, node: &impl LocalNode) {
+        self.update(View::leave);
+        let hosts = self.gossip_targets().into_iter();
+        let told = join_all(hosts.map(|host| self.exchange(node, host, self.gossip(node))));
+        tokio::time::timeout(LEAVE_WITHIN, told).await.ok();
     }
 
     /// Answers a peer's gossip message. Admitting the caller has already merged its own entry.

@@ -1,7 +1,7 @@
 //! The registry: the keys in etcd through which cells find each other.
 //!
 //! ```text
-//! /ironfield/nodes/<cell>/<node>   an Entry, which only that cell watches
+//! /ironfield/nodes/<cell>/<node>   a member's Entry, which only that cell watches
 //! /ironfield/cells/<cell>          a CellRecord, written once the cell is founded (see `listing`)
 //! ```
 //!
@@ -15,6 +15,7 @@ use crate::etcd::Etcd;
 use crate::signed::Secrets;
 use crate::{CellRecord, Membership, Ousted, View};
 use anyhow::{Context, Result, ensure};
+use ironfield_protocol::format::Format;
 use ironfield_protocol::{CellId, NodeId};
 use published::Published;
 use std::sync::Arc;
@@ -171,12 +172,15 @@ impl Registry {
             });
             let view = local.borrow_and_update().clone();
             let may_write = conflict.is_none() && view.ousted.is_none();
-            for entry in published.missing_entries(&view).into_iter().filter(|_| may_write) {
+            if let Some(entry) = published.missing_entry(&view).filter(|_| may_write) {
                 let key = node_key(cell, entry.info.id);
                 etcd.put(&key, &published.secrets.sign(&key, &entry)?).await?;
                 published.note_written(entry);
             }
-            for id in published.take_forgotten(&view).into_iter().filter(|_| may_write) {
+            let keeps_tombstones = membership.versions().in_use() == Format::FIRST;
+            for id in
+                published.take_removed(&view, keeps_tombstones).into_iter().filter(|_| may_write)
+            {
                 etcd.delete(&node_key(cell, id)).await?;
             }
             metrics::gauge!("ironfield_registry_up").set(1);

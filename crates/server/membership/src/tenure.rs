@@ -55,6 +55,11 @@ pub enum Ousted {
     NumberTaken(String),
     #[error("cell {0} has been retired, and its number cannot be used again")]
     Retired(CellId),
+    #[error(
+        "host {0} has been removed from its cell, and its data directory is of no more use; to \
+         join again, start it on an empty one"
+    )]
+    Removed(NodeId),
 }
 
 /// When this process was last, or first, given each kind of bad news.
@@ -72,6 +77,11 @@ impl Membership {
 
     pub(crate) fn oust(&self, why: Ousted) {
         self.update(|view| view.oust(why));
+    }
+
+    /// Stops this process, whose core has learnt that its host has been removed.
+    pub fn on_removed(&self) {
+        self.oust(Ousted::Removed(self.me().id));
     }
 
     /// Records the founding of this node's cell, which only the first call can do. A node learns

@@ -16,9 +16,9 @@ use std::sync::Arc;
 /// A cell is meant to have some 16 hosts and their gateways. This limit only stops a runaway.
 const MEMBERS_MAX: usize = 1024;
 
-/// How many removed gateways are remembered. An autoscaler may make any number of them, and one that
-/// is forgotten can at worst come back as a dead member, to be removed again.
-const REMOVED_GATEWAYS_MAX: usize = 256;
+/// How many removed gateways, and hosts whose removal the register has, are remembered. An autoscaler may make
+/// any number of them, and one that is forgotten can at worst come back as a dead member, which the hosts remove again.
+const TOMBSTONES_MAX: usize = 256;
 
 /// A cell with fewer hosts can hold no group, so it is not published to the other cells.
 pub(crate) const HOSTS_MIN: usize = 3;
@@ -108,7 +108,8 @@ impl View {
         self.entries().filter(is_wanted).cloned().collect()
     }
 
-    pub(crate) fn is_connected(&self, id: NodeId) -> bool {
+    /// Whether this node has a peer connection with that one.
+    pub fn is_connected(&self, id: NodeId) -> bool {
         self.peers.get(&id).is_some_and(|peer| peer.connections > 0)
     }
 
@@ -200,36 +201,44 @@ impl View {
             }
             _ => return false,
         }
-        if self.removed_gateways().count() > REMOVED_GATEWAYS_MAX
-            && let Some((_, oldest)) = self.removed_gateways().min()
+        if self.passing_tombstones().count() > TOMBSTONES_MAX
+            && let Some((_, oldest)) = self.passing_tombstones().min()
         {
             self.peers.remove(&oldest);
         }
         true
     }
 
-    /// The version and the id of each removed gateway. Those that were removed later rank higher.
-    fn removed_gateways(&self) -> impl Iterator<Item = (u64, NodeId)> {
+    /// The version and the id of each tombstone that may be forgotten. Those that were removed later rank higher.
+    fn passing_tombstones(&self) -> impl Iterator<Item = (u64, NodeId)> {
         let removed = self.entries().filter(|it| it.removed && !it.is_or_was_host());
         removed.map(|it| (it.version, it.info.id))
     }
 
-    /// Whether `entry` is of a gateway that was removed before all those that are remembered.
+    /// Whether `entry` is such a tombstone, from before all those that are remembered.
     pub(crate) fn is_forgotten(&self, entry: &Entry) -> bool {
-        let later = || self.removed_gateways().filter(|&it| it > (entry.version, entry.info.id));
-        entry.removed && !entry.is_or_was_host() && later().count() >= REMOVED_GATEWAYS_MAX
+        let later = || self.passing_tombstones().filter(|&it| it > (entry.version, entry.info.id));
+        entry.removed && !entry.is_or_was_host() && later().count() >= TOMBSTONES_MAX
     }
 
     /// Removes a member other than this node. Only the removed node itself can undo that.
     pub fn remove(&mut self, id: NodeId) -> bool {
-        let Some(peer) = self.peers.get(&id).filter(|peer| !peer.entry.removed) else {
-            return false;
-        };
+        let entry = self.peers.get(&id).map(|peer| &peer.entry).filter(|it| !it.removed);
+        entry.map(|it| self.tombstone(it.clone())).is_some_and(|it| self.merge(it))
+    }
+
+    /// Removes a host whose removal the cell's register has. Only its id is kept, and only for a while.
+    pub fn forget(&mut self, id: NodeId) -> bool {
+        let Some(Peer { entry, .. }) = self.peers.get(&id) else { return false };
+        let info = NodeInfo { id, cell: entry.info.cell, ..NodeInfo::default() };
+        self.merge(self.tombstone(Entry { info, was_host: false, ..entry.clone() }))
+    }
+
+    fn tombstone(&self, entry: Entry) -> Entry {
         // The node may have become established since this entry was made.
-        let version = peer.entry.version.max(NEWCOMER + 1);
-        let earlier = self.removed_gateways().map(|(version, _)| version);
-        let version = earlier.fold(version, u64::max).saturating_add(1);
-        self.merge(Entry { version, removed: true, ..peer.entry.clone() })
+        let version = entry.version.max(NEWCOMER + 1);
+        let earlier = self.passing_tombstones().map(|(version, _)| version);
+        Entry { version: earlier.fold(version, u64::max).saturating_add(1), removed: true, ..entry }
     }
 
     /// Adds a node that a `--peer` flag names. It needs only an id, a cell and addresses.
@@ -256,8 +265,18 @@ impl View {
 
 /// This process's own entry, which changes by the rules of the module `tenure`.
 impl View {
+    /// Makes this process's entry its own tombstone, unless the id may be another's.
+    pub(crate) fn leave(&mut self) -> bool {
+        let holds_id = self.me.is_established() && self.rival.is_none() && self.ousted.is_none();
+        if holds_id {
+            self.me = self.tombstone(self.me.clone());
+        }
+        holds_id
+    }
+
     fn hear_of_own_id(&mut self, entry: Entry) -> bool {
-        if !entry.outranks(self.rival.as_ref().unwrap_or(&self.me)) || self.ousted.is_some() {
+        let has_ended = self.ousted.is_some() || self.me.removed;
+        if !entry.outranks(self.rival.as_ref().unwrap_or(&self.me)) || has_ended {
             return false;
         }
         if entry.run == self.me.run {

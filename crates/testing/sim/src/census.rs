@@ -82,6 +82,13 @@ impl<'a> Census<'a> {
         self.groups.values().any(|members| members.contains(node(at)) && others(members))
     }
 
+    /// A group that has saved something, and of which this machine is a voter with a log.
+    pub fn group_that_needs(&self, at: usize) -> Option<GroupId> {
+        let has_log = |id| self.log(id, node(at)).is_some_and(|it| it.last() > Position::FOUNDING);
+        let mut groups = self.groups.iter().filter(|(_, it)| it.voters.contains(&node(at)));
+        groups.find_map(|(&id, _)| has_log(id).then_some(id))
+    }
+
     /// Whether the working hosts agree on this machine's incarnation. Until they do, a new group may
     /// invite one that its disk has forgotten.
     pub fn is_known(&self, at: usize) -> bool {

@@ -114,3 +114,13 @@ fn matches_of_one_seat_and_of_many_keep_every_promise() {
     assert!(total.get("snapshots served") > 0 && total.get("divergences flagged in time") > 0);
     assert!(play("plain,sizes,officials", 12..18).get("orders obeyed") > 0);
 }
+
+#[test]
+fn hosts_are_decommissioned_and_their_ids_used_again_amid_other_faults() {
+    let mut total = play("plain,departures", 0..20);
+    total.merge(&play("churn,departures", 0..10));
+    for what in ["ids used again", "removals of silent hosts", "removed hosts started on old disks"]
+    {
+        assert!(total.get(what) > 0, "{total}");
+    }
+}

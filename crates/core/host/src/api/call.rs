@@ -110,6 +110,12 @@ pub enum Call {
     Timeline(Needs<2>, MatchId),
     /// Finds the newest of the matches led by this host that fit, up to that many. The answer is `Reply::Found`.
     Search(Needs<2>, Box<Filter>, usize),
+    /// Gives that host up, and records that it is to be removed. The caller sends this to every host, as it
+    /// does `GiveUp`. The answer is `Reply::Done`.
+    Decommission(Needs<2>, NodeId),
+    /// Removes that host, in the way that [`RemovalCase::call`](crate::RemovalCase::call) says. The caller
+    /// sends this to every host. The answer is `Reply::Done`.
+    Remove { format: Needs<2>, host: NodeId, was_lost: bool },
 }
 
 /// A step in suspending or forking a match.
@@ -268,6 +274,19 @@ pub struct Overview {
     /// The player-minutes that this host has counted in the last five, as a leader.
     #[serde(default, with = "OptionalSince::<2>")]
     pub recent_minutes: MinuteCounts,
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub departures: Box<DeparturesView>,
+}
+
+/// What one host's register says of the hosts that leave.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeparturesView {
+    /// The hosts that are being decommissioned.
+    pub requested: Vec<NodeId>,
+    /// The hosts that have been removed, and whose ids no host has taken since.
+    pub removed: Vec<NodeId>,
+    /// For each silent host, those with which it may still share a group.
+    pub possible_partners: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
 /// One host, as another sees it.

@@ -30,6 +30,11 @@ impl Past {
         self.0.iter().map(|(&incarnation, &age)| (incarnation, age))
     }
 
+    /// The last incarnation that saved anything, and its age.
+    pub fn latest(&self) -> (Incarnation, Age) {
+        self.iter().last().unwrap_or_default()
+    }
+
     /// Notes that this incarnation has reached `age`. Returns whether that is news.
     pub fn note(&mut self, incarnation: Incarnation, age: Age) -> bool {
         if age <= self.age_of(incarnation) || incarnation < self.horizon() {

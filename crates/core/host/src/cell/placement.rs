@@ -129,8 +129,12 @@ fn slow(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
 ///
 /// One that is not admitted comes later still, and only if it is lost or has never been heard. It then counts
 /// only once both other voters have saved its name. Any other would count at once, and is about to be admitted.
+///
+/// One that is being decommissioned may be removed at any moment, unless too few hosts would stay.
 fn absent(cell: &Cell, now: Time, beside: &[NodeId]) -> Option<NodeId> {
-    let ranked = cell.hosts().filter_map(|(id, peer)| {
+    let stays = |host| cell.register.departures.requested().all(|it| it != host);
+    let needs_all = cell.hosts().filter(|&(id, _)| stays(id)).count() < REPLICAS;
+    let ranked = cell.hosts().filter(|&(id, _)| needs_all || stays(id)).filter_map(|(id, peer)| {
         let is_given_up = cell.health(now, id) == Health::GivenUp;
         let is_unknown = cell.incarnation_of(id) == Incarnation::default();
         if cell.awaits_admission(id) && !is_unknown && !cell.is_lost(id) {

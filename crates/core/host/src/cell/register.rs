@@ -8,6 +8,7 @@
 use crate::cell::admissions::Admissions;
 use crate::cell::ages::Ages;
 use crate::cell::decisions::Decisions;
+use crate::cell::departures::Departures;
 use crate::cell::incarnation::{Incarnation, Incarnations};
 use crate::cell::untraced::Untraced;
 use crate::raft::members::Members;
@@ -32,6 +33,8 @@ pub struct Register {
     /// The groups that never close another turn. None ever leaves this set.
     #[serde(default, with = "Since::<2>")]
     pub sealed: BTreeSet<GroupId>,
+    #[serde(default, with = "Since::<2>")]
+    pub departures: Departures,
 }
 
 /// The group that holds the cell's idempotency keys.
@@ -79,6 +82,8 @@ impl Register {
         self.untraced.merge(other.untraced);
         self.ages.merge(&other.ages);
         self.sealed.extend(other.sealed);
+        self.departures.merge(other.departures);
+        self.departures.tidy(&self.decisions, &self.ages);
     }
 
     /// Whether the two differ in more than their ages, which change all the time.
@@ -93,9 +98,11 @@ impl Register {
             untraced,
             ages: _,
             sealed,
+            departures,
         } = self;
-        (founding, key_group, incarnations, sealed)
-            != (&other.founding, &other.key_group, &other.incarnations, &other.sealed)
+        *departures != other.departures
+            || (founding, key_group, incarnations, sealed)
+                != (&other.founding, &other.key_group, &other.incarnations, &other.sealed)
             || (first_heard, admissions, decisions, untraced)
                 != (&other.first_heard, &other.admissions, &other.decisions, &other.untraced)
     }

@@ -16,7 +16,7 @@ impl Cell {
     }
 
     fn has_left(&self, host: NodeId) -> bool {
-        self.is_lost(host) || self.removed.contains(&host)
+        self.is_lost(host) || self.is_removed(host)
     }
 
     /// Whether that host may ever have been given a replica.

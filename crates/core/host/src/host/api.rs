@@ -45,6 +45,8 @@ impl Host {
             }
             Call::GiveUp { .. }
             | Call::AcceptLoss(_)
+            | Call::Decommission(..)
+            | Call::Remove { .. }
             | Call::AcceptDamage(_)
             | Call::AcceptUntraced => {
                 return self.on_order(id, call, None);

@@ -90,6 +90,9 @@ impl Host {
     }
 
     pub(super) fn on_forgot(&mut self, host: NodeId, loss: Loss) {
+        if self.cx.cell.register.departures.is_removed(host) {
+            return;
+        }
         self.cx.wal.amend_doubt(|doubt| {
             doubt.is_shared |= loss == Loss::Undated || !doubt.cleared.contains(&host);
         });

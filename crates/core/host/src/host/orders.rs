@@ -7,6 +7,7 @@ use crate::api::call::{Call, CallId, Refusal, Reply};
 use crate::cell::decisions::Verdict;
 use crate::host::sealing::unfinished_upgrade;
 use crate::host::state::Host;
+use crate::raft::members::REPLICAS;
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{GroupId, NodeId};
 
@@ -16,6 +17,11 @@ impl Host {
             Call::GiveUp { host, given_up: true } => self.decide(host, Verdict::GivenUp, as_of),
             Call::GiveUp { host, given_up: false } => self.decide(host, Verdict::InService, as_of),
             Call::AcceptLoss(host) => self.decide(host, Verdict::Lost, as_of),
+            Call::Decommission(..) | Call::Remove { .. } if self.format() == Format::FIRST => {
+                Err(unfinished_upgrade())
+            }
+            Call::Decommission(_, host) => self.decommission(host, as_of),
+            Call::Remove { host, was_lost, .. } => self.remove(host, was_lost, as_of.unwrap_or(0)),
             Call::AcceptDamage(group) => return self.accept_damage(id, group, as_of),
             Call::AcceptUntraced => match self.cx.cell.register.untraced.accept(as_of) {
                 true => Ok(()),
@@ -68,14 +74,37 @@ impl Host {
             return Err(Refusal::Invalid(format!("a later order about host {host} came first")));
         }
         decisions.decide_after(version, host, verdict);
+        cell.register.departures.tidy(decisions, &cell.register.ages);
         if verdict == Verdict::Lost {
             // Should the host come back, it then counts only once every voter has heard it, and so
             // has withdrawn the loss.
-            let has_run = cell.register.incarnations.has(host);
-            let fence = (host, cell.incarnation_of(host).successor(0));
-            cell.register.incarnations.merge(has_run.then_some(fence));
+            cell.fence(host);
             cell.revoke_admissions();
         }
+        Ok(())
+    }
+
+    fn decommission(&mut self, host: NodeId, as_of: Option<u64>) -> Result<(), Refusal> {
+        let cell = &self.cx.cell;
+        let departures = &cell.register.departures;
+        if departures.is_removed(host) || departures.requested().any(|it| it == host) {
+            return Ok(());
+        }
+        if cell.hosts().filter(|&(it, _)| it != host && !cell.is_given_up(it)).count() < REPLICAS {
+            let why = format!(
+                "the cell would have fewer than three hosts without host {host}; first add another"
+            );
+            return Err(Refusal::Invalid(why));
+        }
+        let known = cell.register.decisions.version(host);
+        if as_of.is_some_and(|version| version < known) {
+            return Err(Refusal::Invalid(format!("a later command about host {host} came first")));
+        }
+        if let Err(refusal @ Refusal::Invalid(_)) = self.decide(host, Verdict::GivenUp, as_of) {
+            return Err(refusal);
+        }
+        let register = &mut self.cx.cell.register;
+        register.departures.request(host, register.decisions.version(host));
         Ok(())
     }
 

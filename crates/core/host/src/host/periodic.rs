@@ -62,6 +62,7 @@ impl Host {
             cell.broadcast(&mut self.cx.out, &PeerMessage::Leads(served));
             self.cx.cell.note_unheld_groups();
             self.abandon_failed_foundings();
+            self.note_partings();
             self.broadcast_register();
             self.share_tombstones();
             self.tidy_disk();

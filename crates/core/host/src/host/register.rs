@@ -54,21 +54,31 @@ impl Host {
 
     /// Adds what another copy of the register knows to this host's.
     pub(super) fn on_register(&mut self, other: Register) {
-        let register = &mut self.cx.cell.register;
-        if register.is_foreign_to(other.founding) {
+        if self.cx.cell.register.is_foreign_to(other.founding) {
             cov_mark::hit!(register_of_another_cell_ignored);
             return;
         }
+        // The disk must not learn of its removal, or it would pass for one that had joined since.
+        if self.is_removed_by(&other) {
+            cov_mark::hit!(removed_host_stopped);
+            self.is_removed = true;
+            return;
+        }
+        let register = &mut self.cx.cell.register;
         let former = register.key_group_id();
         let (me, running) = (self.cx.config.id, self.cx.wal.notes.incarnation());
         let forgotten = register.ages.of(me).forgotten(other.ages.of(me), running);
-        if let Some((first, doubt)) = other.first_heard.get(&me).zip(self.cx.wal.doubt())
-            && !doubt.since.contains(first)
+        let first = other.first_heard.get(&me).copied();
+        register.merge(other);
+        self.cx.out.sender.founding = register.founding;
+        self.cx.cell.pass_over_removed_hosts();
+        self.reuse_id(former.is_none());
+        if let Some((first, doubt)) = first.zip(self.cx.wal.doubt())
+            && !doubt.since.contains(&first)
+            && first >= self.cx.wal.notes.owned_up()
         {
             self.cx.wal.amend_doubt(Doubt::confirm_loss);
         }
-        register.merge(other);
-        self.cx.out.sender.founding = register.founding;
         if forgotten.iter().any(|&it| it >= self.cx.wal.notes.owned_up()) {
             self.start_over_if_superseded();
             self.own_up();

@@ -28,6 +28,8 @@ pub struct Host {
     pub(super) last_tick: Time,
     /// Whether a witness has shown, in this run, that the disk is old.
     pub(super) has_owned_up: bool,
+    /// Whether the cell has removed the host of this disk.
+    pub(super) is_removed: bool,
     /// The hosts whose registers this run has seen, and which would have shown that.
     pub(super) disk_checked_by: BTreeSet<NodeId>,
 }

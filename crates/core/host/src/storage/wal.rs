@@ -246,6 +246,13 @@ impl Wal {
         self.note_host();
     }
 
+    /// Writes that this blank disk is a new host's, and knows nothing of the incarnations before `fence`.
+    pub fn begin_anew(&mut self, fence: Incarnation) {
+        self.amend_doubt(|doubt| (doubt.loss, doubt.is_shared) = (Loss::Unconfirmed, false));
+        self.notes.host.owned_up = fence.max(self.notes.host.owned_up);
+        self.note_host();
+    }
+
     /// Changes the doubt, if there is one, and writes it if it then differs.
     pub fn amend_doubt(&mut self, amend: impl FnOnce(&mut Doubt)) {
         let before = self.doubt.clone();

@@ -285,6 +285,10 @@ impl Cell {
         overview
     }
 
+    pub fn is_removed(&self, id: NodeId) -> bool {
+        self.hosts[&id].is_removed()
+    }
+
     pub fn stats(&self, id: NodeId) -> Stats {
         self.hosts[&id].stats()
     }

@@ -6,6 +6,7 @@ mod cell;
 mod cohorts;
 mod damage;
 mod decisions;
+mod departures;
 mod disbanding;
 mod feeds;
 mod forgetting;

@@ -27,7 +27,7 @@ use crate::rpc::Rpc;
 use crate::{Node, Result};
 use futures_util::future::join_all;
 use ironfield_core_host::Overview;
-use ironfield_protocol::api::{Cluster, GroupStatus};
+use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -81,6 +81,12 @@ impl Evidence {
     /// The hosts whose cores answered, each with what it said.
     pub fn cores(&self) -> impl Iterator<Item = (NodeId, &Overview)> {
         self.reports.iter().filter_map(|it| Some((it.status.info.id, it.core.as_ref()?)))
+    }
+
+    /// What node `id` said, if it answered.
+    pub fn report_of(&self, id: NodeId) -> Option<&NodeReport> {
+        let has_answered = |it: &&NodeReport| it.status.state != NodeState::Unreachable;
+        self.reports.iter().filter(has_answered).find(|it| it.status.info.id == id)
     }
 
     /// The hosts that are receiving the status messages of host `id`.

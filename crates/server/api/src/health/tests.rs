@@ -66,6 +66,7 @@ fn sound_cell() -> Evidence {
                 awaited_witnesses: Vec::new(),
                 recent_minutes: Default::default(),
                 is_in_doubt: false,
+                departures: Default::default(),
             }),
             segments_verified: true,
             is_leaving: false,

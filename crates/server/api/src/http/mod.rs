@@ -122,6 +122,8 @@ fn internal() -> Router<Arc<Node>> {
 
 fn rpcs() -> Vec<Route> {
     vec![
+        route::<crate::decommission::ReadProgress>(),
+        route::<crate::decommission::Request>(),
         route::<drain::Drain>(),
         route::<drain::MayDrain>(),
         route::<admin::AdminCommand>(),

@@ -9,6 +9,7 @@ use super::scopes::ScopedRoutes;
 use crate::admin::{AdminCommand, ReadVersion};
 use crate::archive::ReadLoss;
 use crate::cluster::Scrape;
+use crate::decommission::ReadProgress;
 use crate::health::{CheckHealth, GetReport};
 use crate::matches::Inspect;
 use crate::members::RunOf;
@@ -77,6 +78,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(ReadOnly, "/v1/cluster", get(cluster))
         .add(ReadOnly, "/v1/node", get(this_node))
         .add(ReadOnly, "/v1/nodes/{id}/metrics", get(node_metrics))
+        .add(ReadOnly, "/v1/nodes/{id}/decommission", get(decommission_progress))
         .add(ReadOnly, "/v1/key", get(this_key))
         .add(Matchmaker, "/v1/matches/{id}/divergences/{turn}", get(divergences::report))
         .add(
@@ -108,6 +110,7 @@ pub fn routes(node: &Arc<Node>) -> ScopedRoutes {
         .add(Operator, "/v1/cells/{id}/retire", post(retire_cell))
         .add(Operator, "/v1/nodes", post(add_node))
         .add(Operator, "/v1/nodes/{id}", delete(on_process(AdminCommand::Remove)))
+        .add(Operator, "/v1/nodes/{id}/decommission", post(decommission))
         .add(Operator, "/v1/nodes/{id}/drain", post(on_process(AdminCommand::Drain)))
         .add(Operator, "/v1/nodes/{id}/accept-loss", post(on_host(accept_loss)))
         .add(Operator, "/v1/nodes/{id}/give-up", post(on_host(give_up)))
@@ -431,6 +434,22 @@ async fn node_metrics(
     Query(cell): Query<InCell>,
 ) -> Result<String> {
     node.call_cell(cell.or_own(&node), &Scrape(id)).await
+}
+
+async fn decommission(
+    State(node): Shared,
+    Id(id): Id<NodeId>,
+    Query(cell): Query<InCell>,
+) -> Result<Reply<Decommission>> {
+    node.decommission(cell.or_own(&node), id).await.map(Reply)
+}
+
+async fn decommission_progress(
+    State(node): Shared,
+    Id(id): Id<NodeId>,
+    Query(cell): Query<InCell>,
+) -> Result<Reply<Decommission>> {
+    node.call_cell(cell.or_own(&node), &ReadProgress(id)).await.map(Reply)
 }
 
 async fn add_node(

@@ -13,7 +13,7 @@ use ironfield_server_api::telemetry::Metrics;
 use ironfield_server_api::{AUDIT_TARGET, AuditWriter, HostConfig};
 use ironfield_server_archive::{Archive, Home, Location, Store};
 use ironfield_server_edge::Addresses;
-use ironfield_server_membership::{Membership, Registry};
+use ironfield_server_membership::{Membership, Ousted, Registry};
 use ironfield_server_net::text::trim;
 use ironfield_server_net::{Faults, Keys, addresses};
 use std::net::{Ipv6Addr, SocketAddr, TcpListener};
@@ -44,6 +44,9 @@ const HALT_CHECK_EVERY: Duration = Duration::from_millis(100);
 const STOP_WITHIN: Duration = Duration::from_secs(10);
 
 const SAVE_ADDRESSES_EVERY: Duration = Duration::from_secs(1);
+
+/// A data directory that has this file is that of a removed host. The Helm chart looks for it too.
+const REMOVED_FILE: &str = "removed";
 
 const LOG_LINES_QUEUED_MAX: usize = 4096;
 
@@ -118,6 +121,10 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
     let opener = Identity { cluster, cell: me.cell, founding: None, node: Some(me.id) };
     let owner = args.data.as_ref().map(|data| ironfield_server_storage::check_owner(data, opener));
     let founding = owner.transpose()?.flatten().and_then(|owner| owner.founding);
+    let removed_file = args.data.as_ref().map(|data| data.join(REMOVED_FILE));
+    if host_args.is_some() && removed_file.as_ref().is_some_and(|file| file.exists()) {
+        return Err(Ousted::Removed(me.id).into());
+    }
     let membership =
         Membership::of_process(me, cluster, founding, args.format_max(), etcd.is_some());
     let region = args.region.as_deref().map(trim).filter(|name| !name.is_empty());
@@ -169,13 +176,20 @@ async fn serve(args: &NodeArgs, host_args: Option<&ReplicaArgs>) -> Result<()> {
         async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
     tokio::select! {
         () = stop() => {}
-        why = halt => return Err(why),
+        why = halt => {
+            if let (Some(Ousted::Removed(_)), Some(file)) = (why.downcast_ref(), removed_file) {
+                // Without it, the next start would run until it heard another host.
+                std::fs::write(file, format!("{why}\n")).ok();
+            }
+            return Err(why);
+        }
     }
     tracing::info!("draining; signal again to stop at once");
     tokio::select! {
         drained = node.prepare_to_stop() => if let Err(error) = drained { tracing::warn!(%error, "stopping anyway") },
         () = stop() => {}
     }
+    node.leave_if_gateway().await;
     // Stopping blocks, so it is done on another thread. This one must go on taking archive jobs
     // until the host has stopped.
     let stopping = tokio::task::spawn_blocking(move || {
@@ -252,7 +266,7 @@ fn start_host(
         faults: faults.clone(),
         tuning: host.tuning(node),
     };
-    let rooms_max = config.replica.rooms_max;
+    let (rooms_max, replace_after) = (config.replica.rooms_max, config.replica.replace_after);
     let (jobs, archive_jobs) = tokio::sync::mpsc::channel(ARCHIVE_QUEUE);
     let checked = archive.clone();
     // A job that cannot be sent is dropped, which reports it as failed.
@@ -262,7 +276,7 @@ fn start_host(
         move |hosts, is_old| checked.note_disk_checked(hosts, is_old),
         move |job| drop(jobs.blocking_send(job)),
     )?;
-    Ok(HostConfig { core, rooms_max, archive, archive_jobs })
+    Ok(HostConfig { core, rooms_max, replace_after, archive, archive_jobs })
 }
 
 fn start_edge(

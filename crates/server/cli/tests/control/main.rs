@@ -12,6 +12,7 @@ mod bad_buckets;
 mod broadcast;
 mod cells;
 mod cheats;
+mod decommission;
 mod defaults;
 mod desyncs;
 mod feed_gaps;

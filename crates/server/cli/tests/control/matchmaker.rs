@@ -70,6 +70,8 @@ fn every_operation_works_over_tls_as_it_is_described() {
     api.call("POST /v1/nodes/3/accept-loss").assert_refused(409, Conflict, "still running");
     api.call("GET /v1/key").bytes();
     api.call("GET /v1/cells").bytes();
+    api.call("GET /v1/nodes/3/decommission").bytes();
+    api.call("POST /v1/nodes/4/decommission").assert_refused(409, Conflict, "leaves by itself");
     // This one succeeds only once every disk is damaged, which the cluster tests arrange.
     let sound_group = api.call("POST /v1/groups/0123456789ab/accept-damage");
     sound_group.assert_refused(409, Conflict, "nothing changed");
@@ -101,6 +103,7 @@ fn every_operation_works_over_tls_as_it_is_described() {
     api.covered.borrow_mut().extend(refused.map(String::from));
     [3, 4].into_iter().for_each(|id| lab.kill(id));
     api.call("DELETE /v1/nodes/4").bytes();
+    api.call("POST /v1/nodes/4/decommission").bytes();
     api.call("POST /v1/nodes/3/accept-loss").bytes();
 
     let paths = DESCRIPTION["paths"].as_object().unwrap().values();

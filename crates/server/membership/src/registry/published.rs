@@ -108,23 +108,23 @@ impl Published {
         self.record(own).is_some() && view.record(own).is_none()
     }
 
-    /// The entries that this node should write: its own, and those of removed nodes.
-    pub fn missing_entries(&self, view: &View) -> Vec<Entry> {
-        let ours = view.entries().filter(|entry| entry.removed || *entry == view.me());
-        let is_due = |&entry: &&Entry| {
-            self.entries.get(&entry.info.id).is_none_or(|there| {
-                entry.outranks(&there.record) || !there.will_last && *entry == there.record
-            })
-        };
-        ours.filter(is_due).cloned().collect()
+    /// This node's entry, if it should write that.
+    pub fn missing_entry(&self, view: &View) -> Option<Entry> {
+        let me = view.me();
+        let is_due = self.entries.get(&me.info.id).is_none_or(|there| {
+            me.outranks(&there.record) || !there.will_last && *me == there.record
+        });
+        (is_due && !me.removed).then(|| me.clone())
     }
 
-    /// Takes out the entries of removed nodes that are no longer remembered, and returns their ids.
-    pub fn take_forgotten(&mut self, view: &View) -> Vec<NodeId> {
-        let is_forgotten = |&id: &NodeId, it: &mut Genuine<Entry>| {
-            view.entry(id).is_none() && view.is_forgotten(&it.record)
+    /// Takes out the entries of removed nodes, and returns their ids. A node of format 1 would write a
+    /// tombstone back, so those stay while it `keeps_tombstones`.
+    pub fn take_removed(&mut self, view: &View, keeps_tombstones: bool) -> Vec<NodeId> {
+        let is_removed = |&id: &NodeId, it: &mut Genuine<Entry>| match view.entry(id) {
+            Some(known) => known.removed && !(it.record.removed && keeps_tombstones),
+            None => view.is_forgotten(&it.record),
         };
-        self.entries.extract_if(.., is_forgotten).map(|(id, _)| id).collect()
+        self.entries.extract_if(.., is_removed).map(|(id, _)| id).collect()
     }
 
     /// A record that this node should write: this cell's own, or one that etcd lacks, has in an

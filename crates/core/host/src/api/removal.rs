@@ -1,0 +1,155 @@
+//! Whether a cell's groups can do without a host for good.
+//!
+//! Once a host is removed nobody waits for it. So it takes evidence that it has the last copy of no group, or
+//! an operator's word that its disk is gone.
+
+use crate::api::call::{Call, GroupView, Health, HostView, Overview, Role};
+use crate::raft::members::REPLICAS;
+use ironfield_protocol::format::Needs;
+use ironfield_protocol::{GroupId, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// One host that has forgotten a group hides nothing, since the group's third host reports it.
+const FORGETFUL_MAX: usize = 1;
+
+/// What the hosts of a cell have just said that bears on the removal of one.
+pub struct RemovalCase<'a> {
+    pub host: NodeId,
+    /// The hosts that were asked.
+    pub asked: Vec<NodeId>,
+    /// The answers, with that of `host` if it runs.
+    pub cores: BTreeMap<NodeId, &'a Overview>,
+    /// For each list that `host` left of the hosts which ran beside it, those that have since restarted or stopped.
+    pub restarted: Vec<Vec<NodeId>>,
+}
+
+/// Why a host may not be removed yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// This many groups name it, or are still on its disk.
+    Groups(usize),
+    /// These hosts do not answer, and may share a group with it.
+    Silent(Vec<NodeId>),
+    /// It may hold a group that its other hosts have forgotten, or that was lost with them.
+    Forgotten,
+    /// It may have the only log of this group.
+    OnlyLog(GroupId),
+}
+
+impl RemovalCase<'_> {
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        let (groups, own) = (self.groups(), self.cores.get(&self.host));
+        let naming = groups.values().filter(|it| it.replicas.contains(&self.host)).count();
+        let is_vacated =
+            |own: &Overview| own.hosts.iter().any(|it| it.id == self.host && it.vacated);
+        let held = own.map_or(0, |own| own.groups.len().max(usize::from(!is_vacated(own))));
+        if naming.max(held) > 0 {
+            return Some(Obstacle::Groups(naming.max(held)));
+        }
+        if own.is_some_and(|own| !own.is_in_doubt) {
+            return None;
+        }
+        // A group whose other hosts are silent is in nobody's report.
+        let mut silent = self.silent();
+        silent.retain(|&it| !self.is_seen(it, |it| it.lost || it.vacated) && !self.is_excused(it));
+        if !silent.is_empty() {
+            return Some(Obstacle::Silent(silent));
+        }
+        if self.has_nothing_to_lose() || self.is_seen(self.host, |it| it.vacated) {
+            return None;
+        }
+        if self.may_hold_a_forgotten_group() {
+            return Some(Obstacle::Forgotten);
+        }
+        // Hosts that have forgotten a group may know its name, and no longer who is in it.
+        groups.values().find(|it| it.replicas.is_empty()).map(|it| Obstacle::OnlyLog(it.id))
+    }
+
+    /// The call that removes the host, unless something has been decided about it since these answers.
+    pub fn call(&self, format: Needs<2>) -> Call {
+        let versions = self.cores.values().flat_map(|core| &core.versions);
+        let version = versions.filter(|it| it.0 == self.host).map(|it| it.1).max();
+        let was_lost = self.is_seen(self.host, |it| it.lost);
+        let removal = Call::Remove { format, host: self.host, was_lost };
+        Call::AsOf(version.unwrap_or(0), Box::new(removal))
+    }
+
+    /// Whether the host's loss has been accepted, or it has never run.
+    pub fn has_nothing_to_lose(&self) -> bool {
+        let is_founded = self.cores.values().any(|core| core.ready);
+        self.is_seen(self.host, |it| it.lost)
+            || is_founded && !self.is_seen(self.host, |it| it.has_run)
+    }
+
+    /// Whether every other host that answered has the command to decommission it.
+    pub fn is_requested(&self) -> bool {
+        self.all_others_say(|core| core.departures.requested.contains(&self.host))
+    }
+
+    /// Whether every other host that answered has recorded its removal.
+    pub fn is_recorded(&self) -> bool {
+        self.all_others_say(|core| core.departures.removed.contains(&self.host))
+    }
+
+    /// Whether, besides, no new host can have been admitted under its id, which takes two hosts.
+    pub fn is_surely_removed(&self) -> bool {
+        let silent = self.silent().into_iter().filter(|&it| !self.is_seen(it, |it| it.lost));
+        self.is_recorded() && silent.count() <= 1
+    }
+
+    fn all_others_say(&self, is_so: impl Fn(&Overview) -> bool) -> bool {
+        let mut others = self.cores.iter().filter(|it| *it.0 != self.host).peekable();
+        others.peek().is_some() && others.all(|(_, core)| is_so(core))
+    }
+
+    /// Each group as its replica of the latest term sees it.
+    fn groups(&self) -> BTreeMap<GroupId, &GroupView> {
+        let mut views = Vec::from_iter(self.cores.values().flat_map(|core| &core.groups));
+        views.sort_by_key(|view| (view.term, view.role == Role::Leader));
+        views.into_iter().map(|view| (view.id, view)).collect()
+    }
+
+    fn views_of(&self, host: NodeId) -> impl Iterator<Item = &HostView> {
+        self.cores.values().flat_map(|core| &core.hosts).filter(move |view| view.id == host)
+    }
+
+    /// Whether some host that answered says this of `host`.
+    fn is_seen(&self, host: NodeId, is_so: impl Fn(&HostView) -> bool) -> bool {
+        self.views_of(host).any(is_so)
+    }
+
+    /// The other hosts that have not answered, and are not removed.
+    fn silent(&self) -> Vec<NodeId> {
+        let known = self.cores.values().flat_map(|core| &core.hosts).map(|host| host.id);
+        let mut hosts = BTreeSet::from_iter(known.chain(self.asked.iter().copied()));
+        hosts.retain(|it| *it != self.host && !self.cores.contains_key(it));
+        hosts.retain(|it| !self.all_others_say(|core| core.departures.removed.contains(it)));
+        hosts.into_iter().collect()
+    }
+
+    /// Whether the registers show that the host shares a group with none of the hosts that `are_meant`.
+    fn has_parted_from(&self, are_meant: impl Fn(&NodeId) -> bool) -> bool {
+        let lists = self.cores.values().map(|core| &core.departures.possible_partners);
+        let mut lists = lists.filter_map(|it| it.get(&self.host)).peekable();
+        lists.peek().is_some() && !lists.flatten().any(are_meant)
+    }
+
+    /// Whether that silent host need not be asked. Fewer hosts than a group has may be the ones that are cut off.
+    fn is_excused(&self, other: NodeId) -> bool {
+        self.cores.len() >= REPLICAS
+            && self.views_of(other).all(|it| it.health == Health::GivenUp)
+            && self.has_parted_from(|&it| it == other)
+    }
+
+    /// A group is in nobody's report if its other two hosts cannot tell of it. One that has restarted since this
+    /// host stopped may have done so with an empty disk, and one that is lost or removed says nothing.
+    fn may_hold_a_forgotten_group(&self) -> bool {
+        let may_have_forgotten = |other: &&NodeId| !self.has_parted_from(|it| it == *other);
+        let since =
+            self.restarted.iter().map(|hosts| hosts.iter().filter(may_have_forgotten).count());
+        let since = since.chain(self.has_parted_from(|_| true).then_some(0));
+        // Its lists leave out the hosts that it had given up on by then.
+        let before = self.views_of(self.host).map(|it| it.partners_given_up as usize).max();
+        since.min().is_none_or(|since| since + before.unwrap_or(0) > FORGETFUL_MAX)
+    }
+}

@@ -1,0 +1,108 @@
+//! Which hosts are being decommissioned, and which have been removed. This is a part of the cell's register.
+
+use crate::cell::ages::{Age, Ages};
+use crate::cell::decisions::{Decisions, Verdict};
+use crate::cell::incarnation::Incarnation;
+use ironfield_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departures {
+    /// The version of the verdict under which each host was to be decommissioned, and whether that is over.
+    requests: BTreeMap<NodeId, (u64, bool)>,
+    /// The latest removal of each id.
+    removals: BTreeMap<NodeId, Removal>,
+    /// The first host had no group with the second, which had saved this much. That holds until it saves more.
+    partings: BTreeMap<(NodeId, NodeId), (Incarnation, Age)>,
+}
+
+/// The end of one disk's membership. The greater of two is the newer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Removal {
+    /// The version of the verdict on the host at that time.
+    pub version: u64,
+    /// Whether a host has joined under the id since.
+    pub is_reused: bool,
+    /// The version of the latest removal that showed the host to have the last copy of nothing. That is this one,
+    /// unless its loss had been accepted.
+    pub last_proven: Option<u64>,
+    /// This comes after every incarnation that the host had as a member.
+    pub fence: Incarnation,
+}
+
+impl Departures {
+    pub fn request(&mut self, host: NodeId, version: u64) {
+        keep_newer(&mut self.requests, [(host, (version, false))]);
+    }
+
+    /// The hosts that the cell is to remove as soon as it can do without them.
+    pub fn requested(&self) -> impl Iterator<Item = NodeId> {
+        self.requests.iter().filter(|(_, (_, is_over))| !is_over).map(|(&host, _)| host)
+    }
+
+    pub fn removal(&self, host: NodeId) -> Option<Removal> {
+        self.removals.get(&host).copied()
+    }
+
+    pub fn note_removal(&mut self, host: NodeId, removal: Removal) {
+        keep_newer(&mut self.removals, [(host, removal)]);
+        keep_newer(&mut self.requests, [(host, (removal.version, true))]);
+    }
+
+    pub fn is_removed(&self, host: NodeId) -> bool {
+        self.removal(host).is_some_and(|it| !it.is_reused)
+    }
+
+    pub fn removed(&self) -> impl Iterator<Item = NodeId> {
+        self.removals.keys().copied().filter(|&host| self.is_removed(host))
+    }
+
+    /// Whether that host is removed, and no group counted on it by then.
+    pub fn has_left_nothing(&self, host: NodeId) -> bool {
+        self.removal(host).is_some_and(|it| !it.is_reused && it.last_proven == Some(it.version))
+    }
+
+    /// Notes that `host` holds no replica of a group of which `other` is a member.
+    pub fn note_parting(&mut self, host: NodeId, other: NodeId, ages: &Ages) {
+        keep_newer(&mut self.partings, [((host, other), ages.of(other).latest())]);
+    }
+
+    /// Whether either of the two has shown that no group is on both.
+    pub fn have_parted(&self, one: NodeId, other: NodeId, ages: &Ages) -> bool {
+        let holds = |pair: (NodeId, NodeId)| {
+            self.partings.get(&pair).is_some_and(|&saved| saved >= ages.of(pair.1).latest())
+        };
+        holds((one, other)) || holds((other, one))
+    }
+
+    pub fn merge(&mut self, other: Departures) {
+        keep_newer(&mut self.requests, other.requests);
+        keep_newer(&mut self.removals, other.removals);
+        keep_newer(&mut self.partings, other.partings);
+    }
+
+    /// Ends the requests for hosts that have been taken back, and drops the partings that show nothing any more.
+    pub fn tidy(&mut self, decisions: &Decisions, ages: &Ages) {
+        for (&host, (version, is_over)) in &mut self.requests {
+            *is_over |= decisions.verdict(host) == Verdict::InService
+                && decisions.version(host) >= *version;
+        }
+        let mut partings = std::mem::take(&mut self.partings);
+        partings.retain(|&(host, other), saved| {
+            *saved >= ages.of(other).latest()
+                && !self.has_left_nothing(host)
+                && !self.has_left_nothing(other)
+        });
+        self.partings = partings;
+    }
+}
+
+fn keep_newer<K: Ord, V: Ord + Copy>(
+    ours: &mut BTreeMap<K, V>,
+    theirs: impl IntoIterator<Item = (K, V)>,
+) {
+    for (key, value) in theirs {
+        ours.entry(key).and_modify(|ours| *ours = value.max(*ours)).or_insert(value);
+    }
+}

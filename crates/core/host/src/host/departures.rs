@@ -1,0 +1,115 @@
+//! How a host leaves its cell for good, and how another comes to have its id.
+
+use crate::api::call::{DeparturesView, Health, Refusal};
+use crate::cell::decisions::Verdict;
+use crate::cell::departures::Removal;
+use crate::cell::incarnation::Incarnation;
+use crate::cell::register::Register;
+use crate::host::replicas::Replica;
+use crate::host::state::Host;
+use crate::storage::doubt::Loss;
+use ironfield_protocol::NodeId;
+use ironfield_protocol::format::Format;
+
+impl Host {
+    /// Whether this host has learnt that its disk is no longer one of the cell's. It then does nothing more,
+    /// and its process must stop.
+    pub fn is_removed(&self) -> bool {
+        self.is_removed
+    }
+
+    /// Records the removal of another host, which the caller has shown to be safe as of `version`.
+    pub(super) fn remove(
+        &mut self,
+        host: NodeId,
+        was_lost: bool,
+        version: u64,
+    ) -> Result<(), Refusal> {
+        let cell = &mut self.cx.cell;
+        // A host learns of its own removal from the register, and so never stops for one that was refused.
+        if host == cell.me || cell.register.departures.is_removed(host) {
+            return Err(Refusal::NoEffect(format!("host {host} is already removed")));
+        }
+        if version < cell.register.decisions.version(host) {
+            return Err(Refusal::Invalid(format!("a later command about host {host} came first")));
+        }
+        let fence = cell.fence(host).unwrap_or_default();
+        let earlier = cell.register.departures.removal(host).and_then(|it| it.last_proven);
+        let last_proven = if was_lost { earlier } else { Some(version) };
+        let removal = Removal { version, is_reused: false, last_proven, fence };
+        cell.register.departures.note_removal(host, removal);
+        cell.pass_over_removed_hosts();
+        Ok(())
+    }
+
+    /// Whether `other` shows that this disk's host was removed after the disk had joined the cell. One that was
+    /// taken for lost is let in again, since it may have the last copy of something.
+    pub(super) fn is_removed_by(&self, other: &Register) -> bool {
+        let (me, own) = (self.cx.me(), &self.cx.cell.register);
+        let known = own.departures.removal(me).map(|it| it.version);
+        let is_news = |it: Removal| it.last_proven > known;
+        own.key_group.is_some() && other.departures.removal(me).is_some_and(is_news)
+    }
+
+    /// Joins under this host's id, if that is a removed host's.
+    ///
+    /// The cell has stopped counting on the removed disk, so one that `is_blank` has lost nothing that the cell
+    /// still had. But an old log may name the id, and this host owns up to having forgotten any such group.
+    pub(super) fn reuse_id(&mut self, is_blank: bool) {
+        let (me, cx) = (self.cx.me(), &mut self.cx);
+        let Register { departures, decisions, .. } = &mut cx.cell.register;
+        let Some(removal) = departures.removal(me).filter(|it| !it.is_reused) else { return };
+        cov_mark::hit!(id_of_a_removed_host_reused);
+        departures.note_removal(me, Removal { is_reused: true, ..removal });
+        let verdict = if is_blank { Verdict::InService } else { Verdict::GivenUp };
+        decisions.decide_after(removal.version.max(decisions.version(me)), me, verdict);
+        if is_blank && self.replicas.iter().next().is_none() {
+            cx.wal.begin_anew(removal.fence);
+        }
+    }
+
+    /// Records with which of the hosts that are given up this one has no group left. Should this host die too,
+    /// neither then stands in the way of the other's removal.
+    pub(super) fn note_partings(&mut self) {
+        let (cell, now) = (&self.cx.cell, self.cx.now);
+        let is_new = self.is_admitted() && !cell.register.decisions.has_ever_lost(cell.me);
+        let knows_its_groups = !self.disk_checked_by.is_empty()
+            && self.cx.wal.doubt().is_none_or(|it| it.loss == Loss::Unconfirmed && is_new);
+        if !knows_its_groups || self.cx.formats.in_use == Format::FIRST {
+            return;
+        }
+        let may_name = |replica: &Replica, host| match replica {
+            Replica::Sealed(sealed) => sealed.unarchived().next().is_some(),
+            _ if replica.damage().is_some() => true,
+            _ => replica.log().is_none_or(|log| log.possible_members().contains(host)),
+        };
+        let has_parted = |&host: &NodeId| {
+            cell.health(now, host) == Health::GivenUp
+                && cell.is_silent(now, host)
+                && !cell.register.departures.has_left_nothing(host)
+                && !self.replicas.iter().any(|(_, replica)| may_name(replica, host))
+        };
+        for host in Vec::from_iter(cell.others().filter(has_parted)) {
+            let Register { departures, ages, .. } = &mut self.cx.cell.register;
+            departures.note_parting(self.cx.config.id, host, ages);
+        }
+    }
+
+    pub(super) fn departures(&self) -> DeparturesView {
+        let Register { departures, ages, incarnations, .. } = &self.cx.cell.register;
+        let partners = |host| {
+            let may_share = |&(other, _): &(NodeId, Incarnation)| {
+                other != host
+                    && !departures.has_left_nothing(other)
+                    && !departures.have_parted(host, other, ages)
+            };
+            (host, incarnations.iter().filter(may_share).map(|(other, _)| other).collect())
+        };
+        let silent = self.cx.cell.others().filter(|&it| self.cx.cell.is_silent(self.cx.now, it));
+        DeparturesView {
+            requested: departures.requested().collect(),
+            removed: departures.removed().collect(),
+            possible_partners: silent.filter(|_| self.is_admitted()).map(partners).collect(),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Hosts that leave for good, and those that come to have their ids.
+
+use crate::cell::{Cell, Disk, create_call};
+use ironfield_core_host::{Call, Health, Obstacle, Refusal, RemovalCase, Reply};
+use ironfield_protocol::NodeId;
+use ironfield_protocol::format::{Format, Needs};
+
+fn format() -> Needs<2> {
+    Needs::met_by(Format::NEWEST).unwrap()
+}
+
+fn settled(hosts: u32) -> Cell {
+    let mut cell = Cell::new(hosts);
+    cell.run_ms(5000);
+    cell
+}
+
+/// Removes `host` if the answers of the `asked` hosts allow that.
+fn remove(cell: &mut Cell, host: NodeId, asked: &[NodeId]) -> Result<(), Obstacle> {
+    let answers = Vec::from_iter(asked.iter().map(|&it| (it, cell.overview(it))));
+    let cores = answers.iter().map(|(id, core)| (*id, core)).collect();
+    let case = RemovalCase { host, asked: asked.to_vec(), cores, restarted: Vec::new() };
+    case.obstacle().map_or(Ok(()), Err)?;
+    cell.call(asked[0], case.call(format())).unwrap();
+    cell.run_ms(100);
+    Ok(())
+}
+
+fn start_blank(cell: &mut Cell, hosts: &[NodeId]) {
+    for &host in hosts {
+        let marker = cell.disks[&host].marker.clone();
+        cell.disks.insert(host, Disk { marker, ..Disk::default() });
+        cell.restart(host);
+    }
+}
+
+fn hosts_but(cell: &Cell, gone: &[NodeId]) -> Vec<NodeId> {
+    cell.disks.keys().copied().filter(|it| !gone.contains(it)).collect()
+}
+
+#[test]
+fn blank_disks_under_removed_ids_are_in_service_and_have_lost_nothing_until_they_are_wiped() {
+    let (mut cell, extra) = (settled(5), [4, 5].map(NodeId));
+    for host in extra {
+        let Ok(Reply::Id(id)) = cell.call(host, Call::Allocate) else { panic!("no id") };
+        cell.call(host, create_call(id, Default::default())).unwrap();
+    }
+    for (gone, host) in extra.into_iter().enumerate() {
+        let running = hosts_but(&cell, &extra[..gone]);
+        cell.call(NodeId(1), Call::Decommission(format(), host)).unwrap();
+        assert!(matches!(remove(&mut cell, host, &running), Err(Obstacle::Groups(_))));
+        cell.run_ms(8000);
+        remove(&mut cell, host, &running).unwrap();
+        assert!(cell.is_removed(host));
+    }
+    start_blank(&mut cell, &extra);
+    cell.run_ms(10_000);
+    let overview = cell.overview(NodeId(1));
+    assert_eq!(Vec::from_iter(overview.hosts.iter().map(|it| it.health)), [Health::Up; 5]);
+    assert_eq!(overview.untraced, 0);
+
+    start_blank(&mut cell, &extra);
+    cell.run_ms(10_000);
+    assert_ne!(cell.overview(NodeId(1)).untraced, 0);
+}
+
+#[test]
+fn hosts_that_died_in_turn_are_removed_after_a_power_cut_and_stop_on_their_old_disks() {
+    let mut cell = settled(5);
+    let (id, [a, b, c]) = cell.play();
+    let staying = hosts_but(&cell, &[b, c]);
+    for host in [b, c] {
+        cell.stop(host);
+        cell.run_ms(40_000);
+    }
+    staying.iter().for_each(|&host| cell.start(host));
+    cell.run_ms(8000);
+    cell.watch(id, a);
+    cell.run_ms(27_000);
+    assert_eq!([b, c].map(|host| remove(&mut cell, host, &staying)), [Ok(()), Ok(())]);
+
+    [b, c].into_iter().for_each(|host| cell.restart(host));
+    let before = cell.turns.len();
+    cell.run_ms(5000);
+    assert!([b, c].iter().all(|&it| cell.is_removed(it) && cell.hold_from(it, id).is_none()));
+    assert!(cell.turns.len() > before + 10);
+}
+
+#[test]
+fn two_hosts_that_may_have_played_on_by_themselves_block_each_others_removal() {
+    let (mut cell, apart, staying) = (settled(5), [4, 5].map(NodeId), [1, 2, 3].map(NodeId));
+    cell.cut_links.extend(apart.iter().flat_map(|&one| staying.map(|other| [one, other])));
+    cell.run_ms(2000);
+    let Ok(Reply::Id(id)) = cell.call(apart[0], Call::Allocate) else { panic!("no id") };
+    cell.call(apart[0], create_call(id, Default::default())).unwrap();
+    cell.run_ms(40_000);
+    assert_eq!(remove(&mut cell, apart[0], &staying), Err(Obstacle::Silent(vec![apart[1]])));
+}
+
+#[test]
+fn a_group_that_lost_turns_with_two_removed_hosts_does_not_go_on_beside_their_successors() {
+    let mut cell = settled(6);
+    let (id, [a, b, c]) = cell.play();
+    let staying = hosts_but(&cell, &[a, b, c]);
+    cell.stop(c);
+    cell.run_ms(1000);
+    [a, b].into_iter().for_each(|host| cell.stop(host));
+    cell.run_ms(1000);
+    for host in [a, b, c] {
+        cell.call(staying[0], Call::AcceptLoss(host)).unwrap();
+    }
+    // The key group may still name them, which is beside the point here.
+    for host in [a, b] {
+        let removal = Call::Remove { format: format(), host, was_lost: true };
+        cell.call(staying[0], Call::AsOf(1, Box::new(removal))).unwrap();
+    }
+    cell.run_ms(1000);
+    start_blank(&mut cell, &[a, b]);
+    cell.run_ms(20_000);
+    assert!(!cell.overview(a).is_in_doubt && !cell.overview(b).is_in_doubt);
+    cell.restart(c);
+    cell.run_ms(20_000);
+    assert_eq!(cell.call(c, Call::Inspect(id)), Err(Refusal::LogLost(id.group())));
+}
+
+#[test]
+fn taking_a_host_back_calls_its_decommissioning_off_and_a_late_removal_is_refused() {
+    let (mut cell, first, host) = (settled(4), NodeId(1), NodeId(4));
+    cell.call(first, Call::Decommission(format(), host)).unwrap();
+    assert!(cell.call(first, Call::Decommission(format(), NodeId(3))).is_err(), "two would stay");
+    assert_eq!(cell.overview(NodeId(2)).departures.requested, [host]);
+    for given_up in [false, true] {
+        cell.call(NodeId(2), Call::GiveUp { host, given_up }).unwrap();
+    }
+    cell.run_ms(2000);
+    assert_eq!(cell.overview(first).departures.requested, []);
+    let removal = Call::Remove { format: format(), host, was_lost: false };
+    assert!(cell.call(first, Call::AsOf(1, Box::new(removal))).is_err());
+}

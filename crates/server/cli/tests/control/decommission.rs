@@ -1,0 +1,157 @@
+//! Hosts and gateways come and go, with one command at most.
+
+use crate::archive::{HASTY, follow, replay, result_of};
+use crate::archive_faults::{archive_a_match, folder};
+use crate::lab::{Lab, text, until};
+use crate::removal::grow;
+use ironfield_loadtest::cluster::disk;
+use ironfield_protocol::api::{Cluster, Decommission, DecommissionState};
+use ironfield_protocol::format::Format;
+use ironfield_protocol::{MatchId, NodeId};
+
+fn a_cell_with(hosts: &[u32]) -> Lab {
+    let mut lab = Lab::new(false).with_cell(HASTY);
+    crate::upgrades::await_format(&lab, 1..=3, Format::NEWEST);
+    grow(&mut lab, hosts);
+    lab
+}
+
+/// Makes matches until each of these hosts has a replica of one.
+fn matches_on(lab: &Lab, hosts: &[u32]) -> Vec<MatchId> {
+    let api = lab.api(1);
+    let on = |&host: &u32| {
+        until("it has a replica", || {
+            let id = api.create_running(&format!("{:?}", std::time::Instant::now()));
+            api.status_once(id, |_| true).replicas.contains(&NodeId(host)).then_some(id)
+        })
+    };
+    hosts.iter().map(on).collect()
+}
+
+fn assert_they_play(lab: &Lab, matches: &[MatchId]) {
+    for &id in matches {
+        let turns = lab.api(1).status_once(id, |_| true).room.turns;
+        lab.api(1).status_once(id, |status| status.room.turns > turns);
+    }
+}
+
+fn wipe(lab: &Lab, host: u32) {
+    std::fs::remove_dir_all(lab.path(&format!("data-{host}"))).unwrap();
+    std::fs::remove_dir_all(folder(lab, host)).unwrap();
+}
+
+#[test]
+fn a_cell_grows_and_shrinks_again_and_again_under_the_same_ids() {
+    let (mut lab, extra) = (a_cell_with(&[]), [4, 5, 6]);
+    let (mut live, mut archived) = (Vec::new(), Vec::new());
+    for night in 0..2 {
+        grow(&mut lab, &extra);
+        live.extend(matches_on(&lab, &extra));
+        archived.push(archive_a_match(&lab, &format!("night {night}")));
+        let unknown = format!("GET /v1/matches/0000{}", "ab".repeat(14));
+        until("an unknown match is denied", || {
+            lab.api(1).try_send(&unknown, None, vec![]).filter(|it| it.status == 404)
+        });
+        // Each asks its own API, all at once, as their termination hooks would.
+        std::thread::scope(|scope| {
+            for (host, lab) in extra.map(|host| (host, &lab)) {
+                scope.spawn(move || lab.run_ok(host, &format!("admin decommission {host}")));
+            }
+        });
+        for host in extra {
+            lab.await_error(host, "has been removed");
+            lab.run_ok(2, &format!("admin decommission {host}"));
+            wipe(&lab, host);
+        }
+        lab.await_members(1, 3);
+    }
+    assert_they_play(&lab, &live);
+    for id in archived {
+        replay(&lab.api(2), id);
+        follow(&lab.api(3), &mut String::new(), result_of(id));
+    }
+    for (host, words) in [(3, "fewer than three hosts"), (9, "has no node 9")] {
+        let output = lab.run(1, &format!("admin decommission {host}"));
+        assert!(!output.status.success() && text(&output).contains(words), "{}", text(&output));
+    }
+}
+
+#[test]
+fn the_cell_finishes_a_decommissioning_whose_caller_and_host_have_died() {
+    let mut lab = a_cell_with(&[4]);
+    let live = matches_on(&lab, &[4]);
+    let asked: Decommission = lab.api(4).call("POST /v1/nodes/4/decommission").json();
+    assert_eq!(asked.state, DecommissionState::Leaving);
+    lab.kill(4);
+    lab.await_members(2, 3);
+    assert_they_play(&lab, &live);
+}
+
+#[test]
+fn a_removed_host_stops_on_its_old_disk_and_leaves_the_cell_well() {
+    let mut lab = a_cell_with(&[4]);
+    let live = matches_on(&lab, &[4]);
+    lab.kill(4);
+    disk::copy(&lab.path("data-4"), &lab.path("backup")).unwrap();
+    lab.run_ok(1, "admin decommission 4");
+    lab.start(4);
+    lab.await_error(4, "has been removed");
+    lab.await_members(1, 3);
+
+    wipe(&lab, 4);
+    lab.start(4);
+    lab.await_members(1, 4);
+    lab.kill(4);
+    std::fs::rename(lab.path("data-4"), lab.path("new")).unwrap();
+    std::fs::rename(lab.path("backup"), lab.path("data-4")).unwrap();
+    lab.start(4);
+    lab.await_error(4, "has been removed");
+    assert_they_play(&lab, &live);
+
+    (1..=3).for_each(|host| lab.kill(host));
+    lab.start(4);
+    lab.await_error(4, "has been removed");
+}
+
+#[test]
+fn hosts_that_died_one_after_the_other_are_removed_with_no_loss_accepted() {
+    let mut lab = a_cell_with(&[4, 5, 6]);
+    let (live, archived) = (matches_on(&lab, &[4, 5, 6]), archive_a_match(&lab, "kept"));
+    for host in 4..=6 {
+        lab.kill(host);
+        lab.run_ok(1, &format!("admin give-up {host}"));
+        until("the cell does without it", || {
+            let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+            let is_named = cell.groups.iter().any(|it| it.replicas.contains(&NodeId(host)));
+            (!is_named && cell.nodes.iter().all(|it| !it.repairing_archive)).then_some(())
+        });
+        // Hosts say once a second whom they have parted from, and nothing shows that.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+    }
+    for host in [5, 4, 6] {
+        let line = format!("admin remove {host}");
+        until("it is removed", || lab.run(1, &line).status.success().then_some(()));
+    }
+    lab.await_members(1, 3);
+    assert_they_play(&lab, &live);
+    replay(&lab.api(2), archived);
+}
+
+#[test]
+fn a_gateway_leaves_when_it_is_stopped_and_is_removed_when_it_stays_silent() {
+    for (signal, patience_s) in [(libc::SIGTERM, 600), (libc::SIGKILL, 2), (libc::SIGSTOP, 2)] {
+        let mut lab = Lab::new(false).with_cell(&format!("--replace-after-s {patience_s}"));
+        lab.plan(9, "gateway", &lab.as_peer(1));
+        lab.start(9);
+        lab.await_members(1, 4);
+        lab.signal(9, signal);
+        (1..=3).for_each(|host| lab.await_members(host, 3));
+        if signal == libc::SIGSTOP {
+            lab.signal(9, libc::SIGCONT);
+        } else {
+            lab.kill(9);
+            lab.start(9);
+        }
+        lab.await_members(1, 4);
+    }
+}
