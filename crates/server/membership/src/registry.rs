@@ -26,6 +26,8 @@ const CELLS: &str = "/ironfield/cells/";
 const RETRY_MIN: Duration = Duration::from_millis(250);
 const RETRY_MAX: Duration = Duration::from_secs(2);
 
+const WARN_EVERY: Duration = Duration::from_secs(60);
+
 /// If a first read takes longer than this, etcd was down, and did not just start along with this node.
 const OUTAGE_MIN: Duration = Duration::from_secs(2);
 
@@ -109,23 +111,31 @@ impl Registry {
     }
 
     async fn follow_for_ever(self, etcd: Etcd) {
-        let (mut pause, began) = (RETRY_MIN, Instant::now());
+        let (mut pause, began, mut warned_at) = (RETRY_MIN, Instant::now(), Instant::now());
         metrics::gauge!("ironfield_registry_up").set(0);
         loop {
             let Err(error) = self.follow_until_keys_change(&etcd, began, &mut pause).await else {
                 continue;
             };
             metrics::gauge!("ironfield_registry_up").set(0);
-            if pause == RETRY_MIN {
-                tracing::warn!(
-                    error = format!("{error:#}"),
-                    "cannot follow etcd; going on without"
-                );
+            let error = format!("{error:#}");
+            if pause == RETRY_MIN || warned_at.elapsed() > WARN_EVERY {
+                tracing::warn!(error, "cannot follow etcd; going on without");
+                warned_at = Instant::now();
             }
+            self.note_error(Some(error));
             etcd.try_next_endpoint();
             tokio::time::sleep(pause.mul_f64(0.5 + fastrand::f64())).await;
             pause = RETRY_MAX.min(pause * 2);
         }
+    }
+
+    /// Only `health` reads it, so nobody is woken.
+    fn note_error(&self, error: Option<String>) {
+        self.membership.update(|view| {
+            view.registry_error = error;
+            false
+        });
     }
 
     async fn follow_until_keys_change(
@@ -184,7 +194,9 @@ impl Registry {
                 etcd.delete(&node_key(cell, id)).await?;
             }
             metrics::gauge!("ironfield_registry_up").set(1);
-            *pause = RETRY_MIN;
+            if std::mem::replace(pause, RETRY_MIN) != RETRY_MIN {
+                self.note_error(None);
+            }
             let due = published.missing_record(&view).zip(turn_to_publish(&view));
             let (due, now) = (due.filter(|_| may_write), tokio::time::Instant::now());
             publish_at = due.as_ref().map(|(_, wait)| publish_at.unwrap_or(now + *wait));

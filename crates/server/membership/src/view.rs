@@ -63,6 +63,8 @@ pub struct View {
     pub(crate) has_run_alone: bool,
     /// The registry gives this cell's number to another cell, as this says.
     pub(crate) registry_conflict: Option<String>,
+    /// Why this node cannot follow the registry at present.
+    pub registry_error: Option<String>,
     /// Another process with this node's id, which outranks this one and may be dead.
     pub(crate) rival: Option<Entry>,
     pub(crate) ousted: Option<Ousted>,

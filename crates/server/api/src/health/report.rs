@@ -33,7 +33,7 @@ pub struct NodeReport {
     pub keys: KeysSummary,
     /// The time by the node's own clock, if it answered.
     pub unix_s: Option<i64>,
-    /// Why etcd does not list the cell, if this is a host of a founded cell that uses etcd.
+    /// Why etcd does not list the cell, if this is a host of a founded cell, or one that etcd fails.
     #[serde(default, with = "OptionalSince::<2>")]
     pub unlisted: Option<String>,
     /// The node's own setting.
@@ -102,11 +102,12 @@ impl Rpc for GetReport {
         };
         let now = ironfield_server_net::clock::unix_s().cast_signed();
         let view = node.membership.view();
-        let unlisted =
-            view.unlisted().filter(|_| node.host.is_some() && view.me().founding.is_some());
+        let is_due = view.me().founding.is_some() || view.registry_error.is_some();
+        let unlisted = view.unlisted().filter(|_| node.host.is_some() && is_due);
+        let cause = view.registry_error.as_ref().map(|it| format!(" ({it})")).unwrap_or_default();
         Ok(NodeReport {
             region: view.region_setting.clone(),
-            unlisted: unlisted.map(|why| why.to_string()),
+            unlisted: unlisted.map(|why| format!("{why}{cause}")),
             status,
             core: overview,
             segments_verified,

@@ -76,6 +76,12 @@ pub struct NodeArgs {
     /// A PEM file with the certificate and key to show to etcd
     #[arg(long, value_name = "FILE", help_heading = "Cluster")]
     pub etcd_identity: Option<PathBuf>,
+    /// The user as which to log in to etcd
+    #[arg(long, value_name = "NAME", requires = "etcd_password", help_heading = "Cluster")]
+    pub etcd_user: Option<String>,
+    /// Its password. Prefer the variable, since other users can read a command line
+    #[arg(long, env = "IRONFIELD_ETCD_PASSWORD", hide_env_values = true, help_heading = "Cluster")]
+    pub etcd_password: Option<String>,
     /// The cell that this node belongs to. A cell has from 3 to about 16 hosts, and their gateways
     #[arg(long, default_value = "0", help_heading = "Cluster")]
     pub cell: CellId,

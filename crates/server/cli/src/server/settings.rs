@@ -122,11 +122,19 @@ impl NodeArgs {
             http = http.identity(reqwest::Identity::from_pem(identity.as_bytes())?);
         }
         for url in &self.etcd {
+            ensure!(
+                url.username().is_empty(),
+                "--etcd takes no login: give --etcd-user and IRONFIELD_ETCD_PASSWORD"
+            );
             ensure!(["http", "https"].contains(&url.scheme()), "--etcd {url} is not an HTTP URL");
         }
         let http = http.dns_resolver(ironfield_server_api::Resolver::default());
-        let http = http.http1_only().pool_max_idle_per_host(0).build()?;
-        Ok(Some(Etcd::new(http, self.etcd.iter().map(|url| url.to_string()).collect())))
+        let http = http.http2_prior_knowledge().pool_max_idle_per_host(0).build()?;
+        // A secret that was made from a file ends with that file's line break.
+        let password =
+            self.etcd_password.as_deref().map(|it| it.trim_end_matches(['\r', '\n']).into());
+        let endpoints = self.etcd.iter().map(|url| url.to_string()).collect();
+        Ok(Some(Etcd::new(http, endpoints, self.etcd_user.clone().zip(password))))
     }
 
     /// How many edge threads to start. A host leaves one core to its replica thread and its log.

@@ -15,6 +15,7 @@ mod cheats;
 mod decommission;
 mod defaults;
 mod desyncs;
+mod etcd_access;
 mod feed_gaps;
 mod fixture;
 mod floods;
