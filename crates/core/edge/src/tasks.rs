@@ -37,7 +37,8 @@ impl Edge {
         } else if self.conns.sockets() > self.settings.sockets_max {
             let has_socket = |&id: &ConnId| self.conns.get(id).is_some_and(|it| it.has_socket);
             let lingering = self.lingering.iter().map(|it| it.id);
-            lingering.chain(self.gate.verified_victim()).find(has_socket).unwrap_or(conn)
+            let spare = lingering.chain(self.capacity.borrower());
+            spare.chain(self.gate.verified_victim()).find(has_socket).unwrap_or(conn)
         } else if self.gate.len() > self.settings.unauthenticated_max {
             self.gate.victim()?
         } else if self.lingering.len() > self.settings.lingering_max {

@@ -3,7 +3,8 @@
 //! A player gets in ahead of a spectator, a spectator ahead of a player's standby, and that ahead
 //! of a spectator's standby. There are two limits: one on all clients, and a lower one on those that use a socket of their own, since a process has
 //! only so many descriptors. UDP clients share one socket, and count only against the first. Their players' standbys
-//! have places of their own, so that a full cell fails over as quickly as any.
+//! have places of their own, so that a full cell fails over as quickly as any. For the same reason, other players'
+//! standbys may borrow the sockets that are kept free for a failover, until anybody else needs one.
 
 use crate::{ConnId, Settings};
 use std::collections::BTreeMap;
@@ -46,20 +47,32 @@ pub enum Verdict {
 #[derive(Default)]
 pub struct Pool {
     max: usize,
+    lends_to_standbys: bool,
     pub players: usize,
     pub spectators: BTreeMap<u64, ConnId>,
     standbys: BTreeMap<u64, ConnId>,
     spectator_standbys: BTreeMap<u64, ConnId>,
 }
 
+/// The newest client is the one to evict, because it has the least to lose.
+fn newest(clients: &BTreeMap<u64, ConnId>) -> Option<ConnId> {
+    clients.values().next_back().copied()
+}
+
 impl Pool {
+    fn len(&self) -> usize {
+        self.players + self.spectators.len() + self.standbys.len() + self.spectator_standbys.len()
+    }
+
+    fn share(&self) -> usize {
+        self.max * NON_PLAYERS_STOP_AT_PERCENT / 100
+    }
+
     fn decide(&self, kind: Kind) -> Verdict {
-        // The newest client is the one to evict, because it has the least to lose.
-        let newest = |clients: &BTreeMap<u64, ConnId>| clients.values().next_back().copied();
-        let share = self.max * NON_PLAYERS_STOP_AT_PERCENT / 100;
+        let (all, share) = (self.len(), self.share());
         let watching = self.players + self.spectators.len();
-        let all = watching + self.standbys.len() + self.spectator_standbys.len();
         let victim = match kind {
+            Kind::Standby if self.lends_to_standbys && all < self.max => return Verdict::Admit,
             Kind::SpectatorStandby if all >= share => None,
             Kind::Standby if all >= share => newest(&self.spectator_standbys),
             Kind::Spectator if watching >= share => None,
@@ -89,7 +102,11 @@ impl Capacity {
                 max: settings.clients_max.saturating_mul(3) / 2,
                 ..Pool::default()
             },
-            with_sockets: Pool { max: settings.socket_clients_max, ..Pool::default() },
+            with_sockets: Pool {
+                max: settings.socket_clients_max,
+                lends_to_standbys: true,
+                ..Pool::default()
+            },
         }
     }
 
@@ -104,6 +121,14 @@ impl Capacity {
             // Evicting a client that has a socket frees a place under both limits.
             (verdict, _) => verdict,
         }
+    }
+
+    /// A standby that has borrowed one of the sockets which are kept free, if any has.
+    pub fn borrower(&self) -> Option<ConnId> {
+        let pool = &self.with_sockets;
+        newest(&pool.spectator_standbys)
+            .or(newest(&pool.standbys))
+            .filter(|_| pool.len() > pool.share())
     }
 
     /// How many players and spectators have a socket of their own.

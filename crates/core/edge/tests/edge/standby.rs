@@ -224,6 +224,20 @@ fn standbys_make_way_for_spectators_and_both_for_players() {
 }
 
 #[test]
+fn standbys_borrow_the_sockets_that_are_kept_free_until_callers_need_them() {
+    let mut rig =
+        Rig::with(Settings { socket_clients_max: 7, sockets_max: 8, ..Settings::default() });
+    let standbys = [0, 1, 2, 3, 4, 5, 6].map(|at| standby(&mut rig, seat(at)));
+    let kept =
+        |rig: &Rig| standbys.iter().filter(|&&it| rig.edge.pass_use(ConnId(it)).is_some()).count();
+    let after_each_caller = [(); 6].map(|()| {
+        rig.connect();
+        kept(&rig)
+    });
+    assert_eq!(after_each_caller, [7, 6, 5, 5, 5, 5]);
+}
+
+#[test]
 fn udp_clients_are_not_limited_by_descriptors() {
     let mut rig =
         Rig::with(Settings { socket_clients_max: 2, sockets_max: 3, ..Settings::default() });
