@@ -139,7 +139,7 @@ impl Edge {
         }
         loop {
             let Some((class, work)) = self.scheduler.pop(now) else {
-                self.pairing.note_slice(now, self.scheduler.has_turns());
+                self.pairing.note_slice(now, &self.scheduler);
                 return None;
             };
             let task = match (class, work) {

@@ -14,6 +14,7 @@ use crate::{ConnId, Job};
 use ironfield_prefetch::{self as prefetch, GROUP};
 use ironfield_protocol::{Seat, Time};
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 /// The longest that a thread works before it polls again. A turn that arrives meanwhile waits.
@@ -94,6 +95,8 @@ struct Queue {
     earliest: VecDeque<Time>,
     /// How many of the first entries [`Scheduler::next_group`] has returned.
     announced: usize,
+    /// How far the front has moved since the thread began.
+    front: i64,
 }
 
 impl Queue {
@@ -116,11 +119,13 @@ impl Queue {
         }
         self.entries.push_front((class, work, deadline));
         self.announced += 1;
+        self.front -= 1;
     }
 
     fn pop(&mut self) -> Option<(Class, Work, Time)> {
         let entry = self.entries.pop_front()?;
         self.announced = self.announced.saturating_sub(1);
+        self.front += 1;
         self.earliest.pop_front_if(|&mut earliest| earliest == entry.2);
         if self.entries.is_empty() {
             // This takes both back to the start of their buffers, which is the part that is in the cache.
@@ -302,8 +307,14 @@ impl Scheduler {
         self.queues.iter().all(|queue| queue.entries.is_empty())
     }
 
-    pub fn has_turns(&self) -> bool {
-        !self.queues[Class::Turn as usize].entries.is_empty()
+    /// The live turns' work that is queued, numbered in the order in which it will be done.
+    pub fn queued_turns(&self) -> Range<i64> {
+        let queue = &self.queues[Class::Turn as usize];
+        queue.front..queue.front + queue.entries.len() as i64
+    }
+
+    pub fn is_overdue(&self, now: Time, class: Class) -> bool {
+        self.queues[class as usize].earliest.front().is_some_and(|&deadline| deadline <= now)
     }
 
     fn choose(&self, now: Time, into_slice: Duration) -> Option<Class> {

@@ -177,9 +177,16 @@ fn slow_rig() -> Rig {
     Rig::with(Settings { seats_per_task: 1, ..Settings::default() })
 }
 
-/// Has turns wait at the end of every time slice for over a period, as on a thread that is short of time.
+/// Has turns wait at the end of every time slice for over a second, as on a thread that is short of time.
 fn fall_behind(rig: &mut Rig) {
-    for _ in 0..20 {
+    (0..2).for_each(|player| rig.says(player, &ClientMessage::Ping { token: 0 }));
+    rig.wait_ms(5);
+    stay_full(rig, 170);
+}
+
+/// Leaves a turn unwritten at the end of each of these slices, though none waits for long.
+fn stay_full(rig: &mut Rig, slices: usize) {
+    for _ in 0..slices {
         rig.save_empty(1);
         rig.edge.next_task(rig.now, &mut Vec::new());
         rig.now += Duration::from_millis(6);
@@ -189,22 +196,47 @@ fn fall_behind(rig: &mut Rig) {
     rig.wait_ms(50);
 }
 
+/// Plays for three seconds, and returns how many of a player's turns shared a write with the next.
+fn turns_held(rig: &mut Rig, player: usize) -> usize {
+    let client = &mut rig.clients[player];
+    (client.writes, client.received) = Default::default();
+    rig.play(30);
+    assert!(rig.clients[player].turns().len() >= 30);
+    30 - rig.clients[player].writes.len()
+}
+
 #[test]
 fn a_thread_that_has_fallen_behind_writes_turns_in_pairs_for_a_while() {
     let mut rig = slow_rig();
     let players = [0, 1].map(|seat| rig.player(seat, 0));
     rig.wait_ms(50);
-    fall_behind(&mut rig);
-    let writes_for_ten_turns = |rig: &mut Rig| {
-        let client = &mut rig.clients[players[0]];
-        (client.writes, client.received) = Default::default();
-        rig.play(10);
-        assert!(rig.clients[players[0]].turns().len() >= 9);
-        rig.clients[players[0]].writes.len()
+    let held = |rig: &mut Rig, relapses| {
+        fall_behind(rig);
+        for _ in 0..relapses {
+            rig.play(11);
+            fall_behind(rig);
+        }
+        let held = turns_held(rig, players[0]);
+        assert_eq!(turns_held(rig, players[0]), 0);
+        held
     };
-    assert!(writes_for_ten_turns(&mut rig) <= 6);
-    rig.play(12);
-    assert_eq!(writes_for_ten_turns(&mut rig), 10);
+    let held = [0, 3, 0].map(|relapses| held(&mut rig, relapses));
+    assert!(matches!(held, [1, 9..=10, 1]), "{held:?}");
+}
+
+#[test]
+fn a_thread_that_is_full_for_a_moment_writes_pairs_only_if_that_keeps_callers_waiting() {
+    for has_a_caller in [false, true] {
+        let mut rig = slow_rig();
+        let players = [0, 1].map(|seat| rig.player(seat, 0));
+        rig.wait_ms(50);
+        if has_a_caller {
+            let caller = rig.connect();
+            rig.edge.readable(rig.now, ConnId(caller));
+        }
+        stay_full(&mut rig, 26);
+        assert_eq!(turns_held(&mut rig, players[0]) > 0, has_a_caller);
+    }
 }
 
 #[test]
