@@ -23,6 +23,8 @@ const ALARM_SPAN_MS = 300;
 const CARRYING_SPAN_MS = 1000;
 /** It is asked again after this, so that the request is in time even if TCP has to resend it. */
 const RENEW_AFTER_MS = 500;
+/** A push is renewed later, when most of the crowd has moved. All of it would otherwise ask at once. */
+const RENEW_PUSH_AFTER_MS = 750;
 
 export class Hedge {
   /** No turn is late while the match is paused. */
@@ -56,7 +58,7 @@ export class Hedge {
 
   /** Notes that the standby has brought a new turn that was not asked for, so it was pushed. */
   pushBegan(now: number): void {
-    this.renewAt = this.activeUntil = now + RENEW_AFTER_MS;
+    this.renewAt = this.activeUntil = now + RENEW_PUSH_AFTER_MS;
   }
 
   /** Whether inputs should go to the standby as well. */

@@ -92,7 +92,7 @@ export const EDGES_MAX = 16;
  * How much longer a client may stay with a silent edge while its standby is pushing turns. That
  * machine's whole crowd would otherwise move in one period, and delay everybody else.
  */
-const RESPITE_MS_MAX = 300;
+const RESPITE_MS_MAX = 500;
 /** An edge that speaks with less than this left of the silence that it announced is slow. */
 const SLOW_WITHIN_MS = 100;
 /**

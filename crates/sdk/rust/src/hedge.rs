@@ -24,6 +24,8 @@ const ALARM_SPAN: Duration = Duration::from_millis(300);
 const CARRYING_SPAN: Duration = Duration::from_millis(1000);
 /// It is asked again after this, so that the request is in time even if TCP has to resend it.
 const RENEW_AFTER: Duration = Duration::from_millis(500);
+/// A push is renewed later, when most of the crowd has moved. All of it would otherwise ask in the same moment.
+const RENEW_PUSH_AFTER: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(crate) struct Hedge {
@@ -72,7 +74,7 @@ impl Hedge {
 
     /// The standby has brought a new turn that was not asked for, so its edge has begun to push.
     pub fn push_began(&mut self, now: Time) {
-        (self.renew_at, self.active_until) = (now + RENEW_AFTER, now + RENEW_AFTER);
+        (self.renew_at, self.active_until) = (now + RENEW_PUSH_AFTER, now + RENEW_PUSH_AFTER);
     }
 
     /// Whether inputs should go to the standby as well.

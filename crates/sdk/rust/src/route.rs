@@ -67,7 +67,7 @@ const ABANDONED_HELLOS_MAX: u8 = 8;
 pub(crate) const EDGES_MAX: usize = 16;
 /// How much longer a client may stay with a silent edge while its standby is pushing turns. That
 /// machine's whole crowd would otherwise move in one period, and delay everybody else.
-const RESPITE_MS: Range<u64> = 0..300;
+const RESPITE_MS: Range<u64> = 0..500;
 /// An edge that speaks with less than this left of the silence that it announced is slow.
 const SLOW_WITHIN: Duration = ms(100);
 /// An edge that advises that it is congested may be silent for this much longer. So are the others,
