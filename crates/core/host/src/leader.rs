@@ -255,8 +255,15 @@ impl Leader {
             && !cx.cell.is_out_of_room(cx.now, &consensus.members)
     }
 
-    /// The time at which the leader should next try to close turns.
+    /// The time at which the leader next has an entry to propose.
     pub fn deadline(&self, consensus: &Consensus, cx: &Context) -> Time {
+        let for_waiters =
+            if consensus.can_propose() { self.waiters.entry_due() } else { Time::NEVER };
+        self.close_due(consensus, cx).min(for_waiters.max(cx.now))
+    }
+
+    /// The time at which the leader should next try to close turns.
+    fn close_due(&self, consensus: &Consensus, cx: &Context) -> Time {
         let Some(due) = self.paces.values().map(Pace::due).min() else { return Time::NEVER };
         if self.can_close(consensus, cx) { due } else { due.max(cx.now + RETRY_EVERY) }
     }
@@ -274,7 +281,7 @@ impl Leading<'_> {
     /// Closes the next turn of every room whose time has come, all in one entry.
     fn close_turns(&mut self) {
         let (now, unix_s) = (self.cx.now, self.cx.unix_s);
-        if self.leader.deadline(self.consensus, self.cx) > now {
+        if self.leader.close_due(self.consensus, self.cx) > now {
             return;
         }
         let mut due_rates = 0u64;

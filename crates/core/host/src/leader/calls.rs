@@ -226,7 +226,8 @@ impl Leading<'_> {
 
     /// Gives an entry to the waiters that need one, and refuses those that have waited too long.
     pub(super) fn tick_calls(&mut self) {
-        if !self.leader.waiters.unconfirmed.is_empty() && self.consensus.can_propose() {
+        if self.cx.now >= self.leader.waiters.entry_due() && self.consensus.can_propose() {
+            self.leader.waiters.note_shared_entry(self.cx.now);
             self.propose_for_unconfirmed();
         }
         let (waiters, now) = (&mut self.leader.waiters, self.cx.now);

@@ -7,12 +7,20 @@ use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{FeedCloseReason, ToEdge};
 use ironfield_protocol::{MatchId, NodeId, Seat, Time};
 use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How often edges' waiters may have an entry of their own, and how many they may have at once after a lull. Each
+/// entry costs three syncs, and a dead machine's players would otherwise get nearly one apiece.
+const ENTRY_EVERY: Duration = Duration::from_millis(30);
+const ENTRIES_AT_ONCE: u32 = 4;
 
 /// The callers and edges that wait for proof that this replica still leads.
 #[derive(Default)]
 pub struct Waiters {
     /// Those with no entry of their own. They will share one.
     pub(super) unconfirmed: Vec<Waiter>,
+    /// Until when the entries that were shared have used up their rate.
+    spent_until: Time,
     /// Those that wait for an entry, in the order of its index.
     pub(super) by_index: VecDeque<(u64, Waiter)>,
     /// Those that wait for a later turn: a match's last, or the one that shows an official's order.
@@ -24,8 +32,21 @@ impl Waiters {
         self.unconfirmed.len() + self.by_index.len() + self.ending.len()
     }
 
+    /// When those with no entry of their own should be given one.
+    pub(super) fn entry_due(&self) -> Time {
+        let spaced = self.spent_until - (ENTRIES_AT_ONCE - 1) * ENTRY_EVERY;
+        let due =
+            |it: &Waiter| if matches!(it.asker, Asker::Api(..)) { Time::ZERO } else { spaced };
+        self.unconfirmed.iter().map(due).min().unwrap_or(Time::NEVER)
+    }
+
+    pub(super) fn note_shared_entry(&mut self, now: Time) {
+        self.spent_until =
+            (self.spent_until.max(now) + ENTRY_EVERY).min(now + ENTRIES_AT_ONCE * ENTRY_EVERY);
+    }
+
     pub fn refuse_all(&mut self, hint: Option<NodeId>, cx: &mut Context) {
-        let Waiters { unconfirmed, by_index, ending } = std::mem::take(self);
+        let Waiters { unconfirmed, by_index, ending, .. } = std::mem::take(self);
         let all = unconfirmed.into_iter().chain(by_index.into_iter().map(|(_, waiter)| waiter));
         all.chain(ending).for_each(|waiter| waiter.refuse(hint, cx));
     }

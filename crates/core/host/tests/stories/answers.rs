@@ -64,6 +64,20 @@ fn a_leader_welcomes_a_player_only_once_a_majority_has_confirmed_that_it_leads()
 }
 
 #[test]
+fn a_crowds_welcomes_share_their_entries() {
+    let mut cell = Cell::new(3);
+    let (_, [leader, ..]) = cell.play();
+    let mut welcomed = std::collections::BTreeSet::new();
+    for _ in 0..100 {
+        attach(&mut cell, leader, FeedId(1));
+        cell.run_ms(5);
+        welcomed.insert(cell.attached.len());
+    }
+    cell.run_ms(50);
+    assert!(cell.attached.len() == 100 && welcomed.len() < 25, "{welcomed:?}");
+}
+
+#[test]
 fn a_leader_with_too_many_waiters_does_not_skip_the_confirmation() {
     cov_mark::check!(welcome_refused_for_lack_of_room);
     let mut cell = Cell::new(3);
