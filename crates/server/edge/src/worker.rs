@@ -356,6 +356,7 @@ impl Worker {
             if is_behind {
                 udp.server.note_short_of_time(now);
             }
+            udp.server.set_expects_a_crowd(self.edge.expects_a_crowd(now));
             udp.publish(&mut stats);
         }
         stats.sheddable_us = self.sheddable.read(stats.sheddable_us, processor_us);

@@ -144,6 +144,14 @@ fn a_flood_of_forged_calls_buys_few_handshakes_and_keeps_nobody_out() {
 }
 
 #[test]
+fn a_crowd_that_is_expected_needs_no_cookies_but_forgers_are_still_limited() {
+    let (mut server, call) = (server(1), from_client(&mut client(NOW)).remove(0));
+    server.set_expects_a_crowd(true);
+    (0..3000).for_each(|port| server.receive(NOW, address(7, port), &call));
+    assert_eq!(support::answer_callers(&mut server, NOW), 2048);
+}
+
+#[test]
 fn a_socket_that_floods_waits_as_one_caller() {
     let mut server = server(1);
     for _ in 0..50 {

@@ -15,6 +15,9 @@ const CONGESTED_FOR: Duration = Duration::from_secs(2);
 /// How long a node that a host suspects counts as down. By then gossip has shown whether it is.
 const SUSPECTED_FOR: Duration = Duration::from_secs(15);
 
+/// How long after that suspicion the node's clients may still be calling.
+const CROWD_EXPECTED_FOR: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub struct Advice {
     is_congested: bool,
@@ -51,6 +54,11 @@ impl Edge {
     /// Tells the edge that its thread has not caught up with its work for a good while.
     pub fn note_short_of_time(&mut self, now: Time) {
         self.advice.congested_until = now + CONGESTED_FOR;
+    }
+
+    /// Whether a node has only just fallen silent, so that its clients are about to call.
+    pub fn expects_a_crowd(&self, now: Time) -> bool {
+        self.advice.suspected_at.values().any(|&at| now - at < CROWD_EXPECTED_FOR)
     }
 
     /// Brings the advice up to date. The sweep calls this.

@@ -83,6 +83,7 @@ impl EdgeDriver {
             self.core.note_short_of_time(now);
             self.udp.server.note_short_of_time(now);
         }
+        self.udp.server.set_expects_a_crowd(self.core.expects_a_crowd(now));
         while self.now < now + RECEIVE_BATCH
             && let Some((from, bytes)) = self.udp.arrived.pop_front()
         {

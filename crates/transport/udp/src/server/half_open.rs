@@ -14,6 +14,8 @@ use std::time::Duration;
 /// The most half-open connections for unverified addresses. Each is kept for `KEPT_FOR`, so a
 /// forger can cause at most 43 handshakes a second, which is under 1% of a core.
 const UNVERIFIED_MAX: usize = 128;
+/// The same while a dead machine's clients are expected, for whom a cookie would be one more round trip.
+const UNVERIFIED_IN_A_CROWD_MAX: usize = 2048;
 const KEPT_FOR: Duration = Duration::from_secs(3);
 
 /// The most handshakes that are remembered. This many take over half a second to make.
@@ -45,6 +47,7 @@ pub struct HalfOpenConnections {
     half_open: HashMap<ConnectionId, HalfOpen>,
     oldest_first: VecDeque<Handshake>,
     unverified: usize,
+    pub expects_a_crowd: bool,
 }
 
 impl HalfOpenConnections {
@@ -58,7 +61,8 @@ impl HalfOpenConnections {
 
     /// Whether so many unverified handshakes are under way that the next client needs a cookie.
     pub fn needs_cookie(&self) -> bool {
-        self.unverified >= UNVERIFIED_MAX
+        self.unverified
+            >= if self.expects_a_crowd { UNVERIFIED_IN_A_CROWD_MAX } else { UNVERIFIED_MAX }
     }
 
     /// Remembers a handshake. One that failed counts like any other, since it cost nearly as much.

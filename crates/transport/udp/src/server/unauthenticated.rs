@@ -70,6 +70,11 @@ impl Unauthenticated {
 }
 
 impl Server {
+    /// Says whether another machine has just died. Far more callers are then answered without a cookie.
+    pub fn set_expects_a_crowd(&mut self, expects_a_crowd: bool) {
+        self.half_open.expects_a_crowd = expects_a_crowd;
+    }
+
     /// Takes the next sender that has begun to wait for an answer.
     pub fn next_caller(&mut self) -> Option<Caller> {
         self.callers.unreported.pop_front()
