@@ -26,23 +26,15 @@ pub struct Advice {
     changes: u32,
     congested_until: Time,
     suspected_at: BTreeMap<NodeId, Time>,
-    crowd_began: Option<Time>,
 }
 
 impl Advice {
     pub fn note_suspect(&mut self, now: Time, node: NodeId) {
-        if self.suspected_at.insert(node, now).is_none() && self.crowd_began(now).is_none() {
-            self.crowd_began = Some(now);
-        }
+        self.suspected_at.insert(node, now);
     }
 
     pub fn is_short_of_time(&self, now: Time) -> bool {
         now < self.congested_until
-    }
-
-    /// When a node fell silent, if that was only just now.
-    pub fn crowd_began(&self, now: Time) -> Option<Time> {
-        self.crowd_began.filter(|&at| now - at < CROWD_EXPECTED_FOR)
     }
 
     pub fn changes(&self) -> u32 {
@@ -66,7 +58,7 @@ impl Edge {
 
     /// Whether a node has only just fallen silent, so that its clients are about to call.
     pub fn expects_a_crowd(&self, now: Time) -> bool {
-        self.advice.crowd_began(now).is_some()
+        self.advice.suspected_at.values().any(|&at| now - at < CROWD_EXPECTED_FOR)
     }
 
     /// Brings the advice up to date. The sweep calls this.

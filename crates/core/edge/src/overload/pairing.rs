@@ -22,7 +22,6 @@ const WAIT_MAX: Duration = Duration::from_millis(60);
 const FULL_FOR_MAX: Duration = Duration::from_millis(1000);
 
 /// The same while clients that are connecting are overdue. They have no turns at all, and get the time that pairs save.
-/// The matches that a failure has just hit get pairs as soon, so that they pay for their own move.
 const CROWDED_FOR_MAX: Duration = Duration::from_millis(20);
 
 /// The most that one slice counts for. A thread that was stopped in it may have had time to spare.
@@ -37,8 +36,6 @@ pub struct Pairing {
     backlog: Option<Backlog>,
     lasts: Duration,
     until: Time,
-    /// Until when the matches that a failure has just hit get pairs, though no others do.
-    for_the_hit_until: Time,
 }
 
 /// An unbroken run of time slices that have left turns unwritten.
@@ -62,9 +59,6 @@ impl Pairing {
         if queued.start >= backlog.timed.0 {
             backlog.timed = (queued.end, backlog.age);
         }
-        if backlog.age >= CROWDED_FOR_MAX {
-            self.for_the_hit_until = now + PAIRS_FOR.start;
-        }
         let is_crowded = scheduler.is_overdue(now, Class::Resume);
         let age_max = if is_crowded { CROWDED_FOR_MAX } else { FULL_FOR_MAX };
         if backlog.age >= age_max.min(backlog.timed.1 + WAIT_MAX) {
@@ -86,8 +80,7 @@ impl Edge {
     /// Whether a feed's newest turn should wait for the next. One that came late goes at once.
     pub(crate) fn holds_for_a_pair(&self, now: Time, key: FeedKey) -> bool {
         let feed = &self.feeds[key];
-        let is_hit = || self.advice.crowd_began(now).is_some_and(|at| feed.state_since >= at);
-        (now < self.pairing.until || now < self.pairing.for_the_hit_until && is_hit())
+        now < self.pairing.until
             // Half of the feeds write in each period.
             && (feed.head as usize + key.0).is_multiple_of(2)
             && feed.period() <= TURN_WAIT_MAX
