@@ -5,7 +5,7 @@
 //! but one zone or machine answer knows of every batch that matters. Any other has to list.
 
 use crate::copies::has_spare_zone;
-use crate::{Keeper, with_failure_domains};
+use crate::{Keeper, PAGE_EVENTS, Positions, with_failure_domains};
 use ironfield_protocol::{CellId, Digest, NodeId, frame};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,6 +54,19 @@ impl Heads {
         for (stream, head) in heads {
             self.0.entry(stream).and_modify(|own| *own = head.max(*own)).or_insert(head);
         }
+    }
+
+    /// How many of these streams to list, so that a page is filled even if one of them is held up.
+    pub fn enough_for_a_page(&self, streams: &[Stream], cursor: &Positions) -> usize {
+        let mut batches = 0;
+        let is_needed = |stream: &&Stream| {
+            let end = self.0.get(stream).map_or(0, |head| head.newest + 1);
+            let unread = end.saturating_sub(cursor.get(&stream.0).copied().unwrap_or(0));
+            let is_needed = batches < 2 * PAGE_EVENTS;
+            batches += PAGE_EVENTS.min(unread as usize);
+            is_needed
+        };
+        streams.iter().take_while(is_needed).count()
     }
 
     /// It is the same on two hosts if neither has news for the other.

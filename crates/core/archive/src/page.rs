@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 pub const PAGE_EVENTS: usize = 500;
 
 /// The most batches that are fetched ahead of the cursor. It is fewer until one has shown how much they hold.
-pub const FETCHES_MAX: usize = 64;
-const FIRST_FETCHES: usize = 16;
+pub const FETCHES_MAX: usize = 96;
+const FIRST_FETCHES: usize = 32;
 
 /// The next batch to read in each stream.
 pub type Positions = BTreeMap<u64, u64>;

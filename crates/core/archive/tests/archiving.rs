@@ -86,7 +86,10 @@ fn run(archiver: &mut Archiver<()>, fails: impl Fn(Name, u32) -> bool) -> Outcom
                 }
                 archiver.on_written(write, !fails(name, write.host.0));
             }
-            Effect::Stored { .. } | Effect::Tell { .. } => {}
+            Effect::Tell { host, head, .. } => {
+                archiver.on_told(host, head, !fails(batch(head.newest), host.0))
+            }
+            Effect::Stored { .. } => {}
             Effect::Finished { request, is_safe } => outcome.verdicts.push((request, is_safe)),
         }
     }
@@ -167,4 +170,18 @@ fn a_batch_is_not_written_here_unless_another_host_has_it() {
     let mut archiver = archiver();
     archiver.announce_divergences(&[status(1)]);
     assert!(!run(&mut archiver, |_, host| host != 1).writes.contains(&(batch(0), 1)));
+}
+
+#[test]
+fn a_result_in_a_bucket_is_written_once_and_is_safe_once_another_zone_has_heard_of_it() {
+    let mut archiver = Archiver::new(NodeId(1), Storage::Bucket, STREAM);
+    let keeper =
+        |(id, zone): (u32, char)| Keeper { zone: zone.into(), ..Keeper::alone(NodeId(id)) };
+    archiver.set_keepers((1..).zip("aabc".chars()).map(keeper).collect());
+    let attempts = [2, 2, 3].map(|last_in_reach| {
+        archiver.archive(ended(1, None));
+        let Outcome { writes, verdicts, .. } = run(&mut archiver, |_, host| host > last_in_reach);
+        (writes.iter().filter(|it| it.0.match_id().is_none()).count(), verdicts[0].1)
+    });
+    assert_eq!(attempts, [(1, false), (0, false), (0, true)]);
 }

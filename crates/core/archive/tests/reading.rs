@@ -82,7 +82,7 @@ fn a_page_takes_few_round_trips_and_fetches_little_that_does_not_fit() {
         let batches = PAGE_EVENTS.div_ceil(events);
         assert_eq!((page.fetches, page.turns.len()), (batches, batches * events));
         assert_eq!(page.cursor.values().sum::<u64>(), batches as u64);
-        assert!(page.round_trips <= 9, "{}", page.round_trips);
+        assert!(page.round_trips <= 6, "{}", page.round_trips);
     }
 }
 

@@ -24,7 +24,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_WITH_SUSPECT: Duration = Duration::from_millis(100);
 
-/// Every stream, with its next few batches. Those are `None` if there was no time to list them.
+/// Every stream, with its next few batches. Those are `None` if they have yet to be listed.
 pub type Backlog = BTreeMap<Stream, Option<Unread>>;
 
 /// What this host knows of the feed.
@@ -145,11 +145,11 @@ impl Archive {
         reliable: Reliable,
         mut to_list: BTreeSet<Stream>,
     ) -> Result<Backlog> {
-        let mut heads = self.feed.state().heads.0.clone();
-        heads.retain(|(_, owner), _| cells.contains(owner));
+        let mut heads = self.feed.state().heads.clone();
+        heads.0.retain(|(_, owner), _| cells.contains(owner));
         let (mut backlog, next_in) =
             (Backlog::new(), |(stream, _): Stream| cursor.get(&stream).copied().unwrap_or(0));
-        for (&stream, head) in &heads {
+        for (&stream, head) in &heads.0 {
             let known = head.batches_from(next_in(stream), PAGE_EVENTS);
             let known = known.filter(|it| it.is_empty() || !self.has_batch_expired(head.unix_s));
             match known.filter(|_| reliable.includes(stream)) {
@@ -157,12 +157,17 @@ impl Archive {
                 known => backlog.extend([(stream, known)]),
             }
         }
+        // The order is random, so that streams which are held up do not starve the others.
+        let mut to_list = Vec::from_iter(to_list);
+        fastrand::shuffle(&mut to_list);
+        let later = to_list.split_off(heads.enough_for_a_page(&to_list, cursor));
+        backlog.extend(later.into_iter().map(|stream| (stream, None)));
         for (stream, numbers) in self.store.next_batches_of(to_list, cursor, PAGE_EVENTS).await? {
             let mut unread: Option<Unread> =
                 numbers.map(|numbers| numbers.into_iter().map(|it| (it, None)).collect());
             // A stream's last batch is missed too, though no other names it.
             if let Some(unread) = unread.as_mut().filter(|it| it.is_empty())
-                && let Some(head) = heads.get(&stream).filter(|it| it.newest >= next_in(stream))
+                && let Some(head) = heads.0.get(&stream).filter(|it| it.newest >= next_in(stream))
             {
                 unread.insert(head.newest, Some(head.unix_s));
             }

@@ -61,14 +61,10 @@ impl Rpc for ReadResults {
         let mut deadline = Instant::now() + PAGE_TIME;
         let mut place = self.cursor.clone().open(node).await?;
         loop {
-            let before = place.positions.clone();
-            let (events, streams) = self.read(node, &mut place.positions, deadline).await?;
-            // Batches that hold nothing for this reader do not show that it has caught up.
-            let has_moved =
-                |(stream, &next): (_, &u64)| next > before.get(stream).copied().unwrap_or(0);
-            if events.is_empty() && place.positions.iter().any(has_moved) {
+            let Some((events, streams)) = self.read(node, &mut place.positions, deadline).await?
+            else {
                 continue;
-            }
+            };
             if !events.is_empty() || Instant::now() >= until {
                 let cursor = place.into_text(node, &self.key, &streams).await?;
                 let page = serde_json::to_vec(&FeedPage { events, cursor });
@@ -83,13 +79,14 @@ impl Rpc for ReadResults {
 }
 
 impl ReadResults {
-    /// Reads the next few batches of each stream, and advances `cursor`. Returns their events, and the streams.
+    /// Reads the next few batches of each stream, and advances `cursor`. Returns their events and the streams, or
+    /// `None` if they held nothing for this reader, which does not show that it has caught up.
     async fn read(
         &self,
         node: &Node,
         cursor: &mut Positions,
         deadline: Instant,
-    ) -> Result<(Vec<FeedEvent>, BTreeSet<u64>)> {
+    ) -> Result<Option<(Vec<FeedEvent>, BTreeSet<u64>)>> {
         let archive = &node.host()?.archive;
         // An heir's feed includes those that it has inherited, since their cells are no longer listed.
         let cells = if self.cell == node.info.cell { archive.cells(node) } else { vec![self.cell] };
@@ -104,14 +101,18 @@ impl ReadResults {
         if survey.silent.is_empty() {
             cursor.retain(|stream, _| streams.contains(stream));
         }
+        let before = cursor.clone();
         let (mut events, held_up) = archive.read_page(node, backlog, cursor, deadline).await;
         events.retain(|it| self.wants_cut_offs || !matches!(it, FeedEvent::CutOff { .. }));
         // An empty page would tell the caller that it has caught up.
         if events.is_empty() {
+            if cursor.iter().any(|(stream, next)| next > before.get(stream).unwrap_or(&0)) {
+                return Ok(None);
+            }
             held_up.map_err(failed)?;
             survey.ensure_is_whole(node).await?;
         }
-        Ok((events, streams))
+        Ok(Some((events, streams)))
     }
 }
 

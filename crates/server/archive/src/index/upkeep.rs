@@ -202,6 +202,7 @@ impl Archive {
             Ok(lacking.into_iter().rev())
         });
         let read = |(_, name)| async move {
+            let _slot = self.small_reads.acquire().await;
             Ok(match self.store.get(name).await? {
                 Lookup::Found(file) => {
                     read_json(file).await.map_or(Lookup::Unreadable, Lookup::Found)

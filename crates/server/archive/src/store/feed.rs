@@ -6,6 +6,7 @@ use crate::folder::Folder;
 use crate::layout::{self, BATCHES_PER_SHELF, FEED, Partition};
 use crate::{Name, Result};
 use anyhow::ensure;
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ironfield_core_archive::{Head, Heads, Positions, Stream};
 use ironfield_protocol::CellId;
@@ -44,10 +45,15 @@ impl Store {
         enough: usize,
     ) -> Result<Vec<u64>> {
         let (path, mut numbers) = (Partition::Stream(cell, stream).path(), Vec::new());
-        for shelf in self.numbers_in(path.clone(), "").await? {
-            if shelf >= from / BATCHES_PER_SHELF && numbers.len() < enough {
-                let shelved = self.numbers_in(format!("{path}/{shelf}"), ".json").await?;
-                numbers.extend(shelved.into_iter().filter(|&number| number >= from));
+        let mut shelves = self.numbers_in(path.clone(), "").await?;
+        shelves.retain(|&shelf| shelf >= from / BATCHES_PER_SHELF);
+        for some in shelves.chunks(enough.div_ceil(BATCHES_PER_SHELF as usize) + 1) {
+            let lists =
+                some.iter().map(|shelf| self.numbers_in(format!("{path}/{shelf}"), ".json"));
+            numbers
+                .extend(try_join_all(lists).await?.into_iter().flatten().filter(|&it| it >= from));
+            if numbers.len() >= enough {
+                break;
             }
         }
         Ok(numbers)
@@ -80,7 +86,7 @@ impl Store {
     /// The same for these streams. The order is random, so that the next call reaches others.
     pub(crate) async fn next_batches_of(
         &self,
-        streams: BTreeSet<Stream>,
+        streams: impl IntoIterator<Item = Stream>,
         cursor: &Positions,
         enough: usize,
     ) -> Result<NextBatches> {
