@@ -16,6 +16,7 @@ pub mod sealed;
 mod standing;
 pub mod state;
 pub mod tablets;
+mod tail;
 mod vintage;
 
 use crate::api::call::{GroupView, RECENT_ELECTIONS, Role};
@@ -34,6 +35,7 @@ use crate::storage::compaction::Compaction;
 use crate::storage::segments::Loss;
 use crate::timeline::data::STANDS_STILL_AFTER;
 use crate::wire::RaftMessage;
+use bytes::Bytes;
 use ironfield_protocol::format::{FormatError, Unreadable};
 use ironfield_protocol::frame::Malformed;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
@@ -283,12 +285,12 @@ impl Group {
                 }
                 Body::LossAccepted(_) => Outcome::Nothing,
                 Body::Command(command) if command.is_empty() => Outcome::Nothing,
-                Body::Command(command) => {
-                    bytes += command.len();
-                    self.uncompacted_bytes += command.len();
-                    let (its_format, command) = cx.formats.newest.read_tagged(&command)?;
+                Body::Command(encoded) => {
+                    bytes += encoded.len();
+                    self.uncompacted_bytes += encoded.len();
+                    let (its_format, command) = cx.formats.newest.read_tagged(&encoded)?;
                     format = its_format;
-                    let outcome = format.scope(|| self.run(command, cx));
+                    let outcome = format.scope(|| self.run(command, &encoded, cx));
                     outcome.map_err(|_| FormatError::Mismatch(format))?
                 }
             };
@@ -319,10 +321,15 @@ impl Group {
         Ok(())
     }
 
-    fn run(&mut self, command: Command, cx: &mut Context) -> Result<Outcome, Malformed> {
+    fn run(
+        &mut self,
+        command: Command,
+        entry: &Bytes,
+        cx: &mut Context,
+    ) -> Result<Outcome, Malformed> {
         self.state.enter_term(self.applied.term);
         self.relays.tell_of_revocations(&self.state, cx);
-        self.state.apply(command, |slot, turn: SavedTurn| {
+        self.state.apply(command, entry, |slot, turn: SavedTurn| {
             if let Some(leader) = &mut self.leader {
                 leader.publish(slot, &turn, cx);
             }

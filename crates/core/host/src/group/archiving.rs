@@ -2,11 +2,12 @@
 
 use crate::api::call::Recording;
 use crate::context::Context;
-use crate::group::state::Hosted;
+use crate::group::history::Turns;
+use crate::group::state::{Hosted, State};
 use crate::interface::Job;
 use crate::storage::segments::Loss;
 use ironfield_protocol::api::{MatchStatus, Phase};
-use ironfield_protocol::{CutOff, NodeId};
+use ironfield_protocol::{CutOff, NodeId, frame};
 
 impl Hosted {
     /// The phase that the match's status shows.
@@ -47,12 +48,14 @@ impl Hosted {
         }
         status
     }
+}
 
+impl Turns<'_> {
     /// Where all of the match's turns are, for making its replay.
-    pub fn recording(&self, status: MatchStatus) -> Box<Recording> {
-        let (segments, warm) = self.history.blocks_from(0);
-        let tail = warm.iter().map(|block| &block.turns[..]).chain([self.history.uncompacted()]);
-        Box::new(Recording { status, segments, tail: tail.collect::<Vec<_>>().concat().into() })
+    pub fn recording(self, status: MatchStatus) -> Box<Recording> {
+        let ((segments, _), mut tail) = (self.history.blocks_from(0), Vec::new());
+        self.in_memory_from(0).for_each(|turn| frame::put_bytes(&mut tail, turn));
+        Box::new(Recording { status, segments, tail: tail.into() })
     }
 }
 
@@ -78,12 +81,12 @@ impl Context {
     ///
     /// Returns false if it cannot begin yet: too many jobs for the archive are unfinished, or some of the
     /// match's turns are missing and nobody has accepted that.
-    pub fn archive(&mut self, hosted: &Hosted, replicas: &[NodeId]) -> bool {
+    pub fn archive(&mut self, state: &State, hosted: &Hosted, replicas: &[NodeId]) -> bool {
         let may_begin = self.segments.loss(hosted.id) != Some(Loss::Unresolved)
             && self.pending.begin_archiving(hosted.id);
         if may_begin {
             let status = hosted.status(replicas, self);
-            self.out.job(Job::Archive(hosted.recording(status)));
+            self.out.job(Job::Archive(state.turns(hosted).recording(status)));
         }
         may_begin
     }

@@ -29,7 +29,7 @@ pub fn on_feed(feed: Feed, slot: Slot, message: ToHost, state: &State, cx: &mut 
             return;
         }
         (ToHost::Fetch { from, urgency, .. }, Some(hosted)) => {
-            return Page::new(cx.now, feed, hosted.id, from, urgency).fill(&hosted.history, cx);
+            return Page::new(cx.now, feed, hosted.id, from, urgency).fill(state.turns(hosted), cx);
         }
         (ToHost::Attach { feed, seat, conn, epoch, .. }, _) => {
             let epoch = epoch.unwrap_or(Epoch { term: 0, count: 0 });

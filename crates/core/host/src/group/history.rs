@@ -1,15 +1,19 @@
-//! Where one room's turns are: the newest in memory, and the rest in its group's segments.
+//! Where one room's turns are: the newest in its group's [tail](crate::group::tail), and the rest in segments.
 
+use crate::group::command::Slot;
+use crate::group::tail::Tail;
 use crate::ids::SegmentNumber;
 use crate::interface::Block;
 use bytes::Bytes;
-use ironfield_prefetch::{self as prefetch, Depth};
 use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::{Link, MatchId, TurnNumber, frame};
 use serde::{Deserialize, Serialize};
 
 /// How many links a room keeps. At any rate, that is twice the turns that a leader may close unsaved.
 const LINKS_KEPT: usize = 64;
+
+/// The length of the longest turn takes this many bytes.
+const FRAMING_BYTES_MAX: usize = 3;
 
 /// All the saved turns of one room. A checkpoint is taken just after a compaction, so it stores
 /// only where the compacted turns are, and none of the turns in memory.
@@ -28,18 +32,17 @@ pub struct History {
     /// players never wait for the disk.
     #[serde(skip)]
     recent: Vec<Block>,
-    /// The framed turns since the last compaction. The first has the number `open_first`.
-    #[serde(skip)]
-    open: Vec<u8>,
+    /// How many turns it has in the tail. The first has the number `open_first`.
     #[serde(skip)]
     open_count: u32,
 }
 
-/// Where [`History::find`] found a turn.
-pub enum Found<'a> {
-    /// In memory. These are framed turns, from the one asked for to the end of its block.
-    Memory(&'a [u8]),
-    Segment(SegmentNumber),
+/// A room's history, with what is needed to read its newest turns.
+#[derive(Clone, Copy)]
+pub struct Turns<'a> {
+    pub history: &'a History,
+    pub(super) tail: &'a Tail,
+    pub(super) slot: Slot,
 }
 
 impl History {
@@ -52,45 +55,34 @@ impl History {
         self.bytes
     }
 
-    /// The links of the last turns, with which a hold compares those of its seats.
-    pub fn last_links(&self) -> Vec<Link> {
-        let skipped = (self.open_count as usize).saturating_sub(LINKS_KEPT);
-        let turns = frame::each(&self.open).flatten().skip(skipped);
+    /// Counts the next saved turn, which the caller adds to the tail.
+    pub fn count(&mut self, turn: &[u8]) {
+        self.bytes = self.bytes.saturating_add(turn.len() as u64);
+        self.open_count += 1;
+    }
+
+    /// The last links, once these uncompacted turns are added.
+    fn links_with<'a>(&self, turns: impl Iterator<Item = &'a [u8]>) -> Vec<Link> {
         let mut links = self.compacted_links.clone();
         links.extend(turns.filter_map(|turn| turn.last_chunk().copied().map(Link)));
         links.split_off(links.len().saturating_sub(LINKS_KEPT))
     }
 
-    /// Starts to load what [`push`](Self::push) touches.
-    pub fn prefetch(&self, depth: Depth) {
-        match depth {
-            Depth::Entry => prefetch::value(self),
-            Depth::Child => prefetch::room_after(&self.open),
-            Depth::Grandchild => {}
-        }
-    }
-
-    /// Appends the next saved turn.
-    pub fn push(&mut self, turn: &[u8]) {
-        self.bytes = self.bytes.saturating_add(turn.len() as u64);
-        frame::put_bytes(&mut self.open, turn);
-        self.open_count += 1;
-    }
-
-    /// Makes the turns since the last compaction, and `reports`, into the room's block of segment
+    /// Makes the framed `turns` since the last compaction, and `reports`, into the room's block of segment
     /// `number`. Returns `None` if both are empty.
     pub fn compact(
         &mut self,
         number: SegmentNumber,
         room: MatchId,
+        turns: Bytes,
         reports: Bytes,
     ) -> Option<Block> {
-        if self.open.is_empty() && reports.is_empty() {
+        if turns.is_empty() && reports.is_empty() {
             return None;
         }
-        self.compacted_links = self.last_links();
-        let turns = std::mem::take(&mut self.open).into_boxed_slice().into();
         let count = std::mem::take(&mut self.open_count);
+        let skipped = (count as usize).saturating_sub(LINKS_KEPT);
+        self.compacted_links = self.links_with(frame::each(&turns).flatten().skip(skipped));
         let block = Block { room, first: self.open_first, count, turns, reports };
         self.compacted.push((number, self.open_first));
         self.open_first += count;
@@ -122,14 +114,10 @@ impl History {
         self.compacted.partition_point(|compacted| compacted.1 <= turn).saturating_sub(1)
     }
 
-    /// Finds the turn with this number.
-    pub fn find(&self, turn: TurnNumber) -> Found<'_> {
+    /// The segment with this turn, unless the turn is in memory.
+    pub fn segment_of(&self, turn: TurnNumber) -> Option<SegmentNumber> {
         let block = self.block_of(turn);
-        match block.checked_sub(self.cold_blocks()).map(|warm| self.recent.get(warm)) {
-            None => Found::Segment(self.compacted[block].0),
-            Some(Some(block)) => Found::Memory(skip(&block.turns, turn - block.first)),
-            Some(None) => Found::Memory(skip(&self.open, turn.saturating_sub(self.open_first))),
-        }
+        (block < self.cold_blocks()).then(|| self.compacted[block].0)
     }
 
     /// Every compacted block from the one with this turn on. First come the numbers of the segments
@@ -139,11 +127,63 @@ impl History {
         let segments = self.segments().take(cold).skip(first).collect();
         (segments, &self.recent[first.saturating_sub(cold)..])
     }
+}
 
-    /// The framed turns since the last compaction.
-    pub fn uncompacted(&self) -> &[u8] {
-        &self.open
+impl<'a> Turns<'a> {
+    /// Every turn from `from` on, or from the oldest in memory if that is later.
+    pub fn in_memory_from(self, from: TurnNumber) -> impl Iterator<Item = &'a [u8]> {
+        let Turns { history, tail, slot } = self;
+        let warm = history.recent.iter().filter(move |block| from < block.first + block.count);
+        let warm = warm.map(move |block| skip(&block.turns, from.saturating_sub(block.first)));
+        let count = history.len().saturating_sub(from).min(history.open_count);
+        let newest = Vec::from_iter(tail.newest_of(slot).take(count as usize));
+        warm.flat_map(frame::each).flatten().chain(newest.into_iter().rev())
     }
+
+    /// Every turn from `from` on, if they are all in memory and add up to at most `bytes_max`.
+    pub fn if_few_from(self, from: TurnNumber, bytes_max: usize) -> Option<Vec<&'a [u8]>> {
+        if self.history.segment_of(from).is_some() {
+            return None;
+        }
+        let turns = Vec::from_iter(self.in_memory_from(from));
+        (turns.iter().map(|turn| turn.len()).sum::<usize>() <= bytes_max).then_some(turns)
+    }
+
+    /// The links of the last turns, with which a hold compares those of its seats.
+    pub fn last_links(self) -> Vec<Link> {
+        let from = self.history.len().saturating_sub(LINKS_KEPT as TurnNumber);
+        self.history.links_with(self.in_memory_from(from.max(self.history.open_first)))
+    }
+}
+
+/// Sorts a tail into the framed turns of each of these histories, which are in the order of their slots.
+pub fn sort_out<'a>(
+    tail: &Tail,
+    histories: impl Iterator<Item = Option<&'a History>>,
+) -> Vec<Bytes> {
+    #[derive(Default)]
+    struct Pile {
+        wanted: u32,
+        /// How many turns of its slot are still to come. Any beyond `wanted` are a released room's.
+        left: u32,
+        bytes: usize,
+        turns: Vec<u8>,
+    }
+    let wanted = histories.map(|history| history.map_or(0, |it| it.open_count));
+    let mut piles = Vec::from_iter(wanted.map(|wanted| Pile { wanted, ..Pile::default() }));
+    for (slot, turn) in tail.all() {
+        let pile = &mut piles[slot.0 as usize];
+        (pile.left, pile.bytes) = (pile.left + 1, pile.bytes + turn.len() + FRAMING_BYTES_MAX);
+    }
+    piles.iter_mut().for_each(|pile| pile.turns.reserve_exact(pile.bytes));
+    for (slot, turn) in tail.all() {
+        let pile = &mut piles[slot.0 as usize];
+        if pile.left <= pile.wanted {
+            frame::put_bytes(&mut pile.turns, turn);
+        }
+        pile.left -= 1;
+    }
+    piles.into_iter().map(|pile| pile.turns.into()).collect()
 }
 
 /// Skips the first `count` of these framed turns, and returns the rest.
@@ -166,26 +206,6 @@ pub fn page(turns: &[u8], bytes: usize) -> &[u8] {
     &turns[..turns.len() - rest.len()]
 }
 
-/// Every turn from `from` on, if they are all in memory and add up to at most `bytes_max`.
-pub fn turns_in_memory(
-    history: &History,
-    from: TurnNumber,
-    bytes_max: usize,
-) -> Option<Vec<&[u8]>> {
-    let (mut turns, mut bytes) = (Vec::new(), 0);
-    while from + (turns.len() as TurnNumber) < history.len() {
-        let Found::Memory(run) = history.find(from + turns.len() as TurnNumber) else {
-            return None;
-        };
-        bytes += run.len();
-        if run.is_empty() || bytes > bytes_max {
-            return None;
-        }
-        turns.extend(frame::each(run).flatten());
-    }
-    Some(turns)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -194,29 +214,70 @@ mod tests {
         SegmentNumber { term: 2, count }
     }
 
-    fn first_byte(history: &History, turn: TurnNumber) -> Result<u8, u64> {
-        match history.find(turn) {
-            Found::Memory(turns) => Ok(frame::each(turns).next().unwrap().unwrap()[0]),
-            Found::Segment(number) => Err(number.count),
+    /// Three rooms, whose turns have one byte each.
+    #[derive(Default)]
+    struct Group {
+        histories: [History; 3],
+        tail: Tail,
+    }
+
+    impl Group {
+        fn apply(&mut self, turns: &[(u32, u8)]) {
+            let entry = Bytes::from_iter(turns.iter().map(|turn| turn.1));
+            let mut appender = self.tail.append(&entry, 0);
+            for (&(slot, _), turn) in turns.iter().zip(entry.chunks(1)) {
+                self.histories[slot as usize].count(turn);
+                appender.push(Slot(slot), turn);
+            }
+        }
+
+        fn compact(&mut self, count: u64, reports: &'static str) {
+            let tail = std::mem::take(&mut self.tail);
+            let sorted = sort_out(&tail, self.histories.iter().map(Some));
+            for (history, turns) in self.histories.iter_mut().zip(sorted) {
+                history.compact(number(count), MatchId::default(), turns, reports.into());
+            }
+        }
+
+        fn read(&self, slot: u32, from: TurnNumber) -> Result<Vec<u8>, u64> {
+            let history = &self.histories[slot as usize];
+            let turns = Turns { history, tail: &self.tail, slot: Slot(slot) };
+            let found = turns.if_few_from(from, usize::MAX).map(|turns| turns.concat());
+            found.ok_or_else(|| history.segment_of(from).unwrap().count)
         }
     }
 
     #[test]
     fn a_turn_is_found_before_and_after_it_leaves_memory() {
-        let (mut history, room) = (History::default(), MatchId::default());
-        (0..3).for_each(|turn| history.push(&[turn]));
-        history.compact(number(4), room, Bytes::new());
-        history.compact(number(5), room, "only reports".into());
-        (3..5).for_each(|turn| history.push(&[turn]));
-        history.compact(number(7), room, Bytes::new());
-        history.push(&[5]);
-        let all = |history: &History| (0..6).map(|n| first_byte(history, n)).collect::<Vec<_>>();
+        let mut group = Group::default();
+        group.apply(&[(0, 0), (0, 1), (0, 2)]);
+        group.compact(4, "");
+        group.compact(5, "only reports");
+        (3..5).for_each(|turn| group.apply(&[(0, turn)]));
+        group.compact(7, "");
+        group.apply(&[(0, 5)]);
+        let all = |group: &Group| [0, 1, 2, 3, 4, 5].map(|n| group.read(0, n).map(|it| it[0]));
 
-        assert_eq!(all(&history), [Ok(0), Ok(1), Ok(2), Ok(3), Ok(4), Ok(5)]);
-        history.cool(number(5));
-        assert_eq!(all(&history), [Err(4), Err(4), Err(4), Ok(3), Ok(4), Ok(5)]);
-        assert_eq!(history.blocks_from(1).0, [4, 5].map(number));
-        history.cool(number(7));
-        assert_eq!(all(&history), [Err(4), Err(4), Err(4), Err(7), Err(7), Ok(5)]);
+        assert_eq!(all(&group), [Ok(0), Ok(1), Ok(2), Ok(3), Ok(4), Ok(5)]);
+        assert_eq!(group.read(0, 1), Ok(vec![1, 2, 3, 4, 5]));
+        group.histories[0].cool(number(5));
+        assert_eq!(all(&group), [Err(4), Err(4), Err(4), Ok(3), Ok(4), Ok(5)]);
+        group.histories[0].cool(number(7));
+        assert_eq!(all(&group), [Err(4), Err(4), Err(4), Err(7), Err(7), Ok(5)]);
+        assert_eq!([6, 9].map(|from| group.read(0, from)), [Ok(vec![]), Ok(vec![])]);
+    }
+
+    #[test]
+    fn a_room_gets_neither_its_neighbours_turns_nor_those_of_its_slots_last_room() {
+        let mut group = Group::default();
+        group.apply(&[(0, 0), (1, 10), (2, 20)]);
+        group.apply(&[(2, 21), (1, 11), (0, 1), (2, 22)]);
+        group.histories[1] = History::default();
+        group.apply(&[(1, 30), (2, 23)]);
+        group.apply(&[(1, 31)]);
+        let expected = [vec![0, 1], vec![30, 31], vec![20, 21, 22, 23]].map(Ok);
+        assert_eq!([0, 1, 2].map(|slot| group.read(slot, 0)), expected);
+        group.compact(1, "");
+        assert_eq!([0, 1, 2].map(|slot| group.read(slot, 0)), expected);
     }
 }

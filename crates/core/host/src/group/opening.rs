@@ -2,7 +2,6 @@
 
 use crate::context::Context;
 use crate::feeds::{Feed, PAGE_BYTES};
-use crate::group::history::turns_in_memory;
 use crate::group::state::{Hosted, State};
 use ironfield_protocol::format::Needs;
 use ironfield_protocol::upstream::{ToEdge, Withdrawal};
@@ -39,7 +38,7 @@ impl Feed {
             BACKLOG_SECONDS_MAX * TurnNumber::from(spec.turn_hz) + BACKLOG_MARGIN_TURNS;
         let from = from.unwrap_or(head.saturating_sub(recent)).min(head);
         let mut missed = (head - from <= backlog_max)
-            .then(|| turns_in_memory(&hosted.history, from, PAGE_BYTES))
+            .then(|| state.turns(hosted).if_few_from(from, PAGE_BYTES))
             .flatten()
             .unwrap_or_default();
         missed.truncate((head - from) as usize);

@@ -9,7 +9,6 @@
 use crate::context::Context;
 use crate::feeds::{Feed, feeds_max};
 use crate::group::command::Slot;
-use crate::group::history::turns_in_memory;
 use crate::group::state::{SavedTurn, State};
 use crate::ids::EdgeId;
 use ironfield_core_room::Room;
@@ -86,7 +85,7 @@ impl Relays {
             lease.until = until;
         } else if leases.len() < feeds_max(hosted.room.spec())
             && cx.out.edge_format(request.edge) >= hosted.room.oldest_format()
-            && let Some(missed) = turns_in_memory(&hosted.history, request.from, TURN_BYTES_MAX)
+            && let Some(missed) = state.turns(hosted).if_few_from(request.from, TURN_BYTES_MAX)
         {
             let RelayRequest { edge, feed, .. } = request;
             let mut lease = Lease {

@@ -14,12 +14,12 @@ pub fn replay(
 ) -> Result<(State, Vec<Compacted>), Unreadable> {
     let (mut state, mut segments) = (read_checkpoint(group, &log.checkpoint, newest)?, Vec::new());
     for entry in log.after(log.checkpoint.at.index).take_while(|entry| entry.at.index <= end) {
-        if let Body::Command(command) = &entry.body
-            && !command.is_empty()
+        if let Body::Command(encoded) = &entry.body
+            && !encoded.is_empty()
         {
             state.enter_term(entry.at.term);
-            let outcome = newest.read_tagged(command).and_then(|(format, command)| {
-                let outcome = format.scope(|| state.apply(command, |_, _| {}));
+            let outcome = newest.read_tagged(encoded).and_then(|(format, command)| {
+                let outcome = format.scope(|| state.apply(command, encoded, |_, _| {}));
                 outcome.map_err(|_| FormatError::Mismatch(format))
             });
             let index = entry.at.index;

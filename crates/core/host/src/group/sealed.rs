@@ -43,7 +43,7 @@ impl Sealed {
                 && let Ok((format, create @ Command::Create { .. })) =
                     cx.formats.newest.read_tagged(command)
             {
-                _ = format.scope(|| state.apply(create, |_, _| {}));
+                _ = format.scope(|| state.apply(create, command, |_, _| {}));
             }
         }
         state.seal();
@@ -119,7 +119,7 @@ impl Sealed {
             let Ok((_, hosted)) = self.state.find(room) else { continue };
             let doubtful = cx.segments.take_unprobed(room, &hosted.history);
             cx.pending.probe(room, &doubtful, &mut cx.out);
-            if cx.archive(hosted, &self.log.checkpoint.members.voters) {
+            if cx.archive(&self.state, hosted, &self.log.checkpoint.members.voters) {
                 *due = cx.now + ARCHIVE_RETRY_AFTER;
             }
         }

@@ -105,8 +105,8 @@ impl Host {
             (Purpose::Page { room, number }, blocks) => {
                 let block = blocks.ok().and_then(|mut read| read.pop());
                 let state = self.replicas.get(room.group()).and_then(Replica::state);
-                let history = state.and_then(|it| Some(&it.find(room).ok()?.1.history));
-                block_read(room, number, block, history, &mut self.cx);
+                let turns = state.and_then(|it| Some(it.turns(it.find(room).ok()?.1)));
+                block_read(room, number, block, turns, &mut self.cx);
             }
             (Purpose::Probe { room, number }, Ok(_)) => {
                 self.cx.segments.on_read(room, number, true)

@@ -327,7 +327,7 @@ impl Leading<'_> {
             Operation::Recording { id, must_be_over } => match find(id)? {
                 _ if self.cx.segments.loss(id).is_some() => return Err(Refusal::Unavailable),
                 hosted if hosted.is_over() || !must_be_over && hosted.held.is_none() => {
-                    Reply::Recording(hosted.recording(self.status(hosted)))
+                    Reply::Recording(self.state.turns(hosted).recording(self.status(hosted)))
                 }
                 hosted if hosted.held.is_some() => return Err(self.held()),
                 _ => return Err(Refusal::NotEnded),

@@ -102,8 +102,8 @@ impl Leading<'_> {
             ToHost::LateLink { seat, next_turn, link, .. }
                 if subscribers.holder(seat) == Some(feed) =>
             {
-                let (now, generation) = (self.cx.now, hosted.room.pass_generation(seat));
-                self.leader.hear_seat(now, hosted, seat, generation, Some(next_turn), Some(link));
+                let generation = hosted.room.pass_generation(seat);
+                self.hear_seat(hosted, seat, generation, Some(next_turn), Some(link));
             }
             ToHost::DatedLeave { needs, seat, played, .. } => {
                 let holder = subscribers.places[seat].holder;
@@ -137,7 +137,7 @@ impl Leading<'_> {
                 if let Some(login) = login {
                     sequencer.log_in(seat, login);
                 }
-                self.leader.hear_seat(self.cx.now, hosted, seat, generation, next_turn, link);
+                self.hear_seat(hosted, seat, generation, next_turn, link);
                 self.attach(slot, seat, Holder { feed, conn }, epoch);
             }
             ToHost::Attach { seat, conn, .. } => {
@@ -160,7 +160,8 @@ impl Leading<'_> {
             }
             ToHost::Fetch { from, urgency, .. } => {
                 *paged_at = Some(now);
-                Page::new(now, feed, hosted.id, from, urgency).fill(&hosted.history, self.cx);
+                Page::new(now, feed, hosted.id, from, urgency)
+                    .fill(self.state.turns(hosted), self.cx);
             }
             ToHost::FindSnapshot { before, .. } => {
                 if let Some(&(_, name)) = subscribers.feeds.iter().find(|(other, _)| *other == feed)

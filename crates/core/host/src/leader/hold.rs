@@ -25,33 +25,6 @@ impl Leader {
         self.hearings.values().any(Hearing::waits_for_archive)
     }
 
-    /// Notes the claim of a seat that attaches, if its room is held.
-    pub(super) fn hear_seat(
-        &mut self,
-        now: Time,
-        hosted: &Hosted,
-        seat: Seat,
-        generation: PassGeneration,
-        next_turn: Option<TurnNumber>,
-        link: Option<Link>,
-    ) {
-        if let Some(hearing) = self.hearings.get_mut(&hosted.id) {
-            let (turns, hz) = (hosted.room.turns(), hosted.room.spec().turn_hz);
-            let links = &hosted.history.last_links();
-            // A substitute's pass proves that an order was saved which this log lacks.
-            let place = match generation > hosted.room.pass_generation(seat) {
-                true => Place::Ahead,
-                false => Place::of(next_turn, link, turns, links, hz),
-            };
-            let is_in_doubt =
-                hosted.held.as_ref().is_some_and(|it| next_turn > Some(it.known_turns));
-            if link.is_none() && is_in_doubt && !hearing.claims.attached.contains(seat) {
-                self.links_due.insert(hosted.id, now + LINK_FOLLOWS_WITHIN);
-            }
-            hearing.claims.note(seat, place);
-        }
-    }
-
     /// Notes how many turns an edge has had from hosts, if their room is held.
     pub(super) fn hear_edge(&mut self, hosted: &Hosted, turns: TurnNumber) {
         if let Some(hearing) = self.hearings.get_mut(&hosted.id) {
@@ -66,6 +39,32 @@ impl Leader {
 }
 
 impl Leading<'_> {
+    /// Notes the claim of a seat that attaches, if its room is held.
+    pub(super) fn hear_seat(
+        &mut self,
+        hosted: &Hosted,
+        seat: Seat,
+        generation: PassGeneration,
+        next_turn: Option<TurnNumber>,
+        link: Option<Link>,
+    ) {
+        if let Some(hearing) = self.leader.hearings.get_mut(&hosted.id) {
+            let (turns, hz) = (hosted.room.turns(), hosted.room.spec().turn_hz);
+            let links = &self.state.turns(hosted).last_links();
+            // A substitute's pass proves that an order was saved which this log lacks.
+            let place = match generation > hosted.room.pass_generation(seat) {
+                true => Place::Ahead,
+                false => Place::of(next_turn, link, turns, links, hz),
+            };
+            let is_in_doubt =
+                hosted.held.as_ref().is_some_and(|it| next_turn > Some(it.known_turns));
+            if link.is_none() && is_in_doubt && !hearing.claims.attached.contains(seat) {
+                self.leader.links_due.insert(hosted.id, self.cx.now + LINK_FOLLOWS_WITHIN);
+            }
+            hearing.claims.note(seat, place);
+        }
+    }
+
     /// The answer to a call that a held room cannot take.
     pub(super) fn held(&self) -> Refusal {
         Needs::met_by(self.cx.formats.in_use).map_or(Refusal::Unavailable, Refusal::Held)

@@ -165,7 +165,7 @@ impl Leading<'_> {
             }
             Retirement::Ended { at, try_archive_at }
                 if now >= try_archive_at
-                    && self.cx.archive(hosted, &self.consensus.members.voters) =>
+                    && self.cx.archive(self.state, hosted, &self.consensus.members.voters) =>
             {
                 Retirement::Ended { at, try_archive_at: now + ARCHIVE_RETRY_AFTER }
             }

@@ -5,7 +5,7 @@
 
 use crate::context::Context;
 use crate::feeds::{Feed, PAGE_BYTES, Page};
-use crate::group::history::{self, Found, History};
+use crate::group::history::{self, Turns};
 use crate::ids::{SegmentId, SegmentNumber};
 use crate::interface::Block;
 use crate::storage::refusals::Request;
@@ -24,17 +24,23 @@ impl Page {
 
     /// Adds the turns that are in memory or in the cache, and then waits for a read or sends the
     /// page. If too many reads are waiting, the page may be empty, and the edge asks again.
-    pub fn fill(mut self, history: &History, cx: &mut Context) {
+    pub fn fill(mut self, turns: Turns, cx: &mut Context) {
         while self.turns.len() < PAGE_BYTES {
-            let rest = match history.find(self.next) {
-                Found::Memory(turns) => turns,
-                Found::Segment(number) => match cx.blocks.get((self.room, number)) {
-                    Some(block) => turns_from(block, self.next),
-                    None if cx.now < self.due && cx.pending.may_wait(&self, number) => {
-                        return cx.pending.wait_for_block(self, number, &mut cx.out);
+            let Some(number) = turns.history.segment_of(self.next) else {
+                for turn in turns.in_memory_from(self.next) {
+                    frame::put_bytes(&mut self.turns, turn);
+                    if self.turns.len() >= PAGE_BYTES {
+                        break;
                     }
-                    None => break,
-                },
+                }
+                break;
+            };
+            let rest = match cx.blocks.get((self.room, number)) {
+                Some(block) => turns_from(block, self.next),
+                None if cx.now < self.due && cx.pending.may_wait(&self, number) => {
+                    return cx.pending.wait_for_block(self, number, &mut cx.out);
+                }
+                None => break,
             };
             let added = history::page(rest, PAGE_BYTES - self.turns.len());
             if added.is_empty() {
@@ -58,10 +64,10 @@ pub fn block_read(
     room: MatchId,
     number: SegmentNumber,
     block: Option<Block>,
-    history: Option<&History>,
+    turns: Option<Turns>,
     cx: &mut Context,
 ) {
-    let history = history.filter(|_| block.is_some());
+    let turns = turns.filter(|_| block.is_some());
     if let Some(block) = block {
         let bytes = block.turns.len() + block.reports.len() + size_of::<Block>();
         cx.blocks.insert((room, number), block, bytes);
@@ -69,9 +75,9 @@ pub fn block_read(
     let segment = SegmentId { group: room.group(), number };
     let is_gone = cx.segments.is_gone(segment, &cx.cell);
     for page in cx.pending.take_readers(room, number) {
-        match history {
+        match turns {
             _ if cx.feeds.find(page.feed.edge, page.feed.id).is_none() => {}
-            Some(history) => page.fill(history, cx),
+            Some(turns) => page.fill(turns, cx),
             None if is_gone && page.turns.is_empty() => {
                 let Page { feed, from, .. } = page;
                 cx.segments.refuse(segment, Request::Page { feed, from }, &mut cx.out);
