@@ -19,6 +19,14 @@ use std::time::{Duration, Instant};
 
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
+/// Compressing a segment takes about 20 ms, and would delay every turn on the same core by that much. So the
+/// thread rests after each this many bytes, which take about half a millisecond.
+const REST_EVERY_BYTES: usize = 64 << 10;
+const REST: Duration = Duration::from_millis(10);
+
+/// The rests shrink as changes pile up, and end at this many.
+const WAITING_MAX: u32 = 5;
+
 /// A change to one segment's file.
 pub enum Change {
     Write(SegmentId, Vec<Block>),
@@ -28,6 +36,9 @@ pub enum Change {
 }
 
 struct Writer {
+    changes: Receiver<Change>,
+    /// The changes that have come during the present ones.
+    arrived: Vec<Change>,
     segments: Segments,
     mailbox: Mailbox,
     alarm: Alarm,
@@ -43,19 +54,23 @@ pub fn spawn(
 ) -> io::Result<(Sender<Change>, JoinHandle<()>)> {
     let (sender, changes) = crossbeam_channel::unbounded();
     let alarm = Alarm::new(DiskError::Segments, mailbox.clone());
-    let writer = Writer { segments, mailbox, alarm, watch };
-    Ok((sender, class.spawn(move |_| writer.run(&changes))?))
+    let writer = Writer { changes, arrived: Vec::new(), segments, mailbox, alarm, watch };
+    Ok((sender, class.spawn(move |_| writer.run())?))
 }
 
 impl Writer {
-    fn run(mut self, changes: &Receiver<Change>) {
-        let mut waiting = Vec::new();
-        while let Ok(change) = changes.recv() {
-            waiting.push(change);
+    fn run(mut self) {
+        loop {
+            let mut waiting = std::mem::take(&mut self.arrived);
+            if waiting.is_empty() {
+                let Ok(change) = self.changes.recv() else { return };
+                waiting.push(change);
+            }
             while !self.work_through(&mut waiting) {
+                waiting.append(&mut self.arrived);
                 let until = Instant::now() + RETRY_AFTER;
                 while Instant::now() < until {
-                    match changes.recv_deadline(until) {
+                    match self.changes.recv_deadline(until) {
                         Ok(change) => waiting.push(change),
                         Err(RecvTimeoutError::Timeout) => {}
                         Err(RecvTimeoutError::Disconnected) => return,
@@ -68,8 +83,10 @@ impl Writer {
 
     /// Makes as many of the waiting changes as it can, and returns whether all were made.
     fn work_through(&mut self, waiting: &mut Vec<Change>) -> bool {
-        let mut stuck = FxHashSet::default();
+        let (mut stuck, watch) = (FxHashSet::default(), self.watch.clone());
+        let mut later = urgency(waiting);
         waiting.retain(|change| {
+            later -= urgency(std::slice::from_ref(change));
             let (Change::Write(id, _)
             | Change::Install(id, ..)
             | Change::Delete(id)
@@ -79,9 +96,8 @@ impl Writer {
             let hopeless = !stuck.is_empty() && matches!(change, Change::Write(..));
             let waits = hopeless
                 || stuck.contains(&id)
-                || self
-                    .watch
-                    .during(|| self.make(change))
+                || watch
+                    .during(|| self.make(change, later))
                     .map_err(|error| self.alarm.raise(error))
                     .is_err();
             if waits {
@@ -92,10 +108,20 @@ impl Writer {
         waiting.is_empty()
     }
 
-    fn make(&self, change: &Change) -> io::Result<()> {
+    /// `later` is the [`urgency`] of the changes that were waiting behind this one.
+    fn make(&mut self, change: &Change, later: u32) -> io::Result<()> {
         match *change {
             Change::Write(id, ref blocks) => {
-                self.segments.write(on_disk(id), blocks.iter().map(as_stored))?;
+                let mut unrested = 0;
+                let paced = blocks.iter().inspect(|block| {
+                    if unrested >= REST_EVERY_BYTES {
+                        self.arrived.extend(self.changes.try_iter());
+                        std::thread::sleep(rest(later + urgency(&self.arrived)));
+                        unrested = 0;
+                    }
+                    unrested += block.turns.len();
+                });
+                self.segments.write(on_disk(id), paced.map(as_stored))?;
                 self.mailbox.post(Message::Done(Done::SegmentWritten(id)));
             }
             Change::Install(id, ref file) => {
@@ -124,6 +150,15 @@ impl Writer {
         }
         Ok(())
     }
+}
+
+/// Counts waiting changes. A repair is not to wait for any rest.
+fn urgency(changes: &[Change]) -> u32 {
+    changes.iter().map(|it| if matches!(it, Change::Install(..)) { WAITING_MAX } else { 1 }).sum()
+}
+
+fn rest(urgency: u32) -> Duration {
+    REST * WAITING_MAX.saturating_sub(urgency) / WAITING_MAX
 }
 
 fn as_stored(block: &Block) -> segment::Block<&[u8]> {
