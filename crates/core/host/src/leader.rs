@@ -333,14 +333,16 @@ impl Leading<'_> {
     }
 
     /// Where in the period a new schedule for rooms like this one starts. It joins a cohort that has
-    /// room for a whole group of them, or else starts its own at a random time.
+    /// room for a whole group of them, or else one that it must leave if it grows. Only if all are full does it
+    /// start its own, at a random time.
     fn start_of_schedule(&mut self, spec: &MatchSpec) -> Time {
         let cx = &mut *self.cx;
         let rooms = u32::try_from(cx.config.rooms_per_group).unwrap_or(u32::MAX);
         let random = cx.now + spec.period() * cx.rng.u32(..1000) / 1000;
-        cx.cohorts
-            .vacancy(cx.now, spec.turn_hz, rooms.saturating_mul(spec.seats.into()))
-            .unwrap_or(random)
+        let vacancy = |rooms: u32| {
+            cx.cohorts.vacancy(cx.now, spec.turn_hz, rooms.saturating_mul(spec.seats.into()))
+        };
+        vacancy(rooms).or_else(|| vacancy(1)).unwrap_or(random)
     }
 
     /// Acts on an entry that has just been applied, and answers the calls that waited for it.

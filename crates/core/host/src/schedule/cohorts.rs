@@ -21,8 +21,9 @@ use ironfield_protocol::Time;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// Roughly how long an edge takes to send one player its turn, on the dearest transport.
-const SEND_TIME_PER_SEAT: Duration = Duration::from_micros(10);
+/// Roughly how long an edge takes to send one player its turn, on the dearest transport, and on a core
+/// that has its host's other work too.
+const SEND_TIME_PER_SEAT: Duration = Duration::from_micros(30);
 
 /// The most of each second that a host's cohorts reserve together. The rest lets one group move
 /// without pushing every other.

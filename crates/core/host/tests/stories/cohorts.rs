@@ -36,6 +36,19 @@ fn new_groups_share_their_syncs_at_once_as_far_as_a_cohort_has_room() {
 }
 
 #[test]
+fn a_small_group_shares_a_cohort_until_it_outgrows_it() {
+    let mut cell = Cell::configured(3, |config| {
+        (config.rooms_per_group, config.cohort_seats_max) = (4, 30);
+        config.compact_every = Duration::from_secs(3600);
+    });
+    create(&mut cell, 5, 10, 300);
+    assert_eq!(entries_per_batch(&mut cell), [2; 10]);
+
+    create(&mut cell, 3, 10, 300);
+    assert_eq!(entries_per_batch(&mut cell), [1; 20]);
+}
+
+#[test]
 fn groups_go_on_closing_together_when_their_host_is_busy() {
     let mut cell = Cell::configured(3, |config| config.compact_every = Duration::from_secs(3600));
     create(&mut cell, 200, 60, 0);
