@@ -1,24 +1,30 @@
 //! The time at which each connection next needs attention.
 //!
 //! Nearly every packet moves a deadline, and very few deadlines are reached. So they are kept in a
-//! plain array, where setting one is a single store, and the whole array is scanned when one is
-//! due.
+//! plain array, where setting one is a single store. A block of the array is scanned when one of its
+//! alarms may be due.
 
 use ironfield_protocol::Time;
+
+const BLOCK: usize = 16;
 
 #[derive(Default)]
 pub struct Alarms {
     by_slot: Vec<Time>,
     /// A time that is no later than any alarm.
     earliest: Time,
+    /// The same for each block.
+    by_block: Vec<Time>,
 }
 
 impl Alarms {
     pub fn set(&mut self, slot: usize, at: Time) {
         if slot >= self.by_slot.len() {
             self.by_slot.resize(slot + 1, Time::NEVER);
+            self.by_block.resize(slot / BLOCK + 1, Time::NEVER);
         }
         self.by_slot[slot] = at;
+        self.by_block[slot / BLOCK] = self.by_block[slot / BLOCK].min(at);
         self.earliest = self.earliest.min(at);
     }
 
@@ -36,12 +42,19 @@ impl Alarms {
             return;
         }
         self.earliest = Time::NEVER;
-        for (slot, at) in self.by_slot.iter_mut().enumerate() {
-            if *at <= now {
-                *at = Time::NEVER;
-                due(slot);
+        for (block, earliest) in self.by_block.iter_mut().enumerate() {
+            if *earliest <= now {
+                *earliest = Time::NEVER;
+                let first = block * BLOCK;
+                for (slot, at) in (first..first + BLOCK).zip(&mut self.by_slot[first..]) {
+                    if *at <= now {
+                        *at = Time::NEVER;
+                        due(slot);
+                    }
+                    *earliest = (*earliest).min(*at);
+                }
             }
-            self.earliest = self.earliest.min(*at);
+            self.earliest = self.earliest.min(*earliest);
         }
     }
 }
