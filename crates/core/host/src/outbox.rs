@@ -25,6 +25,11 @@ pub struct Outbox {
     halted: Option<Unreadable>,
 }
 
+/// It has room for a cohort's turns. To grow that far would take a dozen copies, each into cold memory.
+fn new_buffer() -> Vec<u8> {
+    Vec::with_capacity(16 << 10)
+}
+
 impl Outbox {
     /// Queues a message for another host, on the channel that suits its size.
     pub fn peer(&mut self, to: NodeId, message: &PeerMessage) {
@@ -38,7 +43,7 @@ impl Outbox {
             }
             _ => PeerChannel::Live,
         };
-        let frames = self.peers.entry((channel, to)).or_default();
+        let frames = self.peers.entry((channel, to)).or_insert_with(new_buffer);
         frame::put_with(frames, |out| self.format.put_tagged(out, &(self.sender, message)));
     }
 
@@ -59,7 +64,8 @@ impl Outbox {
 
     /// Queues a message for an edge.
     pub fn edge(&mut self, to: EdgeId, message: &ToEdge) {
-        self.edge_format(to).scope(|| frame::put(self.edges.entry(to).or_default(), message));
+        self.edge_format(to)
+            .scope(|| frame::put(self.edges.entry(to).or_insert_with(new_buffer), message));
     }
 
     pub fn job(&mut self, job: Job) {

@@ -128,6 +128,8 @@ impl Wal {
 
     fn put(&mut self, record: &Record) {
         if self.open.is_empty() {
+            self.open.reserve(1024);
+            self.open_summary.reserve(256);
             put_record(self.format, &mut self.open, &Record::Adopted(self.adopted));
         }
         put_record(self.format, &mut self.open, record);

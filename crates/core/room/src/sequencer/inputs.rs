@@ -168,6 +168,9 @@ impl Inputs {
         announced_bytes: usize,
         must_wait: impl Fn(Seat) -> bool,
     ) {
+        if self.waiting.is_empty() {
+            return;
+        }
         let sending = self.waiting.iter().filter(|&seat| !must_wait(seat)).collect();
         let share = if self.is_large || announced_bytes > 0 {
             self.share(sending, state.turns, SHARED_BYTES - announced_bytes)

@@ -100,6 +100,8 @@ pub(super) struct Connection {
     pub heard: Time,
     /// When the connection was last read from, whether or not that gave anything.
     pub read_at: Time,
+    /// Whether the last read stopped early, and may have left bytes in the TLS session.
+    has_unread: bool,
     pub last_sent: Time,
     /// Why the connection is to be closed at the next poll.
     pub failure: Option<io::Error>,
@@ -127,6 +129,7 @@ impl Connection {
             handshake_timeout: super::HANDSHAKE_TIMEOUT,
             heard: now,
             read_at: now,
+            has_unread: false,
             last_sent: now,
             failure: None,
             outbox: Vec::new(),
@@ -172,9 +175,14 @@ impl Connection {
         }
     }
 
+    /// Whether it is up, and nothing can have come since it was last read.
+    pub fn is_quiet(&self) -> bool {
+        self.remote.is_some() && !self.has_unread && !self.stream.is_readable()
+    }
+
     /// Reads what has arrived, and returns whether some had to be left for later.
     pub fn fill(&mut self, now: Time, scratch: &mut [u8]) -> io::Result<bool> {
-        self.read_at = now;
+        (self.read_at, self.has_unread) = (now, true);
         self.inbox.compact();
         if self.is_unauthenticated() {
             return self.fill_unauthenticated(now, scratch);
@@ -188,7 +196,10 @@ impl Connection {
                     self.inbox.bytes.extend_from_slice(&scratch[..read]);
                     (self.heard, budget) = (now, budget - read);
                 }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.has_unread = false;
+                    return Ok(false);
+                }
                 Err(error) => return Err(error),
             }
         }

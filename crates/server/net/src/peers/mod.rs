@@ -202,7 +202,7 @@ impl PeerConnections {
         for (slot, connection) in &mut self.connections {
             let must_wait = connection.is_unauthenticated() && Some(slot) != next_unauthenticated;
             unfinished |= must_wait && connection.stream.is_readable();
-            if connection.failure.is_none() && !must_wait {
+            if connection.failure.is_none() && !must_wait && !connection.is_quiet() {
                 let was_up = connection.remote.is_some();
                 // Frames that arrived before an error are still delivered.
                 let filled = connection.fill(now, &mut self.scratch);
