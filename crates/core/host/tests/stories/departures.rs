@@ -1,7 +1,7 @@
 //! Hosts that leave for good, and those that come to have their ids.
 
 use crate::cell::{Cell, Disk, create_call};
-use ironfield_core_host::{Call, Health, Obstacle, Refusal, RemovalCase, Reply};
+use ironfield_core_host::{Call, Health, Input, Member, Obstacle, Refusal, RemovalCase, Reply};
 use ironfield_protocol::NodeId;
 use ironfield_protocol::format::{Format, Needs};
 
@@ -74,10 +74,14 @@ fn hosts_that_died_in_turn_are_removed_after_a_power_cut_and_stop_on_their_old_d
         cell.run_ms(40_000);
     }
     staying.iter().for_each(|&host| cell.start(host));
+    cell.run_ms(35_000);
+    assert_eq!(cell.raft_leaders(id), [], "the group waits for one of the two");
+    assert_eq!([b, c].map(|host| remove(&mut cell, host, &staying)), [Ok(()), Ok(())]);
+    for &host in &staying {
+        cell.give(host, Input::Roster(staying.iter().copied().map(Member::unknown).collect()));
+    }
     cell.run_ms(8000);
     cell.watch(id, a);
-    cell.run_ms(27_000);
-    assert_eq!([b, c].map(|host| remove(&mut cell, host, &staying)), [Ok(()), Ok(())]);
 
     [b, c].into_iter().for_each(|host| cell.restart(host));
     let before = cell.turns.len();
