@@ -2,6 +2,7 @@
 //! since a client reads nothing after that.
 
 use crate::rig::*;
+use ironfield_protocol::broadcast::EVERY_SNAPSHOT;
 
 const SNAPSHOT: TurnNumber = 60;
 const LOADED: ClientMessage = ClientMessage::Loaded { turn: SNAPSHOT };
@@ -186,4 +187,31 @@ fn a_seat_is_told_once_it_is_no_backer_whatever_an_older_notice_says() {
     }
     rig.play(1);
     assert_told(&rig, client);
+}
+
+#[test]
+fn an_origin_is_told_of_every_withdrawal_once_and_is_no_arrival() {
+    let mut rig = watched();
+    let (origin, ticket) = (rig.connect(), &ticket(Grant::View { serial: 1000 }));
+    let mut bytes = Vec::new();
+    frame::put(
+        &mut bytes,
+        &ClientMessage::Hello { version: VERSION, ticket, start: Start::Turn(0) },
+    );
+    frame::put(&mut bytes, &ClientMessage::Loaded { turn: EVERY_SNAPSHOT });
+    rig.edge.receive(rig.now, ConnId(origin), bytes.len(), &bytes);
+    // Only the first of these uses its pass for the first time.
+    [0, 90].into_iter().for_each(|from| _ = rig.spectator(Start::Turn(from)));
+    rig.play(3);
+    let stats = rig.edge.stats();
+    assert_eq!((stats.spectators_arrived, stats.spectator_packets), (1, 30));
+
+    withdraw_through(&mut rig, 0);
+    rig.play(3);
+    end(&mut rig);
+    rig.wait_ms(1000);
+    assert_told(&rig, origin);
+    let withdrawal = |it| matches!(it, ServerMessage::Withdrawn { .. }).then_some(());
+    assert_eq!(rig.clients[origin].pick(withdrawal).len(), 1);
+    assert_eq!(rig.edge.stats().spectator_packets, 0);
 }
