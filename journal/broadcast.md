@@ -59,3 +59,30 @@ the limit: `final.toml` puts 30,000 on four gateways, and passes. A league's cel
 
 An unused pass now counts until it expires or its match is over. For that, edges count arrivals, since leavers hide them in the number connected. An arrival is set against the
 newest pass. Set against the oldest, each pass that is never used would be renewed for ever.
+
+The review's request for a million passes, on 34 cells of three hosts, now gets 84,000, and the fullest host 1,459.
+
+## Measurements
+
+Each is one run of `scripts/audience`, on eight cores of a busy machine, with a release build without link-time optimisation. Snapshots had 300 kB. Times are in milliseconds.
+
+| Run | Requests at the origins | Their kB | Hosts' CPU, s | Join p99 | A viewer's longest gap | A player's |
+|---|---|---|---|---|---|---|
+| 100 viewers | 51 | 629 | 2.3 | 503 | 116 | 107 |
+| 20,000 | 51 | 630 | 2.2 | 521 | 130 | 113 |
+| 20,000, `--freeze` | 87 | 664 | 1.9 | 512 | 130 | 117 |
+| 200, of 160 seats at 60 turns a second | 48 | 8,713 | 6.1 | 504 | 36 | 76 |
+| 20,000 straight at the leader, `--flood` | 296,594 | 503,241 | 32.3 | 28,243 | 24,845 | 111 |
+| 20,000, two hosts frozen for 8 s | 736 | 638 | 19.4 | 517 | 17,225 | 8,306 |
+| The same, with `proxy_cache_use_stale updating` | 52 | 629 | 2.3 | 1,003 | 9,302 | 8,274 |
+
+Only the last row had that line. The half second of a slow join is probably nginx's lock, whose waiters look again every 500 ms.
+
+## Wrong guesses
+
+- **That `stale-while-revalidate` and nginx's lock would collapse requests for a head.** The lock covers only new files, so once a head was a second overdue every viewer went
+  to the nodes, just as they were trying to recover. The last two rows show it.
+- **That a viewer's retries would get round an origin which answers 503.** In 4 of 300 simulated runs, one origin stayed cut off and viewers fell behind. The cache
+  now leaves such a node out, and lists every node again as a backup, so that one match without a leader cannot take them all out.
+- **That a head which says "ended" is final.** Backups can undo an end, and a simulated viewer then waited for ever for the last turn. A later cut-off now replaces it.
+- **That a crowd needs a packet for every two turns.** Three small hosts then refused a thousand spectators of a fast duel. Batches go by time, so it is ten a second at most.
