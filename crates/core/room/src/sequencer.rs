@@ -10,6 +10,7 @@ mod archive_reads;
 mod archive_writes;
 mod divergence;
 mod evidence;
+mod flag_budget;
 mod goodbyes;
 mod inputs;
 mod lifecycle;

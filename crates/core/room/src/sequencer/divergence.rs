@@ -7,7 +7,8 @@
 //! reports on disk, on another thread: see `report_scan`.
 
 use super::RoomEffect;
-use super::owed_flags::OwedFlags;
+use super::flag_budget::FlagBudget;
+use super::owed_flags::{OwedFlags, flag_len};
 use super::record_builder::RecordBuilder;
 use super::report_scan::{ReportScan, ScanResult, Spans};
 use super::scan_schedule::ScanSchedule;
@@ -58,6 +59,7 @@ pub(super) struct DivergenceDetector {
     complete_from: TurnNumber,
     /// The turns at which a divergence has been found but not yet flagged.
     owed: OwedFlags,
+    pub budget: FlagBudget,
     /// The turns with new reports in this tick, in order. Each is compared once, not once for each seat.
     fresh: Vec<TurnNumber>,
     /// The turns of the late reports that wait for the next scan, and how many the present scan has.
@@ -109,6 +111,7 @@ impl DivergenceDetector {
             reports: ReportsByTurn::new(),
             complete_from: room.report_log.complete_from(),
             owed: OwedFlags::new(room.spec().seats),
+            budget: FlagBudget::default(),
             fresh: Vec::new(),
             unjudged: BTreeSet::new(),
             being_judged: 0,
@@ -368,6 +371,9 @@ impl DivergenceDetector {
             |turn: &TurnNumber| *turn >= self.complete_from && !self.reports[turn].is_flagged();
         for turn in self.owed.take(is_fresh, is_ready, |turn| self.reports[turn].reporters) {
             let reported = self.reports.entry(turn).or_default();
+            if !self.budget.admits(flag_len(reported.reporters), reported.new_suspects()) {
+                continue;
+            }
             let entry = ReportEntry::flagged(turn, reported.suspects());
             reported.add(entry);
             let divergence = reported.divergence(turn);

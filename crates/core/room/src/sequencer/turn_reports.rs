@@ -130,10 +130,14 @@ impl TurnReports {
         self.dissent.as_ref().is_some_and(|it| !it.flagged.is_empty())
     }
 
+    /// The suspects that no earlier flag for this turn has pointed at.
+    pub fn new_suspects(&self) -> SeatSet {
+        self.dissent.as_ref().map_or(SeatSet::EMPTY, |it| self.suspects() - it.flagged)
+    }
+
     /// Whether a flag now would point at a seat that no earlier one for this turn did.
     pub fn has_new_suspect(&self) -> bool {
-        self.differs()
-            && self.dissent.as_ref().is_some_and(|it| !it.flagged.covers(self.suspects()))
+        self.differs() && !self.new_suspects().is_empty()
     }
 
     pub fn divergence(&self, turn: TurnNumber) -> Divergence {

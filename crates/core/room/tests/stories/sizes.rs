@@ -185,6 +185,28 @@ fn liars_about_recent_turns_hold_up_no_flag_for_an_old_one() {
     assert!(flagged_at.is_some_and(|turn| turn <= 451 + 40), "flagged at {flagged_at:?}");
 }
 
+#[test]
+fn two_dozen_liars_cannot_fill_a_large_match_with_flags_or_hide_another_seats() {
+    let mut table = Table::playing(MatchSpec { hash_every_turns: 1, turn_hz: 60, ..spec(160) });
+    table.reporting = SeatSet::all(160);
+    table.run(30);
+    let mut lie = |ticks| {
+        for tick in 0..ticks {
+            table.report((tick % 2) as u8, table.room.turns() - 1, 13);
+            (2..24).for_each(|liar| table.report(liar, table.room.turns() - u32::from(liar), 13));
+            table.run(1);
+        }
+        std::mem::take(&mut table.turns).iter().map(Vec::len).sum::<usize>()
+    };
+    let bytes = [lie(1200u32), lie(300)];
+    assert!(bytes[0] < 40 << 20 && bytes[1] < 10_000, "20 s and 5 s more took {bytes:?} bytes");
+    table.run(30);
+    let turn = table.room.turns() - 1;
+    table.report(100, turn, 13);
+    table.run(1);
+    assert_eq!(table.flagged(), [turn]);
+}
+
 /// How many turns an honest seat's input waits behind its reports of a 15 s outage, beside these liars.
 fn wait_after_an_outage(size: u8, liars: Range<u8>) -> Option<TurnNumber> {
     let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(size) });
