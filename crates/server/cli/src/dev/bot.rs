@@ -88,7 +88,9 @@ fn play(mut client: Client, seat: Seat, length: TurnNumber, shared: &Arc<Shared>
                     progress.longest_wait = progress.longest_wait.max(waited.unwrap_or_default());
                     progress.events.extend(turn.events());
                     if turn.number() == length {
-                        client.finish();
+                        let kills = world.players().iter().map(|it| it.kills);
+                        let (_, winner) = kills.zip(0..).max().unwrap_or_default();
+                        client.finish_with(format!("seat {winner} won").as_bytes()).ok();
                     } else if fastrand::f32() < ORDERS_PER_TURN {
                         // An order that is refused in a long outage is not worth keeping.
                         client.send(&script.order(fastrand::usize(8..=24))).ok();
