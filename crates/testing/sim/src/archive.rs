@@ -8,10 +8,11 @@ use crate::sim::World;
 use bytes::Bytes;
 use fastrand::Rng;
 use ironfield_core_archive::{
-    Archiver, Content, Effect, Ended, Head, Keeper, Name, RequestId, Storage, WriteId,
+    Archiver, Attachment, Content, Effect, Ended, Head, Keeper, Name, RequestId, Storage, WriteId,
 };
-use ironfield_core_host::{Done, SnapshotTask};
+use ironfield_core_host::{Done, EvidenceKind, EvidenceTask, SnapshotTask};
 use ironfield_protocol::api::MatchStatus;
+use ironfield_protocol::format::{Format, Needs};
 use ironfield_protocol::{MatchId, NodeId};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -45,6 +46,7 @@ pub enum Next {
 enum Job {
     Match(MatchId),
     Snapshot(SnapshotTask),
+    Evidence(EvidenceTask),
 }
 
 /// A fault that makes some writes of one kind of object fail, until a job finishes.
@@ -93,6 +95,17 @@ impl ArchiveDriver {
         self.jobs.insert(self.core.store_one(name, packed), Job::Snapshot(task));
     }
 
+    pub fn begin_evidence(&mut self, task: EvidenceTask, packed: Bytes, world: &World) {
+        self.prepare(world);
+        let attachment = match task.id.kind {
+            EvidenceKind::Parts => Attachment::Parts(task.id.turn, task.id.side),
+            EvidenceKind::State => Attachment::Claim(task.id.turn, task.id.side),
+        };
+        let needs = Needs::met_by(Format::NEWEST).expect("this build speaks format 2");
+        let name = Name::Attachment(needs, task.room, attachment);
+        self.jobs.insert(self.core.store_one(name, packed), Job::Evidence(task));
+    }
+
     fn prepare(&mut self, world: &World) {
         let keeper = |at| Keeper::alone(node(at));
         self.core.set_keepers((0..world.roster()).map(keeper).collect());
@@ -104,7 +117,7 @@ impl ArchiveDriver {
 
     fn draw_write_failure(&mut self, hosts: usize) -> WriteFailure {
         let kinds: [fn(Name) -> bool; 3] = [
-            |name| matches!(name, Name::Replay(_) | Name::Snapshot(..)),
+            |name| matches!(name, Name::Replay(_) | Name::Snapshot(..) | Name::Attachment(..)),
             |name| matches!(name, Name::Status(_)),
             |name| matches!(name, Name::Batch { .. }),
         ];
@@ -168,6 +181,12 @@ impl ArchiveDriver {
                             }
                             world.oracle.on_archive_verdict(room, is_safe);
                             Done::Archived { room, ok: is_safe }
+                        }
+                        Job::Evidence(task) => {
+                            if is_safe {
+                                world.oracle.on_evidence_archived(task);
+                            }
+                            Done::EvidenceArchived { task, ok: is_safe }
                         }
                         Job::Snapshot(task) => Done::SnapshotArchived { task, ok: is_safe },
                     }));

@@ -97,6 +97,8 @@ pub struct Bot {
 fn join(pass: &Pass, world: &mut World) -> Session {
     let rng = &mut world.events.rng;
     let (seed, jitter_buffer, from_seed) = (rng.u64(..), rng.bool(), rng.u32(..5) == 0);
+    // A client that plays from the seed never reloads.
+    let from_seed = from_seed && !world.scenario.has_desync;
     let config = Config {
         seed,
         jitter_buffer,
@@ -304,6 +306,17 @@ impl Bot {
 
     fn answer_request(&mut self, game: &Game, request: Request, world: &mut World) {
         let now = world.events.now;
+        if let (Request::Hash { turn } | Request::Save { turn }, Some(seat)) =
+            (&request, self.seat())
+            && world.scenario.has_desync
+        {
+            let mut parts = game.parts();
+            if self.behaviour == Behaviour::BadBytes {
+                parts.reverse();
+            }
+            world.oracle.on_parts(self.checker.room, seat, *turn, game.hash(), &parts);
+            self.session.report_parts(*turn, game.hash(), &parts).expect("they are valid");
+        }
         match request {
             _ if self.is(Behaviour::Silent, now) => {}
             Request::Hash { turn } => {

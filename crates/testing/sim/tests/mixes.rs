@@ -40,6 +40,13 @@ fn the_modes_keep_every_promise_together() {
 }
 
 #[test]
+fn a_desync_amid_faults_gets_its_postmortem_and_its_seat_plays_on() {
+    let total = play("plain,desyncs", 0..12);
+    assert!(total.get("whole postmortems") > total.get("seats that reloaded"), "{total}");
+    assert!(total.get("seats that reloaded") > 0, "{total}");
+}
+
+#[test]
 fn a_mix_with_an_unknown_name_is_refused() {
     assert!(Scenario::mixed(0, "plain,nonsense").is_err());
 }

@@ -46,6 +46,10 @@ impl Archived {
         are_enough(self.holders.get(&(version, part)).map_or(0, BTreeSet::len), storage)
     }
 
+    pub fn agreement(&self, id: MatchId) -> Option<ironfield_protocol::Agreement> {
+        self.results.get(&id)?.as_ref()?.agreement
+    }
+
     pub fn is_snapshot_safe(&self, name: Name) -> bool {
         self.snapshots.get(&name).is_some_and(|it| are_enough(it.1.len(), it.2))
     }
@@ -176,7 +180,7 @@ impl Oracle {
         self.room_of(id).is_some_and(|room| self.models[room].is_stored())
     }
 
-    fn room_of(&self, id: MatchId) -> Option<usize> {
+    pub(super) fn room_of(&self, id: MatchId) -> Option<usize> {
         self.models.iter().position(|model| model.id == Some(id))
     }
 }
