@@ -28,6 +28,13 @@ export async function download(path: string): Promise<Uint8Array<ArrayBuffer>> {
   return new Uint8Array(await (await request("GET", path)).arrayBuffer());
 }
 
+/** Has the browser save a download as a file of this name. */
+export async function saveAs(path: string, name: string): Promise<void> {
+  const href = URL.createObjectURL(new Blob([await download(path)]));
+  Object.assign(document.createElement("a"), { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
 /** Throws unless the server accepts `key`. */
 export async function checkKey(key: string): Promise<void> {
   await request("GET", "/v1/cluster", undefined, key);

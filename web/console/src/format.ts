@@ -1,5 +1,7 @@
 // Formats numbers, times and ids for display.
 
+import type { SeatSet } from "./wire.js";
+
 export function count(value: number): string {
   return Math.round(value).toLocaleString("en-US");
 }
@@ -46,6 +48,10 @@ export function sentence(text: string): string {
 
 /** The most seats that are named one by one, where a match may have hundreds. */
 export const SEATS_LISTED = 12;
+
+export function seatsIn(set: SeatSet): number[] {
+  return Array.isArray(set) ? set : [...Array(8).keys()].filter((seat) => set & (1 << seat));
+}
 
 export function seatList(seats: number[]): string {
   const more = seats.length > SEATS_LISTED ? ` and ${seats.length - SEATS_LISTED} more` : "";

@@ -106,6 +106,8 @@ export class LiveMatch {
         return this.tell("warn", `Could not use the snapshot of turn ${count(notice.turn)}`);
       case "out_of_sync":
         return this.tell("bad", `This world differs from a player's at turn ${count(notice.turn)}`);
+      case "resyncing":
+        return this.tell("warn", "It will be replaced by the majority's");
       case "ended":
         return void (this.state = "ended");
       case "failed":

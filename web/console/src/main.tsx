@@ -8,6 +8,7 @@ import { CellContext, usePolledCell, type Cell } from "./cell.js";
 import { sentence } from "./format.js";
 import { useWindowValue } from "./hooks.js";
 import { adoptKeyFromLink, dropKey, KEY_REFUSED, storedKey } from "./key.js";
+import { DivergencePage } from "./pages/divergence.js";
 import { LivePage } from "./pages/live.js";
 import { MatchPage } from "./pages/match.js";
 import { MatchesPage } from "./pages/matches.js";
@@ -79,22 +80,24 @@ interface Route {
   section: string;
   id?: string | Error;
   view?: string;
+  turn?: string;
 }
 
 function parseRoute(fragment: string): Route {
-  const [, section = "", escaped, view] = fragment.replace(/\?.*/, "").split("/");
+  const [, section = "", escaped, view, turn] = fragment.replace(/\?.*/, "").split("/");
   // Unlike `decodeURIComponent`, this does not throw at a stray percent sign.
   const id = escaped && new URLSearchParams(`id=${escaped}`).get("id");
-  return { section, id: id ? parseMatchId(id) : undefined, view };
+  return { section, id: id ? parseMatchId(id) : undefined, view, turn };
 }
 
-function Page({ route: { section, id, view } }: { route: Route }) {
+function Page({ route: { section, id, view, turn } }: { route: Route }) {
   if (id instanceof Error) return <Empty title="That is not a match's id">{id.message}</Empty>;
   switch (section) {
     case "":
       return <OverviewPage />;
     case "matches":
       if (!id) return <MatchesPage />;
+      if (view === "divergences") return <DivergencePage id={id} turn={Number(turn)} />;
       return view === "watch" ? <LivePage watch={id} /> : <MatchPage id={id} />;
     case "replays":
       return id ? <ReplayPage id={id} /> : <ReplaysPage />;

@@ -38,6 +38,8 @@ export interface MatchStatus {
     seats: SeatStatus[];
     snapshots: number[];
     divergences: Divergence[];
+    /** It is missing if an older server archived the match. */
+    postmortems?: { turn: number }[];
     end_reason: string | null;
     final_hashes: [seat: number, hash: string][];
     paused_by: "players" | "official" | "disconnection" | null;
@@ -91,10 +93,12 @@ export interface SeatStatus {
   reported_turn: number | null;
 }
 
+/** A number in which bit `n` stands for seat `n`, or a list if some seat is above 7. */
+export type SeatSet = number | number[];
+
 export interface Divergence {
   turn: number;
-  /** A number in which bit `n` stands for seat `n`, or a list if some seat is above 7. */
-  minority: number | number[];
+  minority: SeatSet;
   hashes: [seat: number, hash: string][];
 }
 

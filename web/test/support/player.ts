@@ -12,15 +12,16 @@ export function join(
   api: Api,
   pass: Pass,
   dial: Dial = (url) => new WebSocket(url, { ca: api.ca }),
+  game = referenceGame,
 ) {
   const client = new Client(pass, { dial });
   const seen = { client, notices: [] as Notice[], sent: [] as number[], first: -1, hash: "" };
   const step = (world: World, turn: Turn) => {
-    referenceGame.step(world, turn);
+    game.step(world, turn);
     if (seen.first < 0) seen.first = turn.number;
-    if (hasEvent(turn, "ending")) seen.hash = formatHash(referenceGame.hash(world));
+    if (hasEvent(turn, "ending")) seen.hash = formatHash(game.hash(world));
   };
-  const runner = new Runner(client, { ...referenceGame, step });
+  const runner = new Runner(client, { ...game, step });
   const timer = setInterval(() => {
     runner.advance();
     for (let notice; (notice = client.nextNotice());) seen.notices.push(notice);

@@ -1,7 +1,7 @@
 // The page of one match, which shows its seats and their lag, its snapshots, its divergences and
 // its settings.
 
-import { download, get, post } from "../api.js";
+import { get, post, saveAs } from "../api.js";
 import { useCell, useMayManageMatches } from "../cell.js";
 import {
   clock,
@@ -10,6 +10,7 @@ import {
   matchName,
   plural,
   seatList,
+  seatsIn,
   SEATS_LISTED,
   sentence,
 } from "../format.js";
@@ -107,7 +108,7 @@ export function MatchPage({ id }: { id: string }) {
         <div class="stack">
           <Players match={match} />
           {standsStill || <Seats match={match} />}
-          <Divergences divergences={room.divergences} />
+          <Divergences match={match} />
         </div>
         <div class="stack">
           <Times match={match} />
@@ -168,13 +169,7 @@ function LiveActions({ match }: { match: MatchStatus }) {
 }
 
 export function DownloadReplay({ id }: { id: string }) {
-  const save = async () => {
-    const href = URL.createObjectURL(
-      new Blob([await download(`/v1/matches/${id}/replay?version=2`)]),
-    );
-    Object.assign(document.createElement("a"), { href, download: `${id}.replay` }).click();
-    URL.revokeObjectURL(href);
-  };
+  const save = () => saveAs(`/v1/matches/${id}/replay?version=2`, `${id}.replay`);
   return <Action run={save}>Download replay</Action>;
 }
 
@@ -255,16 +250,26 @@ function Seats({ match }: { match: MatchStatus }) {
   );
 }
 
-function Divergences({ divergences }: { divergences: Divergence[] }) {
+function Divergences({ match: { id, room } }: { match: MatchStatus }) {
+  const { divergences, postmortems = [] } = room;
   return (
     <Card title="Divergences">
       {divergences.length === 0 && (
         <Empty title="None">No two seats have reported different hashes for a turn.</Empty>
       )}
+      {postmortems.length > 0 && (
+        <div class="divergence">
+          <div>
+            {postmortems.map(({ turn }) => (
+              <a class="button" href={`#/matches/${id}/divergences/${turn}`}>
+                Compare the sides of turn {count(turn)}
+              </a>
+            ))}
+          </div>
+        </div>
+      )}
       {divergences.map(({ turn, minority, hashes }) => {
-        const odd = Array.isArray(minority)
-          ? minority
-          : [...Array(8).keys()].filter((seat) => minority & (1 << seat));
+        const odd = seatsIn(minority);
         return (
           <div class="divergence">
             <p>
