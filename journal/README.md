@@ -105,6 +105,7 @@ before the first release.
 | Entry | The decision |
 |---|---|
 | [divergence](divergence.md) | Hash reports are stored with the turns, so a late one can be judged. |
+| [desyncs](desyncs.md) | A flag's turn asks for a snapshot, which gives each side's state and lets the minority reload. |
 | [snapshots](snapshots.md) | A snapshot is uploaded only when a joiner needs it. |
 | [control-plane](control-plane.md) | Any node answers any request, and waits out a failover. |
 | [idempotency](idempotency.md) | Idempotency keys survive when cells are added or retired. |

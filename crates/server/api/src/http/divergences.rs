@@ -11,7 +11,7 @@ use axum::http::header;
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use ironfield_protocol::api::DivergenceReport;
-use ironfield_protocol::{MatchId, StateHash, TurnNumber};
+use ironfield_protocol::{MatchId, TurnNumber};
 use ironfield_server_net::keys::KeyName;
 use serde::Deserialize;
 use std::io::Cursor;
@@ -21,7 +21,7 @@ pub struct Fields {
     id: MatchId,
     turn: TurnNumber,
     #[serde(default)]
-    hash: StateHash,
+    hash: String,
 }
 
 type MaybeFields = std::result::Result<Path<Fields>, PathRejection>;
@@ -46,6 +46,7 @@ pub async fn state(
     path: MaybeFields,
 ) -> Result<impl IntoResponse> {
     let Fields { id, turn, hash } = checked(path)?;
+    let hash = hash.parse().map_err(|_| Error::bad_request("a hash has 16 hexadecimal digits"))?;
     // A state is unpacked in memory, so it takes one of the scarcer slots.
     let slot = node.limits.shares.take(api_key, Resource::Upload).await?;
     let state = node.diverged_state(id, turn, hash).await?;

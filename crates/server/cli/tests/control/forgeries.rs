@@ -50,7 +50,8 @@ impl Member {
                 }
                 (Request::Play(turn), Some(world)) => world.step(&turn.turn()),
                 (Request::Save { turn: VOTE_TURN }, world) => self.to_vouch_for = world.clone(),
-                (Request::Hash { turn }, Some(world)) => {
+                // Nobody vouches when a flag asks for a snapshot, since that too would hide a forgery.
+                (Request::Hash { turn } | Request::Save { turn }, Some(world)) => {
                     self.client.report(turn, world.hash());
                 }
                 (request, _) => panic!("{request:?} was not expected"),
