@@ -5,7 +5,7 @@ use crate::{Running, in_repository, start};
 use ironfield_client::{Client, Options, Request};
 use ironfield_loadtest::cluster::StallWatch;
 use ironfield_loadtest::workload::Transport;
-use ironfield_protocol::api::{Created, Pass, PassRequest, PauseCause};
+use ironfield_protocol::api::{Created, DivergenceReport, Pass, PassRequest, PauseCause};
 use ironfield_protocol::replay::{BODY_BYTES_MAX, Replay};
 use ironfield_protocol::turn::Event;
 use ironfield_protocol::{EdgeAddress, MatchSpec, NodeId, Seat, Time};
@@ -237,6 +237,43 @@ fn python_plays_through_every_order_and_through_a_pause_for_a_disconnection() {
     [&mut stays, &mut substitute].into_iter().for_each(|player| player.await_said("ended", 1));
     assert_eq!(stays.said("ended"), substitute.said("ended"));
     assert!(stays.said("lost").is_empty() && stays.said("out of sync").is_empty());
+}
+
+/// The Python client knows nothing of parts, like a game that is already shipped.
+#[test]
+fn c_and_csharp_give_their_parts_after_a_divergence_and_python_plays_on() {
+    let running = start(Transport::Tcp);
+    compile_c(&running);
+    compile_csharp(&running);
+    let spec = MatchSpec { seats: 4, turn_hz: 30, ..MatchSpec::default() };
+    let Created { status, passes } = running.api.create("parts", &spec).unwrap();
+    let mut players = [
+        c_player(&running, &passes[0], "tcp"),
+        Player::spawn(&mut csharp_command(&running, &passes[1], "tcp")),
+        python_player(&passes[2]),
+    ];
+    let mut odd = Client::connect(passes[3].clone(), Options::default()).unwrap();
+    let (path, deadline) =
+        (format!("/v1/matches/{}/divergences/0", status.id), Instant::now() + WAIT_TIMEOUT);
+    let parts = loop {
+        assert!(Instant::now() < deadline, "no parts have come");
+        odd.wait(Duration::from_millis(50));
+        while let Some(request) = odd.next_request() {
+            if let Request::Hash { turn } = request {
+                odd.report(turn, 13);
+            }
+        }
+        let report = running.get::<DivergenceReport>(&path);
+        let parts = report.and_then(|mut it| it.sides.remove(0).parts);
+        if let Some(parts) = parts {
+            break parts;
+        }
+    };
+    assert_eq!(Vec::from_iter(parts.seats.iter()), [Seat(0), Seat(1)]);
+    assert_eq!(Vec::from_iter(parts.hashes.iter().map(|it| &it.name)), ["high half", "low half"]);
+    running.api.end(status.id).unwrap();
+    players.iter_mut().for_each(|player| player.await_said("ended", 1));
+    assert!(players.iter().all(|it| it.said("ended") == players[0].said("ended")));
 }
 
 #[test]

@@ -16,12 +16,21 @@ struct Running {
 }
 
 impl Running {
-    /// Makes a request that the load tester has no call for, and repeats it after a 503.
-    fn post<T: serde::de::DeserializeOwned>(&self, path: &str, body: &serde_json::Value) -> T {
+    /// Begins a request that the load tester has no call for.
+    fn request(&self, method: reqwest::Method, path: &str) -> reqwest::blocking::RequestBuilder {
         let access = self.cluster.access();
         let http = ironfield_server_api::Client::builder(Some(&access.trust().unwrap()));
         let http = reqwest::blocking::ClientBuilder::from(http).build().unwrap();
-        let request = || http.post(format!("{}{path}", access.urls[0])).bearer_auth(&access.key);
+        http.request(method, format!("{}{path}", access.urls[0])).bearer_auth(&access.key)
+    }
+
+    fn get<T: serde::de::DeserializeOwned>(&self, path: &str) -> Option<T> {
+        self.request(reqwest::Method::GET, path).send().ok()?.json().ok()
+    }
+
+    /// Repeats the request after a 503.
+    fn post<T: serde::de::DeserializeOwned>(&self, path: &str, body: &serde_json::Value) -> T {
+        let request = || self.request(reqwest::Method::POST, path);
         let mut answers = (0..8).map(|_| request().json(body).send().unwrap());
         let answer = answers.find(|answer| answer.status() != 503).expect("it is answered");
         answer.error_for_status().unwrap().json().unwrap()
