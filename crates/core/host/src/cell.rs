@@ -20,7 +20,6 @@ pub mod placement;
 pub mod reach;
 pub mod register;
 pub mod seals;
-mod starvation;
 pub mod status;
 pub mod tombstones;
 pub mod untraced;

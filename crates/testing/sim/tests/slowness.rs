@@ -158,30 +158,3 @@ fn a_handover_to_a_host_whose_disk_stops_at_that_moment_is_abandoned() {
         ];
     });
 }
-
-/// Freezes a machine for `stall_ms` at a time, with 30 ms between, for ten seconds.
-fn starved(machine: Target, stall_ms: u64) -> impl Iterator<Item = Planned> {
-    let starts = (SLOW_FROM_MS..SLOW_FROM_MS + 10_000).step_by(stall_ms as usize + 30);
-    starts.map(move |at| fault(at, Fault::Freeze, machine, stall_ms))
-}
-
-/// No one stall is long enough for an election.
-#[test]
-fn a_starved_host_hands_its_groups_over() {
-    let handovers =
-        |faults: &[Planned]| play(|cell| cell.faults = faults.to_vec()).get("handovers");
-    for stall_ms in [45, 55, 65] {
-        let faults: Vec<_> = starved(FOUNDER, stall_ms).collect();
-        assert_eq!(handovers(&faults[..3]), 0, "a few stalls of {stall_ms} ms");
-        assert!(handovers(&faults) > 0, "many stalls of {stall_ms} ms");
-    }
-}
-
-#[test]
-fn hosts_that_are_all_starved_pass_no_group_round() {
-    for stall_ms in (30..=70).step_by(5) {
-        let each = |host| starved(Target::Machine(host), stall_ms - host as u64);
-        let tally = play(|cell| cell.faults = (0..3).flat_map(each).collect());
-        assert!(tally.get("highest term") <= 4, "{stall_ms} ms: {tally}");
-    }
-}

@@ -14,7 +14,6 @@
 //! node are silent, the other edges push turns to its players' standbys.
 
 use crate::cell::Cell;
-use crate::cell::starvation::Starvation;
 use crate::feeds::Origin;
 use crate::interface::FAILURE_TIMEOUT_MAX;
 use crate::outbox::Outbox;
@@ -35,7 +34,6 @@ pub struct FailureDetector {
     /// When each node's edges last sent a heartbeat. A node is forgotten once it is suspected.
     edges: BTreeMap<Origin, Time>,
     last_check: Time,
-    pub starvation: Starvation,
 }
 
 /// The nodes that have just become suspected, as hosts and as edges.
@@ -82,13 +80,7 @@ impl Watched {
 
 impl FailureDetector {
     pub fn new(timeout: Duration, now: Time) -> FailureDetector {
-        FailureDetector {
-            timeout,
-            peers: BTreeMap::new(),
-            edges: BTreeMap::new(),
-            last_check: now,
-            starvation: Starvation::default(),
-        }
+        FailureDetector { timeout, peers: BTreeMap::new(), edges: BTreeMap::new(), last_check: now }
     }
 
     pub fn heartbeat_interval(&self) -> Duration {
@@ -136,7 +128,6 @@ impl FailureDetector {
         // That time is not held against the others: their messages may be waiting to be read.
         let since_last_check = now - std::mem::replace(&mut self.last_check, now);
         let stalled_for = since_last_check.saturating_sub(self.heartbeat_interval());
-        self.starvation.note(now, since_last_check, stalled_for);
         let (mut suspects, edge_timeout) = (Suspects::default(), self.edge_timeout());
         self.edges.retain(|&origin, last_heard| {
             *last_heard = now.min(*last_heard + stalled_for);

@@ -23,7 +23,7 @@ pub struct Status {
     pub sync_time: Duration,
     /// Its round trip to the nearest host that it hears.
     pub least_round_trip: Duration,
-    /// It should lead only if no other host can: it is configured so, is starved, or its API is out of reach.
+    /// It is configured to lead only if no other host can.
     pub avoid_leading: bool,
     pub rooms_led: u32,
     pub rooms_held: u32,

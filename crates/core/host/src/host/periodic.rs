@@ -132,9 +132,7 @@ impl Host {
             disk_dead: self.cx.is_disk_dead(),
             out_of_room: self.cx.out_of_room,
             sync_time: self.cx.wal.sync_time(self.cx.now),
-            avoid_leading: self.cx.config.avoid_leading
-                || self.cx.is_api_unreachable
-                || self.cx.failure_detector.starvation.is_starved(),
+            avoid_leading: self.cx.config.avoid_leading || self.cx.is_api_unreachable,
             rooms_led: load,
             rooms_held: (stats.rooms_led + stats.rooms_followed) as u32,
             groups_recovering: stats.groups_recovering as u32,
