@@ -129,8 +129,25 @@ so they answer the same questions at half the size, early enough to mend what br
 and 70 to fetch the results. Merging them took 23 s. Nothing was done by hand but fetching two large records again.
 
 - **Our fear of slow first packets was wrong,** at this size. The join p99 is that of 100 machines. Every host knew all 100 cells within 7 s of its start, and had made its first keyed create within 10.
-- **So was our guess that more machines would crowd each other more.** 18% were starved for 45 s or more, against 23% among 100. The p99 fell from 157 to 130.8 ms, and little of that is the build's doing.
+- **So was our guess that more machines would crowd each other more.** 18% were starved for 45 s or more, against 23% among 100. The p99 fell from 157 to 130.8 ms, though a server used as much processor time as before.
 - The three listed breaches of P12 are spectators of machine 2, in a second of which 56% was stolen there.
 - Machine 453 lost 66 to 85% of its time for six seconds. Its own bots ran 2.5 s late, and the rule counts them as players who waited for a failover.
   The other four machines of its cell saw gaps of 865 ms, where a dead host costs 200. A host that is nearly dead is thus worse than a dead one.
 - `return_gap_max_ms` is 1,639, but that gap was on machine 299, which was starved, and far from the machine that was returning.
+
+### A starved host that avoids leading: built, and taken back
+
+A host added up its own stalls, and avoided leading for 30 s once they were 300 ms over a twentieth of its time. The commit is "Have a host that is starved of processor time avoid leading".
+These are three runs of each in turn of `deploy/league/starve DIR 85 60`, on eight cores of a machine whose other cores were full. Times are in milliseconds.
+
+| | Without the rule | With it |
+|---|---|---|
+| Command p99 on the machine that lost 85% | 848, 800, 909 | 765, 699, 534 |
+| The same on the three that lost nothing, their median | 288, 146, 148 | 134, 142, 151 |
+| Their longest gap | 926, 319, 692 | 616, 496, 357 |
+| Smooth player-minutes | 30%, 79%, 78% | 78%, 78%, 78% |
+| Elections | 4, 2, 4 | 1, 2, 0 |
+
+Both broke promises in every run, and the machine that lost 60% never met the rule. The others gained nothing beyond the noise. We think that elections had already moved most groups,
+and that those who still suffer are the 2% of their players who use the starved *edge*, and stay on it. So the next thing to try is a client that leaves an edge which is often late.
+The rule would also have moved groups in a burst, when hosts can least afford that.
