@@ -60,12 +60,13 @@ impl Host {
     }
 
     /// A blank disk counts only in a cell that has been founded. After an accepted loss a host that
-    /// nobody knows to have run is taken for a new one.
+    /// nobody knows to have run is taken for a new one, unless all who would know have lost the register.
     pub(super) fn may_have_erased_the_key_group(&self) -> bool {
-        let Register { founding, decisions, .. } = &self.cx.cell.register;
+        let Register { founding, decisions, key_group, .. } = &self.cx.cell.register;
         self.cx.wal.doubt().is_some_and(|doubt| {
             let has_run = doubt.since.contains(&self.cx.wal.notes.owned_up());
-            doubt.is_damage || founding.is_some() && (has_run || !decisions.is_any_host_lost())
+            let is_new = !has_run && decisions.is_any_host_lost() && key_group.is_some();
+            doubt.is_damage || founding.is_some() && !is_new
         })
     }
 

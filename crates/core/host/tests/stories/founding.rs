@@ -145,6 +145,25 @@ fn a_cell_whose_logs_were_all_erased_by_damage_takes_keys_only_after_init() {
 }
 
 #[test]
+fn hosts_that_kept_only_their_founding_take_keys_only_after_init_though_the_last_that_knew_them_is_lost()
+ {
+    let (mut cell, hosts) = (Cell::new(4), [1, 2, 3].map(NodeId));
+    assert!(claim(&mut cell, &[1, 2, 3, 4].map(NodeId), 1).is_some());
+    (1..=4).for_each(|host| cell.stop(NodeId(host)));
+    cell.disks.extend(hosts.map(|host| (host, Disk::default())));
+    cell.configure = Some(|config| config.founding = Some(FoundingId([1; _])));
+    hosts.iter().for_each(|&host| cell.start(host));
+    cell.run_ms(2000);
+    assert_eq!(cell.call(hosts[0], Call::AcceptLoss(NodeId(4))), Ok(Reply::Done));
+    cell.run_ms(20_000);
+    assert_eq!(claim(&mut cell, &hosts, 2), None);
+
+    assert_eq!(cell.call(hosts[1], Call::Init), Ok(Reply::Done));
+    cell.run_ms(2000);
+    assert!(claim(&mut cell, &hosts, 2).is_some());
+}
+
+#[test]
 fn one_damaged_disk_does_not_keep_a_new_cell_from_taking_keys() {
     let hosts = [1, 2, 3].map(NodeId);
     for damaged in hosts {
