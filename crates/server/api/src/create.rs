@@ -149,13 +149,12 @@ impl Node {
     }
 
     async fn deliver(&self, cell: CellId, request: &Deliver) -> Result<CoreResult> {
-        let answer = async {
-            if self.is_unreachable(&self.membership.view(), cell) {
-                self.reach(cell).await?;
-            }
-            self.call_cell(cell, request).await
+        let answer = tokio::select! {
+            biased;
+            answer = self.call_cell(cell, request) => answer,
+            error = self.until_unreachable(cell) => Err(error),
         };
-        answer.await.map_err(|why| {
+        answer.map_err(|why| {
             let is_down = self.is_unreachable(&self.membership.view(), cell);
             let mut error = match request.call {
                 Call::Create { .. } => return Error::unavailable(why),

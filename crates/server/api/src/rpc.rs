@@ -157,7 +157,11 @@ impl Node {
                 return Ok(None);
             }
             let request = format.try_tagged(request).map_err(Error::unavailable)?;
+            let began = Instant::now();
             let sent = self.exchange(to, &path::<R>(), request).await;
+            if sent.is_ok() {
+                self.membership.liveness().on_answer_after(url, began.elapsed());
+            }
             self.membership.liveness().on_call(url, sent.is_ok());
             let body = sent.map_err(|error| {
                 Error::caused_by(format_args!("the node at {url} does not answer"), error)
@@ -222,21 +226,23 @@ impl Node {
         self.ensure_cell_exists(cell)?;
         let meant = self.membership.view().identity_of(cell, None);
         let liveness = self.membership.liveness();
+        let urls = self.entry_points_of(cell);
+        let head_start = self.head_start(&urls);
         // A call may rightly take long. Its host is passed over only if another answers a later probe first.
         let overtaken = async {
-            tokio::time::sleep(reach::HEAD_START).await;
+            tokio::time::sleep(head_start).await;
             let urls = self.entry_points_of(cell);
-            match self.probe(cell, &urls).await? {
-                0 => std::future::pending().await,
-                at => Ok::<_, Error>((urls, at)),
+            match self.probe(cell, &urls).await {
+                Some(at @ 1..) => (urls, at),
+                _ => std::future::pending().await,
             }
         };
         let (mut urls, at) = tokio::select! {
             biased;
-            answer = call_in_turn(self.entry_points_of(cell), meant, liveness, &call) => return answer,
-            first = overtaken => first?,
+            answer = call_in_turn(urls, meant, liveness, &call) => return answer,
+            first = overtaken => first,
         };
-        urls[..at].iter().for_each(|url| liveness.on_call(url, false));
+        liveness.on_call(&urls[0], false);
         urls.rotate_left(at);
         call_in_turn(urls, meant, liveness, &call).await
     }

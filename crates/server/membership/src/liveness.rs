@@ -45,7 +45,8 @@ pub struct Member {
 pub struct Liveness {
     /// The key is an API's URL, because nodes of other cells are known only by that.
     failed_at: Mutex<HashMap<String, Instant>>,
-    answered_at: Mutex<HashMap<String, Instant>>,
+    /// When each last answered, and its quickest answer since the path became warm.
+    answers: Mutex<HashMap<String, (Instant, Duration)>>,
     statuses: Mutex<HashMap<NodeId, Heard>>,
 }
 
@@ -67,10 +68,6 @@ impl Liveness {
         let mut failed_at = lock(&self.failed_at);
         if answered {
             failed_at.remove(url);
-            let mut answered_at = lock(&self.answered_at);
-            if answered_at.insert(url.into(), Instant::now()).is_none() {
-                answered_at.retain(|_, at| at.elapsed() < PATH_WARM_FOR);
-            }
         } else {
             failed_at.retain(|_, at| at.elapsed() < TRIED_LAST_FOR);
             failed_at.insert(url.into(), Instant::now());
@@ -82,9 +79,22 @@ impl Liveness {
         lock(&self.failed_at).get(url).is_some_and(|at| at.elapsed() < SUSPECT_FOR)
     }
 
-    pub fn has_any_just_answered(&self, urls: &[String]) -> bool {
-        let answered_at = lock(&self.answered_at);
-        urls.iter().filter_map(|url| answered_at.get(url)).any(|at| at.elapsed() < PATH_WARM_FOR)
+    pub fn on_answer_after(&self, url: &str, took: Duration) {
+        let mut answers = lock(&self.answers);
+        match answers.get_mut(url).filter(|(at, _)| at.elapsed() < PATH_WARM_FOR) {
+            Some(known) => *known = (Instant::now(), took.min(known.1)),
+            None => {
+                answers.retain(|_, (at, _)| at.elapsed() < PATH_WARM_FOR);
+                answers.insert(url.into(), (Instant::now(), took));
+            }
+        }
+    }
+
+    /// An upper bound on the round trip to one cell's `urls`, if any of them has just answered.
+    pub fn round_trip(&self, urls: &[String]) -> Option<Duration> {
+        let answers = lock(&self.answers);
+        let known = urls.iter().filter_map(|url| answers.get(url));
+        known.filter(|(at, _)| at.elapsed() < PATH_WARM_FOR).map(|&(_, took)| took).min()
     }
 
     /// Whether the latest call to each of `urls` failed, however long ago.

@@ -148,9 +148,15 @@ impl Api {
     pub fn create_at_several(&self, key: &str, request: &CreateMatch) -> Result<Created, ApiError> {
         let (key, request) = (key.to_owned(), request.clone());
         self.hedged(CREATE_HEDGES, move |host| {
-            host.json(Method::POST, "/v1/matches", |it| {
+            let answer = host.json(Method::POST, "/v1/matches", |it| {
                 it.header("Idempotency-Key", &key).json(&request)
-            })
+            });
+            // The next key is best sent to this host, which knows by now that the cell is down.
+            if answer.as_ref().is_err_and(ApiError::needs_a_dead_cell) {
+                let Host { avoid_until_ns, failed_at_ns, .. } = &host.hosts[host.among.start];
+                [avoid_until_ns, failed_at_ns].iter().for_each(|it| it.store(0, Ordering::Relaxed));
+            }
+            answer
         })
     }
 

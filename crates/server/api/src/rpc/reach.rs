@@ -15,15 +15,20 @@ use ironfield_server_membership::View;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// How long one host gets before the next is asked as well.
-pub const HEAD_START: Duration = Duration::from_millis(150);
+/// How long a host gets to answer a probe, besides a round trip, before others are asked as well.
+const PATIENCE: Duration = Duration::from_millis(100);
 
-/// How long a cell gets to show that it runs, and how long if it did not the last time.
+/// The most that is allowed for that round trip.
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(400);
+
+/// How many such head starts a cell that has just been answering gets in all. That allows for a handshake.
+const WARM_HEAD_STARTS: u32 = 4;
+
+/// How long a listing waits for any other cell.
 const REACH_TIMEOUT: Duration = Duration::from_secs(2);
-const QUICK_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// How long it gets if a connection to it is open. Three hosts are asked in that time.
-const WARM_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a request waits for a cell that is known to be down, in case it is back.
+const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(25);
 
 /// The pause between the probes that find out when an unreachable cell is back.
 const PROBE_PAUSE: Duration = Duration::from_secs(1);
@@ -40,46 +45,66 @@ impl Node {
         if self.is_host_of(cell) {
             return Ok(());
         }
-        let was_down = self.is_unreachable(&self.membership.view(), cell);
-        let (urls, allowed) =
-            (self.entry_points_of(cell), if was_down { QUICK_TIMEOUT } else { REACH_TIMEOUT });
-        if let Ok(Ok(_)) = timeout(allowed, self.probe(cell, &urls)).await {
-            return Ok(());
+        let urls = self.entry_points_of(cell);
+        tokio::select! {
+            first = timeout(REACH_TIMEOUT, self.probe(cell, &urls)) => match first {
+                Ok(Some(_)) => return Ok(()),
+                _ => self.note_silence(&urls),
+            },
+            _ = self.until_unreachable(cell) => {}
         }
-        Err(self.note_silence(cell, &urls))
+        Err(no_answer(cell))
     }
 
-    pub(super) async fn probe(&self, cell: CellId, urls: &[String]) -> Result<usize> {
-        let meant = self.membership.view().identity_of(cell, None);
+    pub(crate) async fn until_unreachable(&self, cell: CellId) -> Error {
+        loop {
+            sleep(UNREACHABLE_TIMEOUT).await;
+            if self.is_unreachable(&self.membership.view(), cell) {
+                return no_answer(cell);
+            }
+        }
+    }
+
+    pub(super) fn head_start(&self, urls: &[String]) -> Duration {
+        PATIENCE
+            + self.membership.liveness().round_trip(urls).unwrap_or(PATIENCE).min(ROUND_TRIP_MAX)
+    }
+
+    /// Returns the index of the first of a cell's `urls` to answer.
+    pub(super) async fn probe(&self, cell: CellId, urls: &[String]) -> Option<usize> {
+        let (meant, liveness) =
+            (self.membership.view().identity_of(cell, None), self.membership.liveness());
+        let is_warm = liveness.round_trip(urls).is_some() && !liveness.have_all_failed(urls);
+        let head_start = self.head_start(urls);
+        // On a cold path all hosts may be slow, so they are asked one by one.
         let ask = |at: usize| async move {
+            sleep(head_start * if is_warm { at.min(1) } else { at } as u32).await;
             let to = Target { url: urls[at].clone(), meant, unanswered: at as u32 };
-            self.call_at(&to, &ListMembers).await.map(drop)
+            self.call_at(&to, &ListMembers).await.ok().map(|_| at)
         };
-        let (first, liveness) = (first_to_answer(urls.len(), ask), self.membership.liveness());
+        let mut answers =
+            FuturesUnordered::from_iter((0..urls.len()).map(ask)).filter_map(std::future::ready);
         // A gateway waits for its own cell, as it would through a failover.
-        if cell == self.info.cell
-            || !liveness.has_any_just_answered(urls)
-            || liveness.have_all_failed(urls)
-        {
-            return first.await;
+        if !is_warm || cell == self.info.cell {
+            return answers.next().await;
         }
-        timeout(WARM_TIMEOUT, first).await.unwrap_or_else(|_| Err(self.note_silence(cell, urls)))
+        timeout(WARM_HEAD_STARTS * head_start, answers.next())
+            .await
+            .map_err(|_| self.note_silence(urls))
+            .ok()?
     }
 
-    fn note_silence(&self, cell: CellId, urls: &[String]) -> Error {
-        if !self.membership.liveness().have_all_failed(urls) {
-            urls.iter().for_each(|url| self.membership.liveness().on_call(url, false));
-        }
-        Error::unavailable(format_args!("no host of cell {cell} answers"))
+    fn note_silence(&self, urls: &[String]) {
+        urls.iter().for_each(|url| self.membership.liveness().on_call(url, false));
     }
 
     /// Returns once a host of this cell has missed a probe, and this host's core has stopped hearing it too.
     pub(crate) async fn until_silent(&self, host: &NodeInfo) -> Error {
-        let mut pause = QUICK_TIMEOUT;
+        let mut pause = PATIENCE;
         loop {
             sleep(pause).await;
             pause *= 2;
-            if timeout(QUICK_TIMEOUT, self.call(host, &ListMembers)).await.is_err()
+            if timeout(PATIENCE, self.call(host, &ListMembers)).await.is_err()
                 && let Ok(own) = self.host()
                 && let Ok(Reply::Overview(overview)) = own.core.call(Call::Overview).await
                 && overview.hosts.iter().any(|it| it.id == host.id && it.health == Health::Silent)
@@ -103,24 +128,6 @@ impl Node {
     }
 }
 
-/// Asks each of `count` hosts once the one before has failed or has had its head start. Returns the first that answers.
-async fn first_to_answer<F: Future<Output = Result<()>>>(
-    count: usize,
-    ask: impl Fn(usize) -> F,
-) -> Result<usize> {
-    let (mut asked, mut last) =
-        (FuturesUnordered::new(), Error::unavailable("no host is known here"));
-    let mut waiting = 0..count;
-    loop {
-        asked.extend(waiting.next().map(|at| {
-            let answer = ask(at);
-            async move { answer.await.map(|()| at) }
-        }));
-        match timeout(HEAD_START, asked.next()).await {
-            Ok(Some(Ok(at))) => return Ok(at),
-            Ok(Some(Err(error))) => last = error,
-            Ok(None) => return Err(last),
-            Err(_) => {}
-        }
-    }
+fn no_answer(cell: CellId) -> Error {
+    Error::unavailable(format_args!("no host of cell {cell} answers"))
 }
