@@ -106,6 +106,7 @@ export interface MatchPage {
   matches: MatchStatus[];
   next: string | null;
   unreachable: number[];
+  unreachable_cells: number[];
 }
 
 export interface Cluster {

@@ -56,6 +56,11 @@ function Pages({ search, phase, cursors, setCursors }: Position) {
   return (
     <>
       <Problem error={error} />
+      {page.unreachable_cells.length > 0 && (
+        <div class="notice warn">
+          Cell {page.unreachable_cells.join(", ")} did not answer. Its matches are missing.
+        </div>
+      )}
       {page.unreachable.length > 0 && (
         <div class="notice warn">
           Host {page.unreachable.join(", ")} did not answer. Matches led there may be missing.
@@ -86,7 +91,7 @@ function Pages({ search, phase, cursors, setCursors }: Position) {
 const REQUESTS_PER_PAGE_MAX = 16;
 
 async function loadPage(search: string, phase: string, after: string): Promise<MatchPage> {
-  const page: MatchPage = { matches: [], next: after, unreachable: [] };
+  const page: MatchPage = { matches: [], next: after, unreachable: [], unreachable_cells: [] };
   for (let asked = 0; asked < REQUESTS_PER_PAGE_MAX; asked++) {
     // One more than fits shows whether there is a next page.
     const missing = PAGE_ROWS + 1 - page.matches.length;
@@ -95,6 +100,7 @@ async function loadPage(search: string, phase: string, after: string): Promise<M
     const more: MatchPage = await get("/v1/matches", query);
     page.matches.push(...more.matches);
     page.unreachable = [...new Set([...page.unreachable, ...more.unreachable])];
+    page.unreachable_cells = [...new Set([...page.unreachable_cells, ...more.unreachable_cells])];
     page.next = more.next;
   }
   if (page.matches.splice(PAGE_ROWS).length > 0) page.next = page.matches.at(-1)!.id;
