@@ -69,6 +69,7 @@ impl Leader {
             waiters: Waiters::default(),
             orders: VecDeque::new(),
             receipts: VecDeque::new(),
+            unconfirmed_notes: VecDeque::new(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
             handover: None,
@@ -120,7 +121,13 @@ impl Leader {
                     is_failover,
                     turn,
                 };
-                cx.timelines.note(cx.now, hosted.id, Note::Led(leadership));
+                cx.timelines.note(
+                    cx.now,
+                    hosted.id,
+                    Note::Led(Leadership { turn: None, ..leadership }),
+                );
+                self.unconfirmed_notes
+                    .extend(turn.map(|_| (None, hosted.id, Note::Led(leadership))));
             }
             Led {
                 id: hosted.id,
@@ -228,7 +235,8 @@ impl Leader {
                 until_ms: cx.unix_ms_at(cx.now),
                 turn: turn.number(),
             };
-            cx.timelines.note(cx.now, led.id, Note::RoomStalled(wait));
+            let id = led.id;
+            self.unconfirmed_notes.push_back((None, id, Note::RoomStalled(wait)));
         }
     }
 
@@ -366,6 +374,7 @@ impl Leading<'_> {
             }
             _ => {}
         }
+        self.confirm_notes(index);
         self.announce_revocations(index);
         self.send_receipts(index);
         self.answer_waiters(index, outcome);

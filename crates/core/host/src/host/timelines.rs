@@ -74,7 +74,10 @@ impl Host {
     /// Any replica answers, since a timeline is wanted most when its match has no leader.
     pub(super) fn copy_timeline(&self, needs: Needs<2>, id: MatchId) -> Result<Reply, Refusal> {
         let replica = self.replicas.get(id.group());
-        let hosted = replica.and_then(Replica::state).and_then(|state| state.find(id).ok());
+        let hosted = match replica.and_then(Replica::state).map(|state| state.find(id)) {
+            Some(Err(Refusal::Archived)) => return Err(Refusal::Archived),
+            found => found.and_then(Result::ok),
+        };
         let timeline = self.timeline(id).cloned().or(hosted.map(|_| Timeline::default()));
         let timeline = timeline.ok_or(Refusal::NoSuchMatch)?;
         let standing = replica.and_then(Replica::active).zip(hosted).map(|(group, (_, hosted))| {

@@ -28,6 +28,17 @@ fn lag_turns(hosted: &Hosted, seat: Seat, told: u16) -> u16 {
 }
 
 impl Leading<'_> {
+    /// Adds the notes that were made before the entry at `index` was proposed, now that it is saved.
+    pub(super) fn confirm_notes(&mut self, index: u64) {
+        let new = self.leader.unconfirmed_notes.iter_mut().rev().take_while(|it| it.0.is_none());
+        new.for_each(|it| it.0 = Some(self.consensus.log().last().index));
+        while let Some((_, id, note)) =
+            self.leader.unconfirmed_notes.pop_front_if(|it| it.0 < Some(index))
+        {
+            self.cx.timelines.note(self.cx.now, id, note);
+        }
+    }
+
     pub(super) fn on_sample(&mut self, feed: Feed, slot: Slot, seat: Seat, mut sample: Sample) {
         let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
             return;

@@ -10,6 +10,7 @@ use crate::leader::subscribers::{Receipt, Subscribers};
 use crate::leader::waiters::Waiters;
 use crate::raft::consensus::Consensus;
 use crate::schedule::pace::Pace;
+use crate::timeline::note::Note;
 use ironfield_core_room::Sequencer;
 use ironfield_protocol::{MatchId, NodeId, Seat, Time};
 use std::collections::{BTreeMap, VecDeque};
@@ -40,6 +41,9 @@ pub struct Leader {
     pub(super) orders: VecDeque<(u64, Slot, Option<Seat>)>,
     /// The receipts for hash reports, each with the entry that must be saved before it is sent.
     pub(super) receipts: VecDeque<(u64, Receipt)>,
+    /// Notes that say how long a match has waited, each with the log's last index since it was made. A leader that was frozen may save a turn long
+    /// after its successor has served it, so they count only once a later entry is saved too.
+    pub(super) unconfirmed_notes: VecDeque<(Option<u64>, MatchId, Note)>,
     /// The ids that were given out for matches not yet created, and until when each holds a place.
     pub(super) reserved: BTreeMap<MatchId, Time>,
     pub(super) maintenance: Maintenance,

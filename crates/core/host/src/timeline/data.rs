@@ -111,7 +111,12 @@ impl Timeline {
             }
             Note::RoomStalled(wait) => self.add_stall(wait),
             Note::Led(leadership) => {
-                insert(&mut self.leaders, leadership, LEADERS_MAX, |it| it.term);
+                // It is noted a second time, with its turn, once it is confirmed.
+                let is_same = |it: &mut Leadership| {
+                    (it.term, it.at_ms) == (leadership.term, leadership.at_ms)
+                };
+                let fuller = self.leaders.extract_if(.., is_same).fold(leadership, Leadership::max);
+                insert(&mut self.leaders, fuller, LEADERS_MAX, |it| it.term);
                 self.end_standstills()
             }
         }

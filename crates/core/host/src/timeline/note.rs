@@ -59,6 +59,6 @@ pub struct Leadership {
     pub host: NodeId,
     /// Whether the last leader was lost. Otherwise it handed over, or the match is new.
     pub is_failover: bool,
-    /// The next turn, if the match was running.
+    /// The next turn, if the match was running and went on under this leader.
     pub turn: Option<TurnNumber>,
 }

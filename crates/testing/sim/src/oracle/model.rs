@@ -85,6 +85,8 @@ pub struct MatchModel {
     pub flags: Vec<(TurnNumber, TurnNumber)>,
     /// When a spectator got each turn or snapshot.
     pub watched: Vec<(Time, TurnNumber)>,
+    /// When each turn first reached a client.
+    pub received: BTreeMap<TurnNumber, Time>,
 }
 
 impl MatchModel {
@@ -116,6 +118,7 @@ impl MatchModel {
             served: Vec::new(),
             flags: Vec::new(),
             watched: Vec::new(),
+            received: BTreeMap::new(),
         };
         for bytes in recorded {
             model.add(Turn::parse(bytes).expect("the simulator wrote it"), Time::ZERO);

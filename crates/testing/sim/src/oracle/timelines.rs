@@ -5,7 +5,7 @@ use super::{Oracle, Verdict, require};
 use crate::edge::UNIX_S;
 use crate::scenario::FaultMode;
 use ironfield_core_host::timeline::data::{Cause, Timeline};
-use ironfield_protocol::{MatchId, TurnNumber};
+use ironfield_protocol::{MatchId, Time};
 
 /// A gap between two closings that is this much over the period is a stall for certain, however quickly each was saved.
 const CERTAIN_STALL_MS: u64 = 700;
@@ -63,26 +63,28 @@ impl Oracle {
     }
 }
 
-/// When a turn was closed, in Unix milliseconds.
-fn closed_ms(model: &MatchModel, turn: TurnNumber) -> u64 {
-    1000 * UNIX_S + model.closed(turn).as_nanos() / 1_000_000
+fn unix_ms(time: Time) -> u64 {
+    1000 * UNIX_S + time.as_nanos() / 1_000_000
 }
 
 fn invents_no_stall(model: &MatchModel, timeline: &Timeline) -> Verdict {
     timeline.stalls.iter().filter(|stall| stall.turn < model.turns()).try_for_each(|stall| {
-        let is_within =
-            |&turn: &_| (stall.from_ms..stall.until_ms).contains(&closed_ms(model, turn));
-        // The leaders at either end may each have closed half a second of turns before any was saved.
-        let closed = (model.fresh..model.turns()).filter(is_within).count();
-        let is_true =
-            closed <= usize::from(model.spec.turn_hz) + 4 && model.was_awaited(stall.turn);
-        require("timeline", is_true, || format!("{stall:?} was none: {closed} turns closed in it"))
+        let is_within = |time| (stall.from_ms + 1..stall.until_ms).contains(&unix_ms(time));
+        let received = model.received.iter();
+        let served =
+            received.filter(|&(&turn, &at)| is_within(model.closed(turn)) && is_within(at)).count();
+        // The replica that saw a standstill begin may have missed its last half second.
+        let unknown = if stall.len_ms() < 2000 { 1 } else { model.spec.turn_hz / 2 + 2 };
+        let is_true = served <= unknown.into() && model.was_awaited(stall.turn);
+        require("timeline", is_true, || {
+            format!("{stall:?} was none: {served} turns were closed and received in it")
+        })
     })
 }
 
 fn misses_no_stall(model: &MatchModel, timeline: &Timeline) -> Verdict {
     (model.fresh + 1..model.turns()).filter(|&turn| model.was_awaited(turn)).try_for_each(|turn| {
-        let gap_ms = closed_ms(model, turn).saturating_sub(closed_ms(model, turn - 1));
+        let gap_ms = (model.closed(turn) - model.closed(turn - 1)).as_millis() as u64;
         let shown_ms =
             timeline.stalls.iter().find(|it| it.turn == turn).map_or(0, |it| it.len_ms());
         let unshown_ms =
