@@ -6,12 +6,16 @@ import { Card, Metric, type Tone } from "./basics.js";
 
 /** The `busy_ratio` at which a cell refuses new matches. */
 const FULL_AT = 0.8;
+/** With fewer, a cell can lose none. */
+const HOSTS_MIN = 3;
 
 export function PlayMetrics() {
-  const { play } = useCell().cluster;
+  const { play, nodes } = useCell().cluster;
   if (!play) return null;
   const { smooth_share: smooth, matches_standing: standing, busy_ratio: busy } = play;
-  const headroom = busy === null ? null : Math.max(0, 1 - busy / FULL_AT);
+  const hosts = nodes.filter((node) => node.info.peer_address && node.state === "ready").length;
+  const free = busy === null ? null : Math.max(0, 1 - busy / FULL_AT);
+  const headroom = hosts < HOSTS_MIN ? 0 : free;
   const rough = `${count(play.rough_minutes)} of ${count(play.player_minutes)} rough in 5 min`;
   const blame = play.rough_minutes > 0 ? `, ${count(play.rough_by_servers)} by the servers` : "";
   return (
@@ -19,9 +23,13 @@ export function PlayMetrics() {
       <Card>
         <Metric
           name="Smooth player-minutes"
-          note={smooth === null ? "no play in 5 min" : rough + blame}
+          note={
+            smooth === null
+              ? "no play in 5 min"
+              : rough + blame + (standing > 0 ? "; a standstill counts once it ends" : "")
+          }
         >
-          <Share share={smooth} good={0.99} fair={0.95} digits={1} />
+          <Share share={smooth} good={standing > 0 ? Infinity : 0.99} fair={0.95} digits={1} />
         </Metric>
       </Card>
       <Card>

@@ -8,7 +8,7 @@ import { useFetched } from "../hooks.js";
 import { Badge, Card, Empty, SeatName, Table } from "../parts/basics.js";
 import { isOver, type MatchStatus } from "../wire.js";
 import { duration, roomFindings, seatFindings, timeOfDay, TRANSPORTS } from "./findings.js";
-import { usualRoundTripMs, type Finding } from "./findings.js";
+import { SAMPLE_MS, usualRoundTripMs, type Finding } from "./findings.js";
 import { lengthMs, type Connection, type Period, type SeatTimeline } from "./wire.js";
 import type { Span, Stall, Timeline } from "./wire.js";
 
@@ -74,10 +74,6 @@ function Loaded({ timeline, match }: { timeline: Timeline; match?: MatchStatus }
     <Card title="Timeline" note={`${count(smooth)} of ${plural(minutes, "player-minute")} smooth`}>
       <Findings findings={findings.sort(worstFirst)} hasPlay={minutes > 0} />
       <div class="tracks">
-        <RoomTrack timeline={timeline} end={whole.until_unix_ms} place={place} />
-        {shown.map((it) => (
-          <SeatTrack key={it.seat} {...it} place={place} fullMs={fullMs} periodMs={periodMs} />
-        ))}
         <div class="track-row">
           <span class="dim">
             {new Date(whole.from_unix_ms).toLocaleDateString("en-GB", { dateStyle: "medium" })}
@@ -88,6 +84,10 @@ function Loaded({ timeline, match }: { timeline: Timeline; match?: MatchStatus }
             ))}
           </div>
         </div>
+        <RoomTrack timeline={timeline} end={whole.until_unix_ms} place={place} />
+        {shown.map((it) => (
+          <SeatTrack key={it.seat} {...it} place={place} fullMs={fullMs} periodMs={periodMs} />
+        ))}
       </div>
       <footer class="track-legend">
         <Badge tone="info">Round trip, to {fullMs} ms</Badge>
@@ -198,6 +198,12 @@ interface SeatProps {
 
 const describe = (it: Connection) => `Node ${it.edge} · ${TRANSPORTS[it.transport]}`;
 
+/** A connection may have lasted until just before its next sample, or the next connection. */
+function shownFor(connection: Connection, { connections }: SeatTimeline): Period {
+  const next = connections[connections.indexOf(connection) + 1]?.from_unix_ms ?? Infinity;
+  return { ...connection, until_unix_ms: Math.min(connection.until_unix_ms + SAMPLE_MS, next) };
+}
+
 function SeatTrack({ seat, line, player, place, fullMs, periodMs }: SeatProps) {
   const [isOpen, setOpen] = useState(false);
   const bar = (tone: string, span: Span, share: number) =>
@@ -227,7 +233,7 @@ function SeatTrack({ seat, line, player, place, fullMs, periodMs }: SeatProps) {
             bar("bad", span, span.stalls > 0 ? 0.06 : 0),
           ])}
           {line.connections.map((it) => (
-            <b style={place(it)}>{describe(it)}</b>
+            <b style={place(shownFor(it, line))}>{describe(it)}</b>
           ))}
           <StallMarks stalls={line.stalls} place={place} />
         </div>
@@ -250,7 +256,9 @@ function SeatTable({ line, periodMs }: { line: SeatTimeline; periodMs: number })
     it.stalls,
   ];
   const rows = [
-    ...line.connections.map((it) => event(it, `Connected: ${describe(it)} · cell ${it.cell}`)),
+    ...line.connections.map((it) =>
+      event(it, `Connected to node ${it.edge} of cell ${it.cell} over ${TRANSPORTS[it.transport]}`),
+    ),
     ...line.stalls.map((it) =>
       event(it, `Waited ${duration(lengthMs(it))} for turn ${it.turn}: ${CAUSES[it.cause]}`),
     ),

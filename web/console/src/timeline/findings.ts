@@ -22,7 +22,7 @@ const LOSSY_PERCENT = 1;
 const SLOW_ROUND_TRIP_MS = 250;
 const NOTICED_LAG_MS = 1000;
 /** A line is sampled this often, so the signs of a stall may lie this long after it. */
-const SAMPLE_MS = 5000;
+export const SAMPLE_MS = 5000;
 
 export const TRANSPORTS = { udp: "UDP", tls: "TLS", websocket: "WebSocket", tcp: "TCP" };
 
@@ -50,13 +50,14 @@ export function roomFindings({
 }: Timeline): Finding[] {
   const findings: Finding[] = [];
   if (since !== null) {
-    const words = `The match has stood still since ${timeOfDay(since)}, because its hosts cannot save turns. The overview says what they lack.`;
+    const words = `The match has stood still since ${timeOfDay(since)}, because its hosts cannot save turns.`;
     findings.push({ cause: "Servers", words, costMs: Number.MAX_VALUE });
   }
   const worst = longest(stalls);
   if (!worst) return findings;
   const isWithin = (at: number) => at >= worst.from_unix_ms && at <= worst.until_unix_ms;
-  const next = leaders.findLast((leader) => isWithin(leader.from_unix_ms));
+  const changes = leaders.filter((leader) => isWithin(leader.from_unix_ms));
+  const next = changes.findLast((leader) => leader.failover) ?? changes.at(-1);
   let why =
     "Its leader stayed, so a slow disk, a busy processor or the network between hosts held it up.";
   if (next && !next.failover) why = `It was being handed over to host ${next.node}.`;
