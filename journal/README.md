@@ -61,6 +61,8 @@ before the first release.
 | [write-once](write-once.md) | Archived objects are never replaced, an accepted loss revives no match, and unreadable is not absent. |
 | [cut-offs](cut-offs.md) | A cut-off is stored beside a result, and ranked when it is read. |
 | [archive-repair](archive-repair.md) | Archive folders compare their contents and repair each other. |
+| [feed-heads](feed-heads.md) | Hosts tell each other how far the feed has got, so its readers need not list a bucket. |
+| [search](search.md) | A search scans an index that can be made again from the statuses. |
 | [streaming-replays](streaming-replays.md) | Replays move through temporary files, in bounded memory. |
 
 ## The edge and its clients

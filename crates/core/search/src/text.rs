@@ -5,6 +5,9 @@ use ironfield_protocol::MatchId;
 use ironfield_protocol::api::MatchStatus;
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
+use std::iter::once;
+use std::sync::OnceLock;
+use unicode_normalization::char::canonical_combining_class;
 use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfkc_quick};
 
 /// Fewer hexadecimal digits than this are in too many ids by chance.
@@ -17,22 +20,51 @@ pub fn fold(text: &str) -> Cow<'_, str> {
         let has_capital = text.bytes().any(|byte| byte.is_ascii_uppercase());
         return if has_capital { text.to_ascii_lowercase().into() } else { text.into() };
     }
-    let normal = normalised(text.into());
-    let folded = normal.chars().default_case_fold().map(|it| if it == 'ı' { 'i' } else { it });
-    let mut text = String::with_capacity(text.len());
-    for letter in folded {
-        if letter != '\u{307}' || !text.ends_with('i') {
-            text.push(letter);
-        }
-    }
-    normalised(text.into())
+    fold_simply(text).unwrap_or_else(|| fold_fully(text)).into()
 }
 
-fn normalised(text: Cow<str>) -> Cow<str> {
-    match is_nfkc_quick(text.chars()) {
-        IsNormalized::Yes => text,
-        _ => text.nfkc().collect(),
+fn fold_fully(text: &str) -> String {
+    let mut folded = String::with_capacity(text.len());
+    for letter in text.nfkc() {
+        match letter {
+            'ı' | 'İ' => folded.push('i'),
+            '\u{307}' if folded.ends_with('i') => {}
+            _ if letter.is_ascii() => folded.push(letter.to_ascii_lowercase()),
+            _ => folded.extend(once(letter).default_case_fold()),
+        }
     }
+    if is_normal(folded.chars()) { folded } else { folded.nfkc().collect() }
+}
+
+fn is_normal(text: impl Iterator<Item = char>) -> bool {
+    is_nfkc_quick(text) == IsNormalized::Yes
+}
+
+/// The same for a text whose letters can be folded one by one, as nearly all can. Turns wait while a leader searches
+/// its rooms, and Unicode's own tables are too slow for that.
+fn fold_simply(text: &str) -> Option<String> {
+    let (mut folded, mut last_class) = (String::with_capacity(text.len()), 0);
+    for letter in text.chars() {
+        let (letter, class) = simple_fold(letter).filter(|&(_, it)| it == 0 || it >= last_class)?;
+        folded.push(letter);
+        last_class = class;
+    }
+    Some(folded)
+}
+
+/// What a letter becomes, and its combining class, unless that depends on its neighbours or is several letters.
+fn simple_fold(letter: char) -> Option<(char, u8)> {
+    const BLOCK: usize = 64;
+    type Block = Box<[Option<(char, u8)>; BLOCK]>;
+    static KNOWN: [OnceLock<Block>; 0x20000 / BLOCK] = [const { OnceLock::new() }; _];
+    let look_up = |letter: char| {
+        let folded: char = fold_fully(letter.encode_utf8(&mut [0; 4])).parse().ok()?;
+        let [class, new_class] = [letter, folded].map(canonical_combining_class);
+        (is_normal([letter, folded].into_iter()) && class == new_class).then_some((folded, class))
+    };
+    let (block, place) = (letter as usize / BLOCK, letter as usize % BLOCK);
+    let of_place = |place| look_up(char::from_u32((block * BLOCK + place) as u32)?);
+    KNOWN.get(block)?.get_or_init(|| Box::new(std::array::from_fn(of_place)))[place]
 }
 
 /// What someone has typed into a search.
@@ -74,4 +106,12 @@ pub fn players_of(status: &MatchStatus) -> impl Iterator<Item = &str> {
     let ids =
         seats.flat_map(|seat| seat.occupants.iter().map(|it| &it.player).chain([&seat.player]));
     ids.filter_map(Option::as_deref)
+}
+
+#[test]
+fn folding_letter_by_letter_changes_no_answer() {
+    for letter in '\0'..'\u{20000}' {
+        let text = format!("I{letter}\u{94d}가{letter}Σ");
+        assert_eq!(fold(&text), fold_fully(&text));
+    }
 }

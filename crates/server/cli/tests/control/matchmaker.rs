@@ -60,7 +60,16 @@ fn every_operation_works_over_tls_as_it_is_described() {
     lab.start(4);
     until("the gateway is up", || lab.api(4).try_get::<NodeStatus>("/v1/node"));
     api.post("/v1/nodes", json!({ "api": lab.url(4) })).bytes();
-    let gets = ["healthz", "readyz", "metrics", "v1/matches", "v1/feed", "v1/node", "v1/cluster"];
+    let gets = [
+        "healthz",
+        "readyz",
+        "metrics",
+        "v1/matches",
+        "v1/feed",
+        "v1/search",
+        "v1/node",
+        "v1/cluster",
+    ];
     gets.iter().for_each(|path| drop(api.call(&format!("GET /{path}")).bytes()));
     for line in ["GET /4/metrics", "POST /3/give-up", "DELETE /3/give-up", "POST /4/drain"] {
         api.call(&line.replace(" /", " /v1/nodes/")).bytes();
