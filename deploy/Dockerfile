@@ -17,7 +17,8 @@ ARG IRONFIELD_COMMIT
 RUN cargo build --profile dist --no-default-features --locked -p ironfield
 
 FROM debian:bookworm-slim
-RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates \
+# The Helm chart's scripts ask Kubernetes' API with curl and jq.
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates curl jq \
     && rm -rf /var/lib/apt/lists/* \
     && useradd --system --uid 7000 --create-home --home-dir /var/lib/ironfield ironfield
 COPY --from=build /src/target/dist/ironfield /usr/local/bin/

@@ -38,6 +38,8 @@ before the first release.
 | [cells](cells.md) | A cluster grows by cells, and nothing on a turn's path waits for etcd. |
 | [membership](membership.md) | A process has one view of who is in the cluster. |
 | [identity](identity.md) | Directories, connections and calls say whose they are, and an id has one process. |
+| [kubernetes](kubernetes.md) | A hook, and not readiness, holds back a restart that would stop matches. |
+| [etcd-login](etcd-login.md) | Nodes speak gRPC to etcd, with no generated client. |
 | [decommission](decommission.md) | The cell itself removes a host that is to leave, and its id can be used again. |
 | [admission](admission.md) | A cell takes only what it could carry with one machine gone. |
 | [zones](zones.md) | A zone is lost like one machine, and may return on blank disks. |

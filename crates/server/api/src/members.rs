@@ -200,8 +200,12 @@ impl Rpc for RunOf {
     type Response = RunId;
 
     async fn handle(self, node: &Node) -> Result<RunId> {
-        node.own_member(self.0)?;
-        Ok(node.membership.view().entry(self.0).map(|entry| entry.run).unwrap_or_default())
+        let entry = node.membership.view().entry(self.0).cloned().unwrap_or_default();
+        // A script may stop a gateway and then remove it, though it has left by itself.
+        if entry.info.peer_address.is_some() || entry.info.api.is_none() {
+            node.own_member(self.0)?;
+        }
+        Ok(entry.run)
     }
 }
 

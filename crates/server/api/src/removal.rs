@@ -5,6 +5,7 @@
 use crate::admin::{ensure_stopped, nothing_changed};
 use crate::archive::failed;
 use crate::health::{Evidence, listed};
+use crate::members::RunOf;
 use crate::rpc::Rpc;
 use crate::{Error, Node, Result};
 use ironfield_core_host::{Obstacle, RemovalCase};
@@ -17,11 +18,14 @@ use std::collections::BTreeMap;
 
 /// Removes a node that has stopped, if it has not run since `run`.
 pub async fn remove(node: &Node, id: NodeId, run: RunId) -> Result<()> {
-    node.own_member(id)?;
+    RunOf(id).handle(node).await?;
     ensure_stopped(node, id).await?;
     if node.own_host(id).is_none() {
         node.ensure_same_run(id, run).await?;
-        node.membership.update(|view| view.remove(id));
+        node.membership.update(|view| {
+            let was_host = view.entry(id).is_some_and(|it| it.was_host);
+            if was_host { view.remove(id) } else { view.forget(id) }
+        });
         return Ok(());
     }
     let inquiry = Inquiry::hold(node, id).await;

@@ -1,6 +1,7 @@
 //! `ironfield admin`: most commands are one request, and print the cell's health afterwards.
 
 mod decommission;
+mod drain;
 
 mod cells;
 
@@ -48,7 +49,12 @@ enum Command {
     },
     /// Move a node's leaderships and clients elsewhere, until it is restarted. Refused if stopping
     /// it would cost a group its majority
-    Drain { node: NodeId },
+    Drain {
+        node: NodeId,
+        /// Wait until the cell can do without the node, for as long as that takes
+        #[arg(long)]
+        wait: bool,
+    },
     /// Take a host out of its cell for good: give it up, wait until it has handed everything over, drain it
     /// and remove it. Its process then exits. Safe to repeat and to interrupt, since the cell finishes by itself
     Decommission { host: NodeId },
@@ -112,7 +118,11 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::Add { api } => {
             client.request(Method::POST, "/v1/nodes").json(&AddNode { api: api.to_string() })
         }
-        Command::Drain { node } => on(Method::POST, node, "/drain"),
+        Command::Drain { node, wait: true } => {
+            drain::when_safe(&client, args.cell, *node).await?;
+            client.request(Method::GET, "/v1/cluster")
+        }
+        Command::Drain { node, wait: false } => on(Method::POST, node, "/drain"),
         Command::Decommission { host } => {
             let done = decommission::run(client, args.cell, *host).await?;
             match args.json {

@@ -229,7 +229,7 @@ impl View {
         entry.map(|it| self.tombstone(it.clone())).is_some_and(|it| self.merge(it))
     }
 
-    /// Removes a host whose removal the cell's register has. Only its id is kept, and only for a while.
+    /// Removes a gateway, or a host whose removal the cell's register has. Only its id is kept, and only for a while.
     pub fn forget(&mut self, id: NodeId) -> bool {
         let Some(Peer { entry, .. }) = self.peers.get(&id) else { return false };
         let info = NodeInfo { id, cell: entry.info.cell, ..NodeInfo::default() };

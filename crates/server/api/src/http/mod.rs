@@ -187,8 +187,7 @@ fn rpcs() -> Vec<Route> {
 /// Answers `/readyz`. It needs no key and costs the replica thread a little, so its answer is
 /// cached.
 async fn ready(State(node): Shared) -> (StatusCode, &'static str) {
-    let look = async { health::GetReport.handle(&node).await.ok().map(|it| it.status.state) };
-    match node.limits.readiness.get(look).await {
+    match node.readiness().await {
         Some(NodeState::Ready) => (StatusCode::OK, "ready\n"),
         Some(NodeState::Draining) => (StatusCode::SERVICE_UNAVAILABLE, "draining\n"),
         _ => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),

@@ -7,10 +7,10 @@ use ironfield_server_api::{Client, ClientError};
 use reqwest::Method;
 use std::time::{Duration, Instant};
 
-const ASK_EVERY: Duration = Duration::from_millis(500);
+pub const ASK_EVERY: Duration = Duration::from_millis(500);
 
 /// The command fails when no node has answered for this long. The cell goes on without it.
-const UNANSWERED_MAX: Duration = Duration::from_secs(60);
+pub const UNANSWERED_MAX: Duration = Duration::from_secs(60);
 
 pub async fn run(first: Client, cell: Option<CellId>, host: NodeId) -> Result<Decommission> {
     // The node that was named may be the one that leaves, and then stops before it can say so.
@@ -45,7 +45,7 @@ pub async fn run(first: Client, cell: Option<CellId>, host: NodeId) -> Result<De
     }
 }
 
-fn may_pass(error: &ClientError) -> bool {
+pub fn may_pass(error: &ClientError) -> bool {
     let ClientError::Refused(problem) = error else { return true };
     matches!(problem.code, ProblemCode::Unavailable | ProblemCode::Overloaded)
 }

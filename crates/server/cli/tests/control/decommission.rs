@@ -5,7 +5,7 @@ use crate::archive_faults::{archive_a_match, folder};
 use crate::lab::{Lab, text, until};
 use crate::removal::grow;
 use ironfield_loadtest::cluster::disk;
-use ironfield_protocol::api::{Cluster, Decommission, DecommissionState};
+use ironfield_protocol::api::{Cluster, Decommission, DecommissionState, NodeState};
 use ironfield_protocol::format::Format;
 use ironfield_protocol::{MatchId, NodeId};
 
@@ -150,8 +150,52 @@ fn a_gateway_leaves_when_it_is_stopped_and_is_removed_when_it_stays_silent() {
             lab.signal(9, libc::SIGCONT);
         } else {
             lab.kill(9);
+            assert_eq!([(); 2].map(|()| lab.api(1).call("DELETE /v1/nodes/9").status), [200, 404]);
             lab.start(9);
         }
         lab.await_members(1, 4);
     }
+}
+
+#[test]
+fn a_restarted_host_is_ready_only_once_each_of_its_groups_counts_on_it() {
+    let mut lab = Lab::new(false).with_cell("--rooms-per-group 1");
+    (0..20).for_each(|key| _ = lab.api(1).create_running(&key.to_string()));
+    lab.kill(3);
+    std::fs::remove_dir_all(lab.path("data-3")).unwrap();
+    // It stops taking its replicas back, and so has none that is recovering.
+    lab.server(3).arguments.push("--disk-reserve-mib=4000000000".into());
+    lab.start(3);
+    until("it finds nothing wrong with itself", || {
+        let cell: Cluster = lab.api(1).try_get("/v1/cluster")?;
+        let is_missed = cell.groups.iter().any(|it| it.behind.contains(&NodeId(3)));
+        (is_missed && cell.nodes[2].state == NodeState::Ready).then_some(())
+    });
+    // The answer is cached for a moment.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(lab.api(3).call("GET /readyz").status, 503);
+    lab.kill(3);
+    lab.server(3).arguments.pop();
+    lab.start(3);
+    until("it is ready", || {
+        lab.api(3).try_send("GET /readyz", None, vec![]).filter(|it| it.status == 200)
+    });
+}
+
+#[test]
+fn a_drain_that_waits_holds_a_host_back_until_the_dead_one_has_returned() {
+    let mut lab = a_cell_with(&[]);
+    lab.kill(3);
+    let mut command = std::process::Command::new(crate::lab::BINARY);
+    command.args(["admin", "drain", "2", "--wait", "--keys", "keys", "--url", &lab.url(2)]);
+    let mut hook = lab.spawn(command, "hook");
+    until("it waits", || {
+        std::fs::read_to_string(lab.path("hook.log")).unwrap().contains("majority").then_some(())
+    });
+    assert!(hook.is_running());
+    assert_eq!([1, 2].map(|host| lab.api(host).call("GET /readyz").status), [200; 2]);
+    lab.start(3);
+    until("it has finished", || (!hook.is_running()).then_some(()));
+    assert_eq!(lab.api(2).call("GET /readyz").status, 503);
+    lab.run_ok(2, "admin drain 2 --wait");
 }

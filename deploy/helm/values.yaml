@@ -1,0 +1,49 @@
+# The image that deploy/Dockerfile builds.
+image: ironfield:0.1.0
+imagePullSecrets: []
+
+# The Secret with the files of the keys folder, without authority.key.
+keysSecret: ironfield-keys
+# A Secret with environment variables, such as AWS_ACCESS_KEY_ID and IRONFIELD_ETCD_PASSWORD.
+environmentSecret: ""
+# For a cloud's workload identity.
+serviceAccountAnnotations: {}
+
+# The name by which players reach a pod, such as "$(NODE_NAME).play.example.com".
+# By default it is the machine's external address, or its internal one if it has none.
+clientAddress: ""
+
+# Each cell, under its number. With `gatewaysMax`, the gateways scale by their processor time, from `gateways` up.
+# A cell may have `settings` and a `nodeSelector` of its own.
+cells:
+  "0":
+    hosts: 3
+    gateways: 0
+
+# Any settings that `ironfield gateway --help` lists, for every node. Several cells need `etcd: ["https://…"]`.
+settings: {}
+
+# How long a pod may wait until its cell can do without it. It is then stopped anyway.
+terminationGracePeriodSeconds: 3600
+# How long a rollout waits after each pod is ready, so that its clients can return to it.
+minReadySeconds: 10
+
+host:
+  # Any settings that `ironfield host --help` lists, such as `archive: s3://bucket/prefix`.
+  # Without that one, each host keeps an archive folder on its volume.
+  settings: {}
+  storage: 100Gi
+  storageClassName: ""
+  resources:
+    requests: {cpu: 4, memory: 8Gi}
+  nodeSelector: {}
+  tolerations: []
+
+gateway:
+  settings: {}
+  # A gateway must keep time to spare for the clients of one that fails.
+  targetCpuPercent: 50
+  resources:
+    requests: {cpu: 2, memory: 2Gi}
+  nodeSelector: {}
+  tolerations: []
