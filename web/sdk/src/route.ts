@@ -92,7 +92,9 @@ export const EDGES_MAX = 16;
  * How much longer a client may stay with a silent edge while its standby is pushing turns. That
  * machine's whole crowd would otherwise move in one period, and delay everybody else.
  */
-const RESPITE_MS_MAX = 500;
+const RESPITE_MS_MAX = 1000;
+/** That ends once a turn is this late, since the standby may have failed too. */
+const RESPITE_ENDS_WHEN_LATE_MS = 200;
 /** An edge that speaks with less than this left of the silence that it announced is slow. */
 const SLOW_WITHIN_MS = 100;
 /**
@@ -547,8 +549,10 @@ export class Route {
   private silenceDeadline(conn: EdgeConnection): number {
     const path = Math.min(conn.roundTripMs ?? 0, ATTEMPT_TIMEOUT_MS);
     const jitter = Math.min(4 * this.jitterMs, JITTER_SLACK_MS_MAX);
-    const patience = conn.respiteMs + this.downloadPatienceMs;
-    const usual = conn.heard + this.silenceMs + patience + SLACK_MS_MIN + path + jitter;
+    const slack = SLACK_MS_MIN + path + jitter;
+    const earliest = conn.heard + this.silenceMs + this.downloadPatienceMs + slack;
+    const respiteEnd = this.turnDue + RESPITE_ENDS_WHEN_LATE_MS;
+    const usual = Math.max(earliest, Math.min(earliest + conn.respiteMs, respiteEnd));
     const canWait = this.owner.hasStandby() || conn.heard < this.fledUntil;
     const isSlow = this.advice.isCongested || (canWait && conn.heard < this.slowUntil);
     const ifSlow = isSlow ? SLOW_PATIENCE_MS : 0;

@@ -67,7 +67,9 @@ const ABANDONED_HELLOS_MAX: u8 = 8;
 pub(crate) const EDGES_MAX: usize = 16;
 /// How much longer a client may stay with a silent edge while its standby is pushing turns. That
 /// machine's whole crowd would otherwise move in one period, and delay everybody else.
-const RESPITE_MS: Range<u64> = 0..500;
+const RESPITE_MS: Range<u64> = 0..1000;
+/// That ends once a turn is this late, since the standby may have failed too.
+const RESPITE_ENDS_WHEN_LATE: Duration = ms(200);
 /// An edge that speaks with less than this left of the silence that it announced is slow.
 const SLOW_WITHIN: Duration = ms(100);
 /// An edge that advises that it is congested may be silent for this much longer. So are the others,
@@ -542,7 +544,8 @@ impl Route {
     fn silent_at(&self, conn: &Conn) -> Time {
         let path = conn.round_trip.unwrap_or_default().min(ANSWER_TIMEOUT);
         let slack = SLACK_MIN + path + (4 * self.jitter).min(JITTER_SLACK_MAX);
-        let usual = conn.heard + self.silence + self.download_patience + conn.respite + slack;
+        let usual = conn.heard + self.silence + self.download_patience + slack;
+        let usual = (self.turn_due + RESPITE_ENDS_WHEN_LATE).clamp(usual, usual + conn.respite);
         let can_wait = self.has_standby || conn.heard < self.fled_until;
         let is_slow = self.is_congested || (can_wait && conn.heard < self.slow_until);
         let if_slow = if is_slow { SLOW_PATIENCE } else { Duration::ZERO };

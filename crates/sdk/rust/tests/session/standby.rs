@@ -175,13 +175,24 @@ fn clients_that_are_pushed_turns_do_not_all_move_in_the_same_period() {
     let periods_until_it_moves = |seed| {
         let mut rig = opening_a_standby(Rig::seeded(Some(SEAT), true, seed));
         let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
-        (1..=10).find(|_| {
+        (1..=15).find(|_| {
             rig.live(STANDBY, 1);
             rig.conns[STANDBY].messages().iter().any(is_hello)
         })
     };
     let periods: std::collections::BTreeSet<_> = (0..40).map(periods_until_it_moves).collect();
-    assert!(periods.len() >= 5 && !periods.contains(&None), "{periods:?}");
+    assert!(periods.len() >= 9 && !periods.contains(&None), "{periods:?}");
+}
+
+#[test]
+fn a_client_whose_push_stops_moves_as_soon_as_any() {
+    for seed in 0..20 {
+        let mut rig = opening_a_standby(Rig::seeded(Some(SEAT), true, seed));
+        rig.live(STANDBY, 1);
+        rig.wait(400);
+        let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
+        assert!(rig.conns[STANDBY].messages().iter().any(is_hello));
+    }
 }
 
 #[test]
