@@ -23,7 +23,7 @@ const ALARM_SPAN_MS = 300;
 const CARRYING_SPAN_MS = 1000;
 /** It is asked again after this, so that the request is in time even if TCP has to resend it. */
 const RENEW_AFTER_MS = 500;
-/** A push is renewed later, when half of the crowd has moved and need not ask. */
+/** A push is renewed later, when most of the crowd has moved and need not ask. */
 const RENEW_PUSH_AFTER_MS = 750;
 
 export class Hedge {

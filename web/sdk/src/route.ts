@@ -92,7 +92,7 @@ export const EDGES_MAX = 16;
  * How much longer a client may stay with a silent edge while its standby is pushing turns. That
  * machine's whole crowd would otherwise move in one period, and delay everybody else.
  */
-const RESPITE_MS_MAX = 1000;
+const RESPITE_MS_MAX = 600;
 /** That ends once a turn is this late, since the standby may have failed too. */
 const RESPITE_ENDS_WHEN_LATE_MS = 200;
 /** An edge that speaks with less than this left of the silence that it announced is slow. */
@@ -277,6 +277,9 @@ export class Route {
   progressed(now: number, nextDue: number | null, jitterMs: number): void {
     [this.jitterMs, this.expectsTurn] = [jitterMs, nextDue !== null];
     this.countFrom(nextDue ?? now);
+    // A move that begins just after a turn is over before the next closes, and so delays nothing.
+    const conn = this.current;
+    if (conn && now >= conn.heard + this.silenceMs + conn.respiteMs) conn.respiteMs = 0;
     // While it is leaving, these turns say nothing about the edges that are refusing it.
     if (this.current?.leaving) this.current.leaving = now < this.leavingUntil;
     else for (const edge of this.edges) edge.backoffMs = BACKOFF_MS_MIN;
@@ -551,8 +554,8 @@ export class Route {
     const jitter = Math.min(4 * this.jitterMs, JITTER_SLACK_MS_MAX);
     const slack = SLACK_MS_MIN + path + jitter;
     const earliest = conn.heard + this.silenceMs + this.downloadPatienceMs + slack;
-    const respiteEnd = this.turnDue + RESPITE_ENDS_WHEN_LATE_MS;
-    const usual = Math.max(earliest, Math.min(earliest + conn.respiteMs, respiteEnd));
+    const respiteEnd = conn.respiteMs > 0 ? this.turnDue + RESPITE_ENDS_WHEN_LATE_MS : 0;
+    const usual = Math.max(earliest, respiteEnd);
     const canWait = this.owner.hasStandby() || conn.heard < this.fledUntil;
     const isSlow = this.advice.isCongested || (canWait && conn.heard < this.slowUntil);
     const ifSlow = isSlow ? SLOW_PATIENCE_MS : 0;

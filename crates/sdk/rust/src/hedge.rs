@@ -24,7 +24,7 @@ const ALARM_SPAN: Duration = Duration::from_millis(300);
 const CARRYING_SPAN: Duration = Duration::from_millis(1000);
 /// It is asked again after this, so that the request is in time even if TCP has to resend it.
 const RENEW_AFTER: Duration = Duration::from_millis(500);
-/// A push is renewed later, when half of the crowd has moved and need not ask.
+/// A push is renewed later, when most of the crowd has moved and need not ask.
 const RENEW_PUSH_AFTER: Duration = Duration::from_millis(750);
 
 #[derive(Default)]

@@ -67,7 +67,7 @@ const ABANDONED_HELLOS_MAX: u8 = 8;
 pub(crate) const EDGES_MAX: usize = 16;
 /// How much longer a client may stay with a silent edge while its standby is pushing turns. That
 /// machine's whole crowd would otherwise move in one period, and delay everybody else.
-const RESPITE_MS: Range<u64> = 0..1000;
+const RESPITE_MS: Range<u64> = 1..600;
 /// That ends once a turn is this late, since the standby may have failed too.
 const RESPITE_ENDS_WHEN_LATE: Duration = ms(200);
 /// An edge that speaks with less than this left of the silence that it announced is slow.
@@ -110,7 +110,7 @@ pub(crate) struct Conn {
     heard: Time,
     /// When it last spoke after it had counted as silent.
     revived: Option<Time>,
-    /// This silence's draw from `RESPITE_MS`, or zero.
+    /// This silence's draw from `RESPITE_MS`, until the first turn after it has run out. Otherwise it is zero.
     respite: Duration,
     /// When an attempt is given up.
     expires: Time,
@@ -407,6 +407,12 @@ impl Route {
     pub fn progressed(&mut self, now: Time, next_due: Option<Time>, jitter: Duration) {
         (self.jitter, self.expects_turn) = (jitter, next_due.is_some());
         self.count_from(next_due.unwrap_or(now));
+        // A move that begins just after a turn is over before the next closes, and so delays nothing.
+        if let Some(conn) = &mut self.current
+            && now >= conn.heard + self.silence + conn.respite
+        {
+            conn.respite = Duration::ZERO;
+        }
         if let Some(conn) = self.current.as_mut().filter(|conn| conn.leaving) {
             // These turns say nothing about the edges that are refusing it.
             conn.leaving = now < self.leaving_until;
@@ -545,7 +551,11 @@ impl Route {
         let path = conn.round_trip.unwrap_or_default().min(ANSWER_TIMEOUT);
         let slack = SLACK_MIN + path + (4 * self.jitter).min(JITTER_SLACK_MAX);
         let usual = conn.heard + self.silence + self.download_patience + slack;
-        let usual = (self.turn_due + RESPITE_ENDS_WHEN_LATE).clamp(usual, usual + conn.respite);
+        let usual = if conn.respite.is_zero() {
+            usual
+        } else {
+            usual.max(self.turn_due + RESPITE_ENDS_WHEN_LATE)
+        };
         let can_wait = self.has_standby || conn.heard < self.fled_until;
         let is_slow = self.is_congested || (can_wait && conn.heard < self.slow_until);
         let if_slow = if is_slow { SLOW_PATIENCE } else { Duration::ZERO };

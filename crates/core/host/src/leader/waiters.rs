@@ -11,7 +11,7 @@ use std::time::Duration;
 
 /// How often edges' waiters may have an entry of their own, and how many they may have at once after a lull. Each
 /// entry costs three syncs, and a dead machine's players would otherwise get nearly one apiece.
-const ENTRY_EVERY: Duration = Duration::from_millis(30);
+const ENTRY_EVERY: Duration = Duration::from_millis(50);
 const ENTRIES_AT_ONCE: u32 = 4;
 
 /// The callers and edges that wait for proof that this replica still leads.

@@ -175,13 +175,13 @@ fn clients_that_are_pushed_turns_do_not_all_move_in_the_same_period() {
     let periods_until_it_moves = |seed| {
         let mut rig = opening_a_standby(Rig::seeded(Some(SEAT), true, seed));
         let is_hello = |it: &ClientMessage| matches!(it, ClientMessage::Hello { .. });
-        (1..=15).find(|_| {
+        (1..=11).find(|_| {
             rig.live(STANDBY, 1);
             rig.conns[STANDBY].messages().iter().any(is_hello)
         })
     };
     let periods: std::collections::BTreeSet<_> = (0..40).map(periods_until_it_moves).collect();
-    assert!(periods.len() >= 9 && !periods.contains(&None), "{periods:?}");
+    assert!(periods.len() >= 6 && !periods.contains(&None), "{periods:?}");
 }
 
 #[test]
