@@ -78,6 +78,8 @@ pub struct Redundancy {
     pub repeat: Repeat,
     /// Whether the new bytes are sent once more shortly afterwards, if they end a burst.
     pub duplicate: bool,
+    /// Whether a retransmission is. It has cost a round trip already, and must not cost another.
+    pub duplicates_repairs: bool,
     /// Whether a loss is unlikely enough to be left for the next turn to show.
     pub trusts_path: bool,
 }
@@ -163,6 +165,12 @@ impl PathHistory {
             Side::Server => Repeat::Nothing,
         };
         let trusts_path = side == Side::Server && !self.is_lossy(now) && !self.is_congested();
-        Redundancy { repeat, trusts_path, duplicate: is_at_risk && self.supply == Supply::Spare }
+        let can_afford = self.supply == Supply::Spare;
+        Redundancy {
+            repeat,
+            trusts_path,
+            duplicate: is_at_risk && can_afford,
+            duplicates_repairs: is_far && can_afford,
+        }
     }
 }

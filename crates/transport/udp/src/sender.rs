@@ -122,6 +122,8 @@ pub struct Sender {
     /// has been acknowledged.
     loss_at: Time,
     duplicate_at: Time,
+    /// The latest retransmission, and when it is to be sent once more.
+    repair: Option<Box<(Time, Range<u64>)>>,
     probe_at: Time,
     probes: u32,
     /// Since when bytes that were sent have waited with no more of the stream acknowledged.
@@ -152,6 +154,7 @@ impl Sender {
             packet_size: PacketSize::default(),
             loss_at: Time::NEVER,
             duplicate_at: Time::NEVER,
+            repair: None,
             probe_at: Time::NEVER,
             probes: 0,
             waiting_since: Time::NEVER,
@@ -242,6 +245,7 @@ impl Sender {
             bytes.end <= offset(ack.ranges[..earlier].last().map_or(0, |&(_, end)| end))
         };
         self.lost.retain(|bytes| !has_arrived(bytes));
+        self.repair.take_if(|it| it.1.start < ack.through || has_arrived(&it.1));
         let in_flight = self.in_flight;
         let mut lands = |flight: &Flight| {
             if !has_arrived(&flight.bytes()) {
@@ -277,7 +281,8 @@ impl Sender {
     }
 
     pub fn deadline(&self) -> Time {
-        self.loss_at.min(self.duplicate_at).min(self.probe_at)
+        let repair_at = self.repair.as_ref().map_or(Time::NEVER, |it| it.0);
+        self.loss_at.min(self.duplicate_at).min(self.probe_at).min(repair_at)
     }
 
     /// Whether all that was written has been sent, so that [`plan`](Self::plan) has nothing to do before the deadline.
@@ -321,10 +326,16 @@ impl Sender {
             self.flights.push_back(flight);
             if again {
                 self.duplicate_at = Time::NEVER;
+                self.repair = redundancy
+                    .duplicates_repairs
+                    .then(|| Box::new((now + DUPLICATE_AFTER, bytes.clone())));
                 Plan::again(bytes, true)
             } else {
                 self.plan_new_bytes(now, bytes, room, redundancy)
             }
+        } else if let Some(repair) = self.repair.take_if(|it| it.0 <= now) {
+            let Range { start, end } = repair.1;
+            return Some(Plan::again(start..end.min(start + room), hurry));
         } else if self.duplicate_at <= now {
             if let Some(bytes) = self.earlier_part_of_burst(room) {
                 return Some(Plan::again(bytes, hurry));
@@ -465,8 +476,12 @@ mod tests {
         let mut sender = Sender::new(96 << 10, Duration::ZERO, Duration::from_millis(10));
         let mut send = |sender: &mut Sender, len| {
             sender.write(&vec![0; len]);
-            let redundancy =
-                Redundancy { repeat: Repeat::Nothing, duplicate: false, trusts_path: false };
+            let redundancy = Redundancy {
+                repeat: Repeat::Nothing,
+                duplicate: false,
+                duplicates_repairs: false,
+                trusts_path: false,
+            };
             while sender.plan(now, number + 1, 1100, redundancy, false).is_some() {
                 number += 1;
             }

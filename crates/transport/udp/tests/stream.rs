@@ -337,3 +337,17 @@ fn duplicates_of_long_turns_do_not_choke_a_path_that_has_no_room_for_them() {
         assert!(delays.len() > 3000 && median <= ms(150), "{} turns, {median:?}", delays.len());
     }
 }
+
+/// Of 1,500 seeds, these lose a packet before the path is known to be lossy, and then its retransmission.
+#[test]
+fn a_lost_retransmission_does_not_cost_a_large_match_another_round_trip() {
+    for seed in [64, 257, 372, 569, 751, 1217, 1292] {
+        let mut wire = connected(Path::internet(0.01), seed);
+        for turn in 1..=120 {
+            wire.edge.unsent.extend([0; 1900]);
+            wire.player.unsent.extend([0; 14]);
+            wire.wait(std::time::Duration::from_micros(33_333));
+            assert!(turn - wire.player.received.len() / 1900 <= 5, "seed {seed}, turn {turn}");
+        }
+    }
+}
