@@ -255,9 +255,9 @@ impl Host {
     pub fn stats(&self) -> Stats {
         let minutes = self.cx.timelines.counted;
         Stats {
-            player_minutes: minutes.played,
-            player_minutes_rough: minutes.rough,
-            player_minutes_rough_by_servers: minutes.rough_by_servers,
+            playerminutes: minutes.played,
+            playerminutes_rough: minutes.rough,
+            playerminutes_rough_by_servers: minutes.rough_by_servers,
             ..self.cx.stats
         }
     }

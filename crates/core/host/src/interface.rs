@@ -382,9 +382,10 @@ pub struct Stats {
     /// Matches that were cut off at the end of a hold.
     pub matches_cut_off: u64,
     /// The minutes of the seats in rooms that this host leads, as `ironfield_protocol::smoothness` counts them.
-    pub player_minutes: u64,
-    pub player_minutes_rough: u64,
-    pub player_minutes_rough_by_servers: u64,
+    /// It is one word because Prometheus takes `minutes` in a metric's name for a wrong unit.
+    pub playerminutes: u64,
+    pub playerminutes_rough: u64,
+    pub playerminutes_rough_by_servers: u64,
     pub frames_malformed: u64,
 }
 

@@ -25,7 +25,7 @@ const COUNTS: &[(&str, Read)] = named!("_total":
     turns_saved, elections, suspicions, handovers, commits, divergences,
     snapshots_accepted, snapshots_rejected, segments_repaired, replicas_replaced,
     matches_archived, matches_cut_off, frames_malformed,
-    player_minutes, player_minutes_rough, player_minutes_rough_by_servers,
+    playerminutes, playerminutes_rough, playerminutes_rough_by_servers,
 );
 
 /// The place where the replica thread puts the core's statistics for other threads to read.

@@ -31,12 +31,12 @@ pub const MATCHES_STANDING: Description = (
 
 const COUNTERS: &[Description] = &[
     (
-        "ironfield_player_minutes_total",
+        "ironfield_playerminutes_total",
         "Minutes that players have begun, in the matches that this host leads",
     ),
-    ("ironfield_player_minutes_rough_total", "Player-minutes with a stall"),
+    ("ironfield_playerminutes_rough_total", "Player-minutes with a stall"),
     (
-        "ironfield_player_minutes_rough_by_servers_total",
+        "ironfield_playerminutes_rough_by_servers_total",
         "Player-minutes with a stall that the room or an edge caused, and not the player's line or device",
     ),
     (
