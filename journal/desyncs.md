@@ -42,3 +42,18 @@ Considered and not taken:
 - **Reloading in a duel, from the last snapshot that both vouched for.** Either player could freeze the other at will.
 
 A run of disagreement has one flag. A world that went wrong again before its first report after the reload would never have been told, so the SDK leaves one report out, which begins a new run.
+
+## Times
+
+Seconds from the bug, with the TypeScript SDK at 10 turns a second. Each is one run of a debug build on a busy machine, with all clients in one process.
+
+| Seats | State | The part is named | Both states are there | The seat is back in step |
+|---|---|---|---|---|
+| 2 | 192 bytes | 0.9 | 1.0 | Never |
+| 3, of which two run the SDK of `d10dfc9b` | 276 bytes | Never | 1.2 | 4.1 |
+| 3 | 4 MB | 1.5 | 2.1 | 4.5 |
+| 3 | 16 MB | 2.5 | 5.1 | 5.1 |
+| 160 | 100 KB | 3.0 | 6.3 | 9.0 |
+
+The load tester took each forged snapshot for a new divergence, and missed a flag for 38 of 194 in `cheaters.toml`. Its forgers now also forge the snapshot that
+their flag asks for, often in the very next turn, which is the same run of disagreement. It now expects a flag only if a true report came between two forgeries.

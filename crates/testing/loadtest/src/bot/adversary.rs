@@ -49,6 +49,8 @@ pub struct Adversary {
     timers: [Time; 3],
     plays_at: Time,
     desynced: bool,
+    /// The turn of its last forged snapshot.
+    forged_at: Option<TurnNumber>,
     /// Whether `bad_snapshot` is active. It is shared because the upload may be requested long
     /// after the snapshot was taken.
     uploads_wrong_bytes: Arc<AtomicBool>,
@@ -71,6 +73,7 @@ impl Adversary {
             timers: [Time::NEVER; 3],
             plays_at: Time::ZERO,
             desynced: false,
+            forged_at: None,
             uploads_wrong_bytes: Arc::default(),
             unflagged: Vec::new(),
         })
@@ -205,7 +208,13 @@ impl Adversary {
         let mut vouched = world.clone();
         if self.does(Misbehaviour::ForgedSnapshot) {
             vouched.corrupt();
-            if !self.desynced {
+            // With no true report since the last forgery, this is the same run of disagreement, which has one flag.
+            let every = self.bot_spec.match_plan.spec.hash_every_turns;
+            let is_new = self
+                .forged_at
+                .replace(turn)
+                .is_none_or(|last| (last + 1).next_multiple_of(every) < turn);
+            if !self.desynced && is_new {
                 self.plant(turn);
             }
         }
