@@ -8,18 +8,21 @@ use super::readiness::Readiness;
 use crate::envelope::SERVED_KEY;
 use crate::{Error, Result};
 use axum::Extension;
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Version, header};
 use axum::middleware::Next;
 use axum::response::Response;
+use futures_util::StreamExt;
 use ironfield_protocol::api::ProblemCode;
 use ironfield_server_net::keys::KeyName;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-/// A body of this length is read along with its headers.
+/// A body of this length comes in one piece, which is awaited for this long before the request is served.
 const SHORT_BODY_BYTES: u64 = 256;
+const SHORT_BODY_WITHIN: Duration = Duration::from_secs(1);
 
 /// What keeps callers from using up the API.
 #[derive(Default)]
@@ -66,15 +69,28 @@ pub async fn require_api_key(
     let is_kept = caller.keep(key, || node.limits.shares.try_take(key, Resource::Connection));
     caller.read_at(node.limits.shares.reading_pace(key));
     let is_http_1 = request.version() < Version::HTTP_2;
-    let is_long = request.body().size_hint().upper().is_none_or(|len| len > SHORT_BODY_BYTES);
+    let is_received = receive_if_short(request.body_mut()).await;
     let mut response = next.run(request).await;
     // A cache that was put in front of the broadcasts must keep nothing else.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
-    // A refusal may leave some of a long body unread. That ends the connection, so the caller is told.
-    if is_http_1 && (!is_kept || is_long && !response.status().is_success()) {
+    // A refusal may leave the rest of a body unread. That ends the connection, so the caller is told.
+    if is_http_1 && (!is_kept || !is_received && !response.status().is_success()) {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
+}
+
+/// Waits for a short body, and returns whether the whole of it has come.
+async fn receive_if_short(body: &mut Body) -> bool {
+    let len = body.size_hint().upper().unwrap_or(u64::MAX);
+    if !(1..=SHORT_BODY_BYTES).contains(&len) {
+        return len == 0;
+    }
+    let mut pieces = std::mem::take(body).into_data_stream().peekable();
+    let first = tokio::time::timeout(SHORT_BODY_WITHIN, Pin::new(&mut pieces).peek()).await;
+    let is_whole = matches!(first, Ok(Some(Ok(piece))) if piece.len() as u64 == len);
+    *body = Body::from_stream(pieces);
+    is_whole
 }
 
 /// Lets through only the requests of other nodes that are meant for this one.

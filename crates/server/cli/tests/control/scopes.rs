@@ -7,7 +7,9 @@ use ironfield_server_net::keys::Scope;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
 
 /// The policy, stated apart from the server's table of routes. A route that fits none of these
 /// rules fails the test until somebody decides who may call it.
@@ -186,4 +188,23 @@ fn a_folder_from_before_scopes_gains_them_and_rotates_one_under_a_running_cluste
     lab.run_ok(1, "keys rotate keys read-only retire");
     await_status(&old, 401);
     [&new, &operator].into_iter().for_each(|api| await_status(api, 200));
+}
+
+/// Many clients write a request's body apart from its headers.
+#[test]
+fn a_refusal_that_needs_no_body_keeps_the_connection_or_says_that_it_does_not() {
+    let lab = Lab::new(false).with_cell("");
+    let key = lab.keys.scoped_api_key(Scope::ReadOnly).unwrap();
+    let head = format!("HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {key}\r\n");
+    let mut socket = TcpStream::connect(lab.servers[&1].api).unwrap();
+    socket
+        .write_all(format!("POST /v1/matches {head}Content-Length: 2\r\n\r\n").as_bytes())
+        .unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    socket.write_all(format!("{{}}GET /v1/key {head}Connection: close\r\n\r\n").as_bytes()).ok();
+    let mut answers = String::new();
+    socket.read_to_string(&mut answers).ok();
+    let refusal = answers.split("\r\n\r\n").next().unwrap();
+    assert!(refusal.starts_with("HTTP/1.1 403"), "{answers}");
+    assert!(answers.contains("HTTP/1.1 200") || refusal.contains("connection: close"), "{answers}");
 }
