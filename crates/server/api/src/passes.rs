@@ -186,7 +186,9 @@ impl Node {
             let view = self.membership.view();
             let mut cells = view.cells();
             cells.retain(|&it| {
-                *view.stage(it) == Stage::Open && view.region(it) == view.region(id.cell())
+                *view.stage(it) == Stage::Open
+                    && view.region(it) == view.region(id.cell())
+                    && !self.is_unreachable(&view, it)
             });
             cells_to_ask(id, cells, &members, audience)
         };

@@ -4,7 +4,7 @@ use crate::cells::{await_cells, init, start_etcd};
 use crate::lab::{Lab, text, until};
 use ironfield_loadtest::cluster::ChildGuard;
 use ironfield_protocol::CellId;
-use ironfield_protocol::api::{Cells, Created, MatchPage, Problem, ProblemCode};
+use ironfield_protocol::api::{Cells, Created, MatchPage, Passes, Problem, ProblemCode};
 use serde_json::json;
 use std::collections::BTreeSet;
 
@@ -112,4 +112,21 @@ fn a_dead_cell_fails_only_its_own_keys_and_no_listing_though_another_was_just_re
     assert_eq!(seen, [(1, true, Some(true)), (2, true, Some(true)), (3, false, None)]);
     let output = lab.run(11, "admin health --all");
     assert!(!output.status.success() && text(&output).contains("unreachable"), "{}", text(&output));
+}
+
+#[test]
+fn no_spectator_is_sent_to_a_cell_that_is_known_to_be_dead() {
+    let (mut lab, _etcd) = cluster(&["eu"; 2]);
+    let api = lab.api(11);
+    let path =
+        format!("/v1/matches/{}/passes", api.create("final", json!({ "cell": 1 })).status.id);
+    let overflows = || {
+        let Passes { passes } =
+            api.post(&path, json!({ "spectators": 50, "audience": 1000 })).json();
+        passes.iter().any(|pass| pass.edges[0].node.0 > 20)
+    };
+    until("some overflow", || overflows().then_some(()));
+    (21..=23).for_each(|id| lab.kill(id));
+    api.call("GET /v1/cells").bytes();
+    assert!(!overflows());
 }
