@@ -14,6 +14,10 @@ use ironfield_server_membership::{machines, zones};
 use reqwest::{Method, RequestBuilder};
 use std::collections::BTreeMap;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+/// After a loss is accepted, one group may find out this much later than another that it has stopped.
+const GROUPS_STOP_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -190,8 +194,16 @@ fn accept_damage(client: &Client, group: GroupId) -> RequestBuilder {
 /// Lists the groups that have stopped, and seals them if that `is_confirmed`.
 async fn seal_all(client: &Client, cell: Option<CellId>, is_confirmed: bool) -> Result<()> {
     let in_cell = [("cell", cell)];
-    let cluster: Cluster =
-        Client::json(client.request(Method::GET, "/v1/cluster").query(&in_cell)).await?;
+    let deadline = Instant::now() + GROUPS_STOP_WITHIN;
+    let cluster = loop {
+        let cluster: Cluster =
+            Client::json(client.request(Method::GET, "/v1/cluster").query(&in_cell)).await?;
+        let may_stop = cluster.groups.iter().any(|it| it.stalled && it.stopped.is_none());
+        if !may_stop || Instant::now() > deadline {
+            break cluster;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    };
     let stopped =
         Vec::from_iter(cluster.groups.into_iter().filter_map(|it| Some((it.id, it.stopped?))));
     ensure!(!stopped.is_empty(), "nothing changed: no group has stopped");
