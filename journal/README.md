@@ -112,6 +112,7 @@ before the first release.
 | [desyncs](desyncs.md) | A flag's turn asks for a snapshot, which gives each side's state and lets the minority reload. |
 | [snapshots](snapshots.md) | A snapshot is uploaded only when a joiner needs it. |
 | [control-plane](control-plane.md) | Any node answers any request, and waits out a failover. |
+| [day](day.md) | A league's day needs no operator, and a silent host or cell delays a create by under a second. |
 | [idempotency](idempotency.md) | Idempotency keys survive when cells are added or retired. |
 | [large-tables](large-tables.md) | Old keys move into immutable tablets, so no compaction grows with their number. |
 | [overflow](overflow.md) | A large audience is shared with the gateways, and then the hosts, of other cells. |

@@ -82,10 +82,22 @@ retired. It passed 100,000 seeds. The large simulator has one cell, and checks t
 ### What is impossible
 
 While a key's home is silent, nobody else can tell a first try from a retry. If it is a retry, the match may be running in that very cell, which is only cut off.
-So no other cell may make one. Only the caller knows whether it has tried before. The server refuses within 0.1 s, once it knows that the cell is down, and says in
+So no other cell may make one. Only the caller knows whether it has tried before. The server refuses at once when it knows that the cell is down, and says in
 `unreachable_cell` that this request made nothing. A caller all of whose tries were answered so can go on under a new key.
 
 For the same reason a dead cell also holds up the keys that would pass it, on their way from a closed, full or foreign home. For an hour it holds up those that
 have moved from it to a new cell. And a cell that dies within a moment of being listed has not been cleared, and holds up the keys that it comes second for.
 
 A cell that is retired takes its own matches' keys with it, unless they had passed another cell.
+
+### Measured
+
+One run each, on a busy machine.
+
+| Scene | Before, by the review | Now |
+|---|---|---|
+| 20 cells: p50 of a keyed create, before and after a retirement | 8 and 38 ms | 21 and 21 ms |
+| Another of them is down | 0 of 100 made | 92; the rest needed that cell |
+| 20 of 30 cells are closed | 585 of 600 made | 600 |
+| A rolling upgrade from `d10dfc9b`, during which a cell is added | | 5,031 answers for 1,536 keys, and no second match |
+| `GET /v1/cells` among 200 cells, most with one host running | | 0.2 s, and 0.5 s just after 20 have died |

@@ -1,0 +1,33 @@
+# A league's day
+
+**The problem.** Growing, shrinking, a dead zone and a lost cell had each been tested alone, and the load tester always named its cell. `scripts/day` plays them
+together, with a matchmaker that leaves the cell to the cluster and bots that follow their passes. The dead machines are frozen, since a killed process sends the resets that a dead machine does not.
+
+## Creates within a second
+
+A call to a frozen host took 1.5 s to fail, and one to a frozen cell 8 s or more. Every node has to find that out for itself, so with 4,000 creates in the day, far more than four would be slow.
+
+| Option | Outcome |
+|---|---|
+| Shorter timeouts | Not built. They would fail on a cold path, where a first packet can take seconds. |
+| Repeat any slow call at a second host | Not built. A busy cell would get each call several times. |
+| Tell other nodes of a dead cell | Not built. One node that is cut off would mislead the rest. |
+| **Probe the host of a slow call, and move on only if another answers first** | Kept. Within a cell, the core's failure detector must agree. |
+| Give a cell that has just been answering a fixed 0.65 s, and one that is known to be down 0.1 s | The zone cost no slow create, but the lost cell cost 14. It would also probe every host for each call to another continent. |
+| **Give it five times 0.1 s and its measured round trip, and 25 ms** | Kept. |
+
+The load tester changed along with that last row, so neither was measured alone. It had avoided the host that refused a key, and sent the new key to one that had yet to find the cell dead.
+
+A node that has not heard from a cell for 15 s still takes 5 to 8 s to give it up. Among 200 cells that is the usual case. So each node then has one slow create for each lost cell, of millions in a day.
+
+## Every run
+
+All had their data in memory, and no distance between regions.
+
+| Run | Cores | Creates within 1 s | Outcome |
+|---|---|---|---|
+| 30% of the load, before the last row above | Shared | 98.7% of 1,173 | Failed. The build had no `decommission`, and the script killed those hosts all the same. |
+| Full | Shared, at a load average of 90 | 35% of 3,109 | Failed. Bots ran 3 s late, and P7, P8, P10 and P13 broke. Starved cells passed for dead, and 19 matches were spare, since the matchmaker changes its key while a hedged try is still out. |
+| Full | Eight quiet ones | 100% of 4,020; the slowest took 838 ms | Passed, with 3,196 players at the peak. 211 creates were retried, and 3,769 repeats all got their match. Command p99 was 109 ms, and the longest gap 504 ms. Each cell shrank in 7 s. |
+
+The history checker sees every match of 200 of the 2,100 slots. The bots check the turns of all.
