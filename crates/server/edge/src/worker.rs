@@ -15,8 +15,7 @@ use crate::pass_shares::NodeShares;
 use crate::sheddable::SheddableTime;
 use crate::upstream_ids::UpstreamIds;
 use crate::{Config, Tuning};
-use ironfield_core_edge::{ConnId, Edge, Job, SWEEP, Stats, Task, Upcoming, UpstreamEffect};
-use ironfield_prefetch::{Depth, GROUP};
+use ironfield_core_edge::{Edge, Job, SWEEP, Stats, Task, UpstreamEffect};
 use ironfield_protocol::Time;
 use ironfield_server_net::{
     PeerConfig, PeerConnections, PeerEvent, Purpose, Timer, UDP_BATCH, clock, wait_for_events,
@@ -218,14 +217,7 @@ impl Worker {
     /// Tells the edge what has arrived. Returns whether some packets had to be left unread.
     fn report_what_is_ready(&mut self, now: Time) -> bool {
         let mut has_upstream_events = false;
-        let mut ahead = self.events.iter().map(|event| ConnId(event.token().0));
-        for (at, event) in self.events.iter().enumerate() {
-            if at % GROUP == 0 {
-                for task in ahead.by_ref().take(GROUP).map(Upcoming::Read) {
-                    self.edge.prefetch(task, Depth::Entry);
-                    self.clients.prefetch(task, Depth::Entry);
-                }
-            }
+        for event in &self.events {
             match event.token().0 {
                 UPSTREAMS_TOKEN => has_upstream_events = true,
                 token @ FIRST_LISTENER_TOKEN.. => {
