@@ -170,3 +170,28 @@ fn as_stored(block: &Block) -> segment::Block<&[u8]> {
         reports: &block.reports,
     }
 }
+
+#[test]
+fn changes_that_come_during_a_rest_are_all_made_in_their_order() {
+    use ironfield_server_storage::{DataDir, Disk};
+    let root = tempfile::tempdir().unwrap();
+    let dir = DataDir::open(root.path(), ironfield_protocol::NodeId(1), Disk::default()).unwrap();
+    let id = |count| SegmentId {
+        group: Default::default(),
+        number: ironfield_core_host::SegmentNumber { term: 1, count },
+    };
+    let (room, turns) = (MatchId::default(), vec![7; REST_EVERY_BYTES].into());
+    let blocks = vec![Block { room, first: 0, count: 1, turns, reports: Default::default() }; 2];
+    let ((mailbox, _inbox), watch) = (crate::mailbox::for_test(), Watch::default());
+    let (sender, changes) = crossbeam_channel::unbounded();
+    let write = |count| Change::Write(id(count), blocks.clone());
+    let all =
+        [write(0), write(1), Change::Delete(id(0)), Change::Delete(id(1)), write(0), write(2)];
+    all.into_iter().for_each(move |change| sender.send(change).unwrap());
+
+    let (segments, alarm) =
+        (dir.segments().clone(), Alarm::new(DiskError::Segments, mailbox.clone()));
+    Writer { changes, arrived: Vec::new(), segments, mailbox, alarm, watch }.run();
+    let is_there = |count| dir.segments().verify(on_disk(id(count))).is_ok();
+    assert_eq!([0, 1, 2].map(is_there), [true, false, true]);
+}
