@@ -50,6 +50,7 @@ export class Api {
     readonly url: string,
     readonly key: string,
     readonly ca?: Buffer,
+    private readonly agent: http.Agent | false = false,
   ) {}
 
   /** Asks again while the server says that this is safe. */
@@ -72,7 +73,7 @@ export class Api {
 
   private async request(path: string, body?: object) {
     const headers = { authorization: `Bearer ${this.key}`, "content-type": "application/json" };
-    const options = { method: body ? "POST" : "GET", headers, ca: this.ca, agent: false };
+    const options = { method: body ? "POST" : "GET", headers, ca: this.ca, agent: this.agent };
     const request = (this.ca ? https : http).request(this.url + path, options);
     const [response] = await once(request.end(body && JSON.stringify(body)), "response");
     return { status: response.statusCode as number, bytes: await buffer(response) };

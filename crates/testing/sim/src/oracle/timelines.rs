@@ -7,8 +7,8 @@ use crate::scenario::FaultMode;
 use ironfield_core_host::timeline::data::{Cause, Timeline};
 use ironfield_protocol::{MatchId, Time};
 
-/// A gap between two closings that is this much over the period is a stall for certain, however quickly each was saved.
-const CERTAIN_STALL_MS: u64 = 700;
+/// A wait that is this much over the period is a stall for certain.
+const CERTAIN_STALL_MS: u64 = 300;
 
 impl Oracle {
     pub fn on_timeline(&mut self, id: MatchId, timeline: &Timeline) {
@@ -84,7 +84,9 @@ fn invents_no_stall(model: &MatchModel, timeline: &Timeline) -> Verdict {
 
 fn misses_no_stall(model: &MatchModel, timeline: &Timeline) -> Verdict {
     (model.fresh + 1..model.turns()).filter(|&turn| model.was_awaited(turn)).try_for_each(|turn| {
-        let gap_ms = (model.closed(turn) - model.closed(turn - 1)).as_millis() as u64;
+        // A turn may seem to have closed early, if another match has one with the same bytes.
+        let since = model.received.get(&(turn - 1)).copied().unwrap_or(Time::NEVER);
+        let gap_ms = (model.closed(turn) - since).as_millis() as u64;
         let shown_ms =
             timeline.stalls.iter().find(|it| it.turn == turn).map_or(0, |it| it.len_ms());
         let unshown_ms =
