@@ -359,6 +359,8 @@ impl DivergenceDetector {
         if self.owed.is_empty() {
             return;
         }
+        // One that is withheld must not take the place of another in the turn.
+        self.owed.retain(|turn| self.budget.allows(self.reports[turn].new_suspects()));
         let state = &record.state;
         let awaited = state.attendance.connected - state.left;
         let is_ready = |turn: &TurnNumber| {
@@ -371,9 +373,10 @@ impl DivergenceDetector {
             |turn: &TurnNumber| *turn >= self.complete_from && !self.reports[turn].is_flagged();
         for turn in self.owed.take(is_fresh, is_ready, |turn| self.reports[turn].reporters) {
             let reported = self.reports.entry(turn).or_default();
-            if !self.budget.admits(flag_len(reported.reporters), reported.new_suspects()) {
+            if !self.budget.allows(reported.new_suspects()) {
                 continue;
             }
+            self.budget.spend(flag_len(reported.reporters), reported.new_suspects());
             let entry = ReportEntry::flagged(turn, reported.suspects());
             reported.add(entry);
             let divergence = reported.divergence(turn);

@@ -18,18 +18,21 @@ pub(super) struct FlagBudget {
 }
 
 impl FlagBudget {
-    /// Returns whether a flag of `len` bytes may be raised for the sake of these suspects, and counts it.
-    pub fn admits(&mut self, len: usize, suspects: SeatSet) -> bool {
+    /// Whether a flag may be raised for the sake of these suspects.
+    pub fn allows(&self, suspects: SeatSet) -> bool {
+        self.bytes < FREE_BYTES
+            || suspects.iter().any(|seat| self.caused.get(&seat) < Some(&LAST_FLAGS))
+    }
+
+    /// Counts such a flag, of `len` bytes.
+    pub fn spend(&mut self, len: usize, suspects: SeatSet) {
         if self.bytes < FREE_BYTES {
-            self.bytes += len;
-            return true;
+            return self.bytes += len;
         }
-        let has_one_left = |&seat: &Seat| {
+        for seat in suspects.iter() {
             let caused = self.caused.entry(seat).or_default();
             *caused = caused.saturating_add(1);
-            *caused <= LAST_FLAGS
-        };
-        suspects.iter().filter(has_one_left).count() > 0
+        }
     }
 
     /// Clears the count of a seat that has a new occupant.

@@ -51,6 +51,10 @@ impl OwedFlags {
         }
     }
 
+    pub fn retain(&mut self, is_owed: impl Fn(&TurnNumber) -> bool) {
+        self.turns.retain(|turn, _| is_owed(turn));
+    }
+
     pub fn len(&self) -> usize {
         self.turns.len()
     }

@@ -207,6 +207,32 @@ fn two_dozen_liars_cannot_fill_a_large_match_with_flags_or_hide_another_seats() 
     assert_eq!(table.flagged(), [turn]);
 }
 
+/// A match in which seats 0 to 25 have lied until they can cause no more flags.
+fn with_spent_liars() -> Table {
+    let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(SEATS_MAX) });
+    table.reporting = SeatSet::all(SEATS_MAX);
+    table.run(30);
+    keep_lying(&mut table, 1200);
+    table.turns.clear();
+    table
+}
+
+fn keep_lying(table: &mut Table, ticks: u32) {
+    for tick in 0..ticks {
+        table.report((tick % 2) as u8, table.room.turns() - 1, 13);
+        (2..26).for_each(|liar| table.report(liar, table.room.turns() - u32::from(liar), 13));
+        table.run(1);
+    }
+}
+
+#[test]
+fn flags_that_are_withheld_hold_up_no_other() {
+    let mut table = with_spent_liars();
+    table.report(200, 1, 13);
+    keep_lying(&mut table, 40);
+    assert_eq!(table.flagged(), [1]);
+}
+
 /// How many turns an honest seat's input waits behind its reports of a 15 s outage, beside these liars.
 fn wait_after_an_outage(size: u8, liars: Range<u8>) -> Option<TurnNumber> {
     let mut table = Table::playing(MatchSpec { hash_every_turns: 1, ..spec(size) });
