@@ -32,6 +32,10 @@ The plain design has a hole. Two of three seats forge a world in which they have
 hash. The result is `agreed`, which no referee replays. So a match in which a seat was outvoted is `disagreed`, and an SDK reloads only if the flag lists
 its own seat and hash. The same seat would then vouch for later forged snapshots, and carry them into a fork, so it counts as a dissenter there.
 
+An independent review found two more holes. A flag lists only one seat's second hash, so when two of four colluders gave two hashes each, the client counted a majority where the room
+saw none, and reloaded off the record. It now needs its seat in the flag's `minority`. And a player who lost in the forged world and went was a quitter of the true one, so losers
+could take the winner down with them. Whoever goes after a forgery is now no quitter. With those mended the reload stays on by default: bugs are commoner than colluding majorities, and those only forfeit.
+
 Two quick liars can be a majority of the first reports. The client waits for the vote anyway, and calls the reload off when the next flag for that turn upholds it.
 
 Considered and not taken:

@@ -186,6 +186,9 @@ test("seats that change hands and suspensions give no cheat a better ruling", ()
       quitters: [rule(backfill).forfeits, rule(backfill).formerOccupants[0]!.forfeits],
       reissued: liars({ reissuedAt: [{ seat: 1, turns: 4 }] }),
       forged: liars({ snapshots: [{ turn: 1, hash: 9n, seats: [0, 1] }] }),
+      misled: [0, 1].map(
+        (turn) => rule(backfill, { snapshots: [{ turn, hash: 9n, seats: [1] }] }).forfeits,
+      ),
       forked: rule([...backfill, started, lie(2)], {}, []).dishonest,
       suspended: rule(
         [
@@ -203,6 +206,7 @@ test("seats that change hands and suspensions give no cheat a better ruling", ()
       quitters: [[0], false],
       reissued: [true, []],
       forged: [true, [0]],
+      misled: [[], [0]],
       forked: [],
       suspended: null,
     },

@@ -50,8 +50,8 @@ export interface Desync {
    */
   discreditsSnapshot: boolean;
   /**
-   * Whether another hash has a majority. For a player the event must also list its seat with this
-   * game's hash, so that no seat takes over the majority's world unless that is on the record.
+   * Whether another hash has a majority. For a player the event must also have its seat in the
+   * minority, with this game's hash, so that no seat takes over the majority's world off the record.
    */
   isOutvoted: boolean;
 }
@@ -185,18 +185,18 @@ export class Playback {
     } else if (event.kind === "started") {
       this.oldDesync = null;
     } else if (event.kind === "diverged") {
-      this.compare(event.turn, event.hashes, seat);
+      this.compare(event.turn, event.hashes, event.minority, seat);
       const canWait = !(this.desync?.discreditsSnapshot && this.snapshotTurn !== null);
       if (turn < this.goal && canWait)
         [this.oldDesync, this.desync] = [this.oldDesync ?? this.desync, null];
     } else if (event.kind === "ended") {
       this.releaseOldDesync();
-      this.compare(this.ending ?? turn, event.hashes, seat);
+      this.compare(this.ending ?? turn, event.hashes, [], seat);
     }
   }
 
   /** Compares the game's hash of `turn` with those that the players reported. */
-  private compare(turn: number, votes: SeatHash[], seat: number | null): void {
+  private compare(turn: number, votes: SeatHash[], minority: number[], seat: number | null): void {
     const { origin } = this;
     const restored = typeof origin !== "string" && origin.claim.turn === turn ? origin.claim : null;
     const remembered = this.hashes.findLast((kept) => kept.turn === turn);
@@ -224,7 +224,8 @@ export class Playback {
       backers(own).some((backer) => backer === seat) &&
       seats.every((voter) => votesOf(voter).some((vote) => vote.hash === own));
     const discreditsSnapshot = isOutvoted || (restored !== null && !stands);
-    const isListed = seat === null || votesOf(seat).some(({ hash }) => hash === own);
+    const isListed =
+      seat === null || (minority.includes(seat) && votesOf(seat).some(({ hash }) => hash === own));
     // If one turn has several `diverged` events, one with a majority is the most informative.
     if (discreditsSnapshot || !this.desync) {
       this.desync = { turn, discreditsSnapshot, isOutvoted: isOutvoted && isListed };

@@ -182,7 +182,7 @@ export function readWonSnapshots(from: Reader): NonNullable<Remarks["snapshots"]
  * judged at the turn at which it was given, so one that came true only later is false. The turns
  * after `ending` decide nothing, since nobody could play in them, but a seat that says what they led
  * to is no liar. Seats that have passed off a false snapshot are dishonest. Any other may have loaded
- * it, so what it says of later turns is no lie.
+ * it, so what it says of later turns is no lie, and it is no quitter if it then goes.
  *
  * Take the replay from your own cluster, never from a player: anyone can write a valid replay.
  */
@@ -242,7 +242,7 @@ export function adjudicate<World>(
     .sort((a, b) => a - b);
   const dishonest = [...lied].sort((a, b) => a - b);
   const recovered = dishonest.filter((seat) => rightAtTheEnd.has(seat));
-  const [gone, lastToGo] = quitters(turns, result);
+  const [gone, excused] = quitters(turns, result, forgedAt);
   // Whoever is away from a suspended match may return to its fork.
   const quit = outcome === null && !isSuspended ? gone : [];
   const forfeits = result.seats.flatMap(({ noShow, removed }, seat) =>
@@ -258,7 +258,7 @@ export function adjudicate<World>(
     occupants
       .filter(({ exit }) => exit !== null && exit !== "substituted")
       .map((it) => {
-        const hasQuit = outcome === null && !lastToGo.includes(it);
+        const hasQuit = outcome === null && !excused.includes(it);
         const isAbsent = it.exit !== "removed" && (it.noShow || hasQuit);
         const dishonest = formerLiars.has(it);
         return { seat, player: it.player, dishonest, forfeits: dishonest || isAbsent };
@@ -278,9 +278,11 @@ function formerOccupant(result: MatchResult, seat: number, turn: number): Occupa
  * The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log cannot
  * come back, so the match that goes on from that log always goes on without it.
  *
- * The second list has the former occupants who were the last to go.
+ * One that went after a forgery is no quitter either, since its game may have shown the match to be over.
+ *
+ * The second list has the former occupants who are excused in these ways.
  */
-function quitters(turns: Turn[], result: MatchResult): [number[], Occupant[]] {
+function quitters(turns: Turn[], result: MatchResult, forgedAt: number): [number[], Occupant[]] {
   const replaced = new Map<Occupant, number>();
   let [playing, goneAt, ending] = [new Set<number>(), new Map<number, number>(), 0];
   const droppedAt = new Map<number, number>();
@@ -310,15 +312,15 @@ function quitters(turns: Turn[], result: MatchResult): [number[], Occupant[]] {
     }
   }
   const last = playing.size === 0 ? Math.max(...goneAt.values(), ...replaced.values()) : ending;
-  const lastToGo = [...replaced.keys()].filter(
-    (it) => playing.size === 0 && replaced.get(it) === last,
+  const excused = [...replaced.keys()].filter(
+    (it) => (playing.size === 0 && replaced.get(it) === last) || replaced.get(it)! > forgedAt,
   );
   // A drop may itself end the match, if the seats that stay have finished.
   const hasQuit = ([seat, turn]: [number, number]) =>
-    turn < last || (playing.size > 0 && droppedAt.get(seat) === turn);
+    turn <= forgedAt && (turn < last || (playing.size > 0 && droppedAt.get(seat) === turn));
   // Only a log that named its players has said whom an official removed.
   const named = [...leftBeforeStart].filter((seat) => result.seats[seat]?.player != null);
-  return [[...named, ...[...goneAt].filter(hasQuit).map(([seat]) => seat)], lastToGo];
+  return [[...named, ...[...goneAt].filter(hasQuit).map(([seat]) => seat)], excused];
 }
 
 /**

@@ -68,7 +68,7 @@ pub enum AdjudicationError {
 /// outcome is judged at the turn at which it was given, so one that came true only later is false.
 /// The turns after `Ending` decide nothing, since nobody could play in them, but a seat that says
 /// what they led to is no liar. Seats that have passed off a false snapshot are dishonest. Any other may
-/// have loaded it, so what it says of later turns is no lie.
+/// have loaded it, so what it says of later turns is no lie, and it is no quitter if it then goes.
 ///
 /// Take the replay from your own cluster, never from a player: anyone can write a valid replay.
 pub fn adjudicate<G: Game>(
@@ -117,7 +117,7 @@ pub fn adjudicate<G: Game>(
     // A game may take any requested `Ending` for its whistle, but a suspension's decides nothing.
     let turns_of_play = ending.map_or(TurnNumber::MAX, |(last, _)| last + u32::from(!is_suspended));
     let in_play = decided.clone().filter(|&(turn, _)| turn < turns_of_play);
-    let (quitters, last_to_go) = quitters(replay, result);
+    let (quitters, excused) = quitters(replay, result, forged_at);
     // Whoever is away from a suspended match may return to its fork.
     let quitters = if in_play.is_none() && !is_suspended { quitters } else { SeatSet::EMPTY };
     let (mut absent, mut contenders, mut former_occupants) = (SeatSet::EMPTY, 0, Vec::new());
@@ -141,7 +141,7 @@ pub fn adjudicate<G: Game>(
         for (at, occupant) in said.occupants.iter().enumerate() {
             let Some(exit) = occupant.exit.filter(|&it| it != Exit::Substituted) else { continue };
             let (player, dishonest) = (occupant.player.clone(), former_liars.contains(&(seat, at)));
-            let has_quit = in_play.is_none() && !last_to_go.contains(&(seat, at));
+            let has_quit = in_play.is_none() && !excused.contains(&(seat, at));
             let is_absent = exit != Exit::Removed && (occupant.no_show || has_quit);
             former_occupants.push(FormerOccupant {
                 seat,
@@ -178,8 +178,14 @@ fn former_occupant(result: &MatchResult, seat: Seat, turn: TurnNumber) -> Option
 /// them. The last to go had nobody left to play, and so is no quitter. A seat that left a recorded log
 /// cannot come back, so the match that goes on from that log always goes on without it.
 ///
-/// The second set has the former occupants who were the last to go.
-fn quitters(replay: &Replay, result: &MatchResult) -> (SeatSet, BTreeSet<(Seat, usize)>) {
+/// One that went after a forgery is no quitter either, since its game may have shown the match to be over.
+///
+/// The second set has the former occupants who are excused in these ways.
+fn quitters(
+    replay: &Replay,
+    result: &MatchResult,
+    forged_at: Option<TurnNumber>,
+) -> (SeatSet, BTreeSet<(Seat, usize)>) {
     let mut replaced = Vec::new();
     let (mut playing, mut gone_at, mut ending) = (SeatSet::EMPTY, BTreeMap::new(), 0);
     let (mut left, mut left_before_start) = (SeatSet::EMPTY, SeatSet::EMPTY);
@@ -214,18 +220,19 @@ fn quitters(replay: &Replay, result: &MatchResult) -> (SeatSet, BTreeSet<(Seat, 
         }
     }
     let last = gone_at.values().map(|it| it.0).chain(replaced.iter().map(|it| it.0)).max();
-    replaced.retain(|&(gone, ..)| playing.is_empty() && Some(gone) == last);
-    let last_to_go = replaced.into_iter().filter_map(|(_, seat, at)| Some((seat, at?))).collect();
+    let may_be_misled = |gone| forged_at.is_some_and(|it| it < gone);
+    replaced.retain(|&(gone, ..)| playing.is_empty() && Some(gone) == last || may_be_misled(gone));
+    let excused = replaced.into_iter().filter_map(|(_, seat, at)| Some((seat, at?))).collect();
     // A drop may itself end the match, if the seats that stay have finished.
     let has_quit = |(turn, was_dropped)| match playing.is_empty() {
         true => Some(turn) < last,
         false => turn < ending || was_dropped,
     };
-    gone_at.retain(|_, &mut gone| has_quit(gone));
+    gone_at.retain(|_, &mut gone| has_quit(gone) && !may_be_misled(gone.0));
     // Only a log that named its players has said whom an official removed.
     let is_named =
         |seat: &Seat| result.seats.get(seat.index()).is_some_and(|it| it.player.is_some());
-    (left_before_start.iter().filter(is_named).chain(gone_at.into_keys()).collect(), last_to_go)
+    (left_before_start.iter().filter(is_named).chain(gone_at.into_keys()).collect(), excused)
 }
 
 /// The hashes that a replay shows for each turn: those of its divergences and snapshots, and the final

@@ -38,7 +38,7 @@ pub(crate) struct Desync {
     /// Whether a snapshot that the game came from is the likely cause: another hash has a majority,
     /// or the dispute is about that very snapshot. Otherwise nobody can tell which game is wrong.
     pub discredits_snapshot: bool,
-    /// Whether another hash has a majority. For a player the event must also list its seat with this game's hash,
+    /// Whether another hash has a majority. For a player the event must also have its seat in the minority, with this game's hash,
     /// so that no seat takes over the majority's world unless that is on the record.
     pub is_outvoted: bool,
 }
@@ -205,7 +205,7 @@ impl Playback {
             Event::Lagging { seats } => self.lagging = seats,
             Event::Started { .. } => self.old_desync = None,
             Event::Diverged(flag) => {
-                self.compare(flag.turn, &flag.hashes, seat);
+                self.compare(flag.turn, &flag.hashes, flag.minority, seat);
                 let has_snapshot = self.snapshot_turn().is_some();
                 let can_wait = |it: &mut Desync| !(it.discredits_snapshot && has_snapshot);
                 if turn < self.goal {
@@ -215,7 +215,7 @@ impl Playback {
             }
             Event::Ended { hashes } => {
                 self.desync = self.desync.take().or(self.old_desync.take());
-                self.compare(self.ending.unwrap_or(turn), &hashes, seat);
+                self.compare(self.ending.unwrap_or(turn), &hashes, SeatSet::EMPTY, seat);
             }
             _ => {}
         }
@@ -232,7 +232,13 @@ impl Playback {
     }
 
     /// Compares the game's hash of `turn` with those that the players reported.
-    fn compare(&mut self, turn: TurnNumber, votes: &[(Seat, StateHash)], seat: Option<Seat>) {
+    fn compare(
+        &mut self,
+        turn: TurnNumber,
+        votes: &[(Seat, StateHash)],
+        minority: SeatSet,
+        seat: Option<Seat>,
+    ) {
         let restored = match self.world {
             World::Restored { turn: from, hash } if from == turn => Some(hash),
             _ => None,
@@ -263,8 +269,8 @@ impl Playback {
                 && seats_of(&|it| it == own) == seats_of(&|_| true);
             let discredits_snapshot = is_outvoted || (restored.is_some() && !stands);
             if discredits_snapshot || self.desync.is_none() {
-                let is_outvoted =
-                    is_outvoted && seat.is_none_or(|seat| votes.contains(&(seat, own)));
+                let is_recorded = |seat| minority.contains(seat) && votes.contains(&(seat, own));
+                let is_outvoted = is_outvoted && seat.is_none_or(is_recorded);
                 self.desync = Some(Desync { turn, discredits_snapshot, is_outvoted });
             }
         }

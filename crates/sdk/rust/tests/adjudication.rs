@@ -3,6 +3,7 @@ use ironfield_protocol::replay::{Header, Replay};
 use ironfield_protocol::turn::{Divergence, EndReason, Event, Turn, TurnWriter};
 use ironfield_protocol::{
     Exit, MatchResult, MatchSpec, Occupant, Outcome, Remarks, Seat, SeatResult, SeatSet, StateHash,
+    WonSnapshot,
 };
 
 /// A game that counts turns, and is decided by its fifth. Its outcome keeps changing after that.
@@ -315,4 +316,24 @@ fn the_ending_of_a_suspension_decides_no_game() {
         (ruling.outcome, ruling.forfeits, ruling.resume_from),
         (None, SeatSet::EMPTY, Some(4))
     );
+}
+
+#[test]
+fn a_seat_that_goes_after_a_forgery_is_no_quitter() {
+    let (seat, idle) = (Seat(1), || Event::SnapshotDue);
+    let events =
+        [Event::Started { present: SeatSet::all(2) }, idle(), Event::Left { seat }, idle()];
+    let backfilled = [&events[..], &[Event::Assigned { seat, data: vec![] }]].concat();
+    for (turn, has_quit) in [(1, false), (3, true)] {
+        let rule = |mut replay: Replay| {
+            let forgery = WonSnapshot { turn, hash: 666.into(), seats: SeatSet::all(1) };
+            replay.set_remarks(Remarks { reissued_at: vec![], snapshots: vec![forgery] });
+            adjudicate(&replay, |_: &Clock| None).unwrap()
+        };
+        let ruling = rule(replay(played(8, &events, &[]), [None; 2]));
+        assert_eq!(ruling.forfeits, SeatSet::all(1 + u8::from(has_quit)));
+        let ruling =
+            rule(handed_over(replay(played(8, &backfilled, &[]), [None; 2]), Exit::Left, 4));
+        assert_eq!(ruling.former_occupants[0].forfeits, has_quit);
+    }
 }

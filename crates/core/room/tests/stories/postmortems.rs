@@ -205,6 +205,18 @@ fn a_match_without_snapshots_gives_parts_alone_and_one_of_format_1_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "a forgery is agreed")]
+fn a_majority_gets_no_agreed_result_in_format_1() {
+    let mut table = Table::waiting(spec(3));
+    table.format = Format::FIRST;
+    table.seat_everyone();
+    diverge(&mut table, &[1]);
+    (0..3).for_each(|seat| table.finish_with(seat, b"the majority wins"));
+    table.run(50);
+    assert_ne!(table.room.result().agreement, Some(Agreement::Agreed), "a forgery is agreed");
+}
+
+#[test]
 fn a_majority_gets_no_agreed_result_from_a_seat_that_has_reloaded_its_world() {
     for (odd, agreement) in [(&[][..], Agreement::Agreed), (&[1], Agreement::Disagreed)] {
         let mut table = Table::playing(spec(3));

@@ -15,9 +15,12 @@ fn go_wrong(rig: &mut Rig) -> (u32, StateHash, StateHash) {
     (turn as u32, rig.world_after(turn).hash(), rig.world.as_ref().unwrap().hash())
 }
 
-fn flag(turn: u32, hashes: &[StateHash]) -> Event {
-    let hashes = (0..).map(Seat).zip(hashes.iter().copied()).collect();
-    Event::Diverged(Divergence { turn, minority: SeatSet::EMPTY, hashes })
+pub fn flag(turn: u32, hashes: &[StateHash]) -> Event {
+    let count = |hash| hashes.iter().filter(|&&it| it == hash).count();
+    let majority = hashes.iter().copied().find(|&it| 2 * count(it) > hashes.len());
+    let hashes = Vec::from_iter((0..).map(Seat).zip(hashes.iter().copied()));
+    let outvoted = hashes.iter().filter(|it| majority.is_some_and(|hash| hash != it.1));
+    Event::Diverged(Divergence { turn, minority: outvoted.map(|it| it.0).collect(), hashes })
 }
 
 fn serve_the_truth(rig: &mut Rig, turn: usize) {
@@ -84,6 +87,19 @@ fn nobody_reloads_in_a_duel_or_off_the_record_or_for_a_majority_that_was_only_qu
         assert_eq!(rig.conns.len(), 1, "case {case}");
         assert_ne!(rig.notices.last(), Some(&Notice::Resyncing));
     }
+}
+
+/// Seats 3 and 4 have each given two hashes, so the room sees no majority. A flag lists only one second hash.
+#[test]
+fn nobody_reloads_for_a_majority_that_the_room_has_not_recorded() {
+    let mut rig = Rig::playing(5);
+    let (turn, other, own) = go_wrong(&mut rig);
+    let hashes = [(0, other), (1, own), (2, other), (3, other), (4, other), (4, 9.into())];
+    let hashes = hashes.map(|(seat, hash)| (Seat(seat), hash)).into();
+    let flag = Divergence { turn, minority: SeatSet::EMPTY, hashes };
+    rig.turn(0, &[], &[Event::Diverged(flag), Event::SnapshotDue]);
+    rig.live(0, 32);
+    assert_eq!((rig.conns.len(), rig.notices.last()), (1, Some(&Notice::OutOfSync { turn })));
 }
 
 #[test]

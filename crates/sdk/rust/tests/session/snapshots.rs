@@ -229,10 +229,10 @@ fn notices_of_a_split(votes: &[u8], turns_later: u32) -> Vec<Notice> {
     let mut rig = Rig::playing(11);
     let own = rig.world_after(10).hash();
     let hash = |vote| if vote == votes[SEAT.index()] { own } else { StateHash([vote; 8]) };
-    let hashes = (0..).map(Seat).zip(votes.iter().copied().map(hash)).collect();
+    let hashes = Vec::from_iter(votes.iter().copied().map(hash));
     rig.live(0, turns_later);
     rig.notices.clear();
-    rig.turn(0, &[], &[Event::Diverged(Divergence { turn: 10, minority: SeatSet::EMPTY, hashes })]);
+    rig.turn(0, &[], &[crate::resync::flag(10, &hashes)]);
     rig.notices
 }
 

@@ -1,0 +1,25 @@
+// What a game's playback makes of a flag.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Playback } from "../sdk/src/playback.js";
+import type { MatchSpec } from "../sdk/src/spec.js";
+import type { Turn } from "../sdk/src/turn.js";
+
+test("a player is outvoted only if the flag has it in its minority", () => {
+  const isOutvoted = (minority: number[]) => {
+    const [playback, spec] = [new Playback(), { hashEveryTurns: 10 } as MatchSpec];
+    const hashes = [7n, 1n, 7n, 7n, 7n].map((hash, seat) => ({ seat, hash }));
+    const flag = {
+      kind: "diverged",
+      turn: 0,
+      minority,
+      hashes: [...hashes, { seat: 4, hash: 9n }],
+    };
+    playback.begin(spec);
+    playback.push({ number: 0, bytes: [], items: [flag] } as unknown as Turn, 0);
+    while (playback.next(0, spec, 1));
+    return playback.desync?.isOutvoted;
+  };
+  assert.deepEqual([isOutvoted([1, 4]), isOutvoted([])], [true, false]);
+});
