@@ -63,6 +63,8 @@ test("the console of a development cluster outlives a frozen host", async (t) =>
   await page.locator("header.top").getByText("Healthy").waitFor();
   signalHost(1, "SIGSTOP");
   await page.getByRole("row", { name: "Host 1 Unreachable" }).waitFor();
+  await page.getByText("NodeDown Host 1 does not answer.").waitFor();
+  if (process.env.SHOT) await page.screenshot({ path: process.env.SHOT });
   signalHost(1, "SIGCONT");
 });
 

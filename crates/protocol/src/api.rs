@@ -390,6 +390,10 @@ pub struct Cluster {
     /// What an operator should know, in sentences. It is empty only if it is safe to take one more
     /// host away.
     pub problems: Vec<String>,
+    /// The stable name of each of those, under which the runbook has its remedy. It is empty if an
+    /// older host has answered.
+    #[serde(default, with = "OptionalSince::<2>")]
+    pub problem_names: Vec<String>,
     /// For each kind of key, a digest of those that the answering host accepts and uses.
     #[serde(default)]
     pub key_digests: std::collections::BTreeMap<String, String>,

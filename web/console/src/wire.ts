@@ -115,6 +115,8 @@ export interface Cluster {
   nodes: NodeStatus[];
   groups: GroupStatus[];
   problems: string[];
+  /** The name of each problem. It is empty if an older host has answered. */
+  problem_names: string[];
   /** It is `null` if an older host has answered. */
   play: Play | null;
 }

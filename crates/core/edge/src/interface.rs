@@ -214,4 +214,6 @@ pub struct Stats {
     pub overloaded: u64,
     /// Clients disconnected for a bad ticket, a bad message, or silence.
     pub rejected: u64,
+    /// Players that were disconnected for silence.
+    pub players_silent: u64,
 }

@@ -24,6 +24,8 @@ pub struct CellSummary {
     pub reachable: bool,
     /// As in a [`Cluster`](super::Cluster). A cell that did not answer has one.
     pub problems: Vec<String>,
+    /// The stable name of each of those.
+    pub problem_names: Vec<String>,
     /// How many hosts it has, or 0 if it did not answer.
     pub hosts: usize,
     /// The same for its gateways.

@@ -46,6 +46,7 @@ mod wanted_cells;
 
 pub use client::{Client, ClientError};
 pub use error::Error;
+pub use health::{Problem, ProblemName};
 pub use http::{AUDIT_TARGET, AuditWriter, console, forbidden};
 pub use resolver::Resolver;
 

@@ -9,7 +9,7 @@ use crate::remote::Remote;
 use anyhow::{Context, Result, ensure};
 use ironfield_protocol::api::{AddNode, Cluster};
 use ironfield_protocol::{CellId, GroupId, NodeId};
-use ironfield_server_api::Client;
+use ironfield_server_api::{Client, Problem, ProblemName};
 use ironfield_server_membership::{machines, zones};
 use reqwest::{Method, RequestBuilder};
 use std::collections::BTreeMap;
@@ -159,7 +159,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         Command::AcceptDamage { group: Some(group), .. } => accept_damage(&client, *group),
     };
     let mut cluster: Cluster = Client::json(request.query(&[("cell", args.cell)])).await?;
-    cluster.problems.extend(other_keys(&own_key_digests(&args.remote)?, &cluster.key_digests));
+    for problem in other_keys(&own_key_digests(&args.remote)?, &cluster.key_digests) {
+        problem.add_to(&mut cluster.problems, &mut cluster.problem_names);
+    }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&cluster)?);
     } else {
@@ -176,15 +178,24 @@ fn own_key_digests(remote: &Remote) -> Result<KeyDigests> {
 }
 
 /// Nodes compare their keys only with each other's, which all agree if a copy reached none of them.
-fn other_keys(ours: &KeyDigests, cells: &KeyDigests) -> Vec<String> {
+fn other_keys(ours: &KeyDigests, cells: &KeyDigests) -> Vec<Problem> {
     let differing =
         ours.iter().filter(|&(kind, ours)| cells.get(kind).is_some_and(|it| it != ours));
     let problem = |(kind, _)| {
-        format!(
+        ProblemName::KeysDiffer.says(format!(
             "The cell's `{kind}` keys are not those of the folder in --keys. Copy it to every node."
-        )
+        ))
     };
     differing.map(problem).collect()
+}
+
+const REMEDIES: &str = "Each [name] has a remedy in docs/runbook.md#alerts-and-problems.";
+
+/// Each problem with its name, unless an older host has left that out.
+fn named(problems: &[String], names: &[String]) -> Vec<String> {
+    let names =
+        names.iter().map(|name| format!(" [{name}]")).chain(std::iter::repeat(String::new()));
+    problems.iter().zip(names).map(|(problem, name)| format!("{problem}{name}")).collect()
 }
 
 fn accept_damage(client: &Client, group: GroupId) -> RequestBuilder {
@@ -263,6 +274,9 @@ fn print(cluster: &Cluster) {
             "\nAll is well. It is safe to take one host away, but not a zone: that needs hosts in three."
         ),
         true => println!("\nAll is well. It is safe to take one host away."),
-        false => println!("\n{}\nDo not take another host away yet.", problems.join("\n")),
+        false => println!(
+            "\n{}\n{REMEDIES}\nDo not take another host away yet.",
+            named(problems, &cluster.problem_names).join("\n")
+        ),
     }
 }

@@ -124,6 +124,11 @@ impl Handle {
         self.board.processor_time()
     }
 
+    /// The time by which writes of the log have been slow, including one that has not returned.
+    pub fn disk_stalled(&self) -> std::time::Duration {
+        self.board.disk_stalls.total()
+    }
+
     /// Whether every segment on the disk has been read and checked since the host started. The core
     /// hears of the damaged ones before it answers any call made after this returned true.
     pub fn has_scrubbed(&self) -> bool {

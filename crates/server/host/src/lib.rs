@@ -11,6 +11,7 @@
 
 mod archive;
 mod census;
+mod disk_stalls;
 mod driver;
 mod handle;
 mod jobs;
@@ -122,11 +123,18 @@ pub fn start(
     let (local_host, local_listener) = LocalHost::new(waker.clone());
     let (mailbox, inbox) = mailbox::Mailbox::new(waker);
     let monitor = monitor::spawn(data.clone(), &tuning, &mailbox)?;
-    let (log, log_thread) =
-        log_thread::spawn(wal, marker_file, dir.clone(), tuning.sync_batch, mailbox.clone())?;
+    let board = stats::Board::new();
+    let stalls = board.disk_stalls.clone();
+    let (log, log_thread) = log_thread::spawn(
+        wal,
+        marker_file,
+        dir.clone(),
+        tuning.sync_batch,
+        mailbox.clone(),
+        stalls,
+    )?;
     let (jobs, writer_thread) =
         jobs::Jobs::start(dir.segments(), &data, &tuning, &mailbox, Arc::new(archiver))?;
-    let board = stats::Board::new();
     let scrubbed = jobs.scrubbed.clone();
     let network = driver::Network {
         listener,

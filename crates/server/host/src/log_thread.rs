@@ -3,6 +3,7 @@
 //! Whatever arrives during one sync goes into the next, so a slower disk gets larger writes, not a
 //! longer queue of them.
 
+use crate::disk_stalls::DiskStalls;
 use crate::mailbox::{Alarm, DiskError, Mailbox, Message};
 use crate::marker::MarkerFile;
 use ironfield_core_host::{BatchNumber, Marker};
@@ -58,6 +59,7 @@ struct LogThread {
     next_look: Instant,
     mailbox: Mailbox,
     alarm: Alarm,
+    stalls: DiskStalls,
     fsync_seconds: metrics::Histogram,
     bytes_saved: metrics::Counter,
 }
@@ -70,6 +72,7 @@ pub fn spawn(
     dir: Arc<DataDir>,
     sync_batch: Duration,
     mailbox: Mailbox,
+    stalls: DiskStalls,
 ) -> io::Result<(Sender<Order>, JoinHandle<()>)> {
     // The standard channel is used because crossbeam's spins and yields before it sleeps, which
     // wastes CPU here.
@@ -89,6 +92,7 @@ pub fn spawn(
         next_look: Instant::now() + LOOK_EVERY,
         alarm: Alarm::new(DiskError::Log, mailbox.clone()),
         mailbox,
+        stalls,
         fsync_seconds: metrics::histogram!("ironfield_fsync_seconds"),
         bytes_saved: metrics::counter!("ironfield_log_bytes_total"),
     };
@@ -165,7 +169,7 @@ impl LogThread {
             return Ok(());
         }
         let began = Instant::now();
-        self.wal.append_with_summary(&self.unsaved, Some(&self.summary))?;
+        self.stalls.time(|| self.wal.append_with_summary(&self.unsaved, Some(&self.summary)))?;
         self.summary.clear();
         let took = began.elapsed();
         let batch = self.wal.next_batch() - 1 - self.offset;
@@ -213,7 +217,8 @@ mod tests {
         let mut wal = dir.recover().unwrap().replay(|_| {}).unwrap();
         wal.append(&[[0]]).unwrap();
         let (mailbox, inbox) = crate::mailbox::for_test();
-        let (orders, thread) = spawn(wal, None, dir.clone(), Duration::ZERO, mailbox).unwrap();
+        let (orders, thread) =
+            spawn(wal, None, dir.clone(), Duration::ZERO, mailbox, DiskStalls::default()).unwrap();
 
         full.store(true, Relaxed);
         let newest = ironfield_core_host::Stamp { run: 0, batch: 1 };
@@ -243,7 +248,8 @@ mod tests {
         let mut wal = dir.recover().unwrap().replay(|_| {}).unwrap();
         wal.append(&[[0]]).unwrap();
         let (mailbox, inbox) = crate::mailbox::for_test();
-        let (_orders, _thread) = spawn(wal, None, dir, Duration::ZERO, mailbox).unwrap();
+        let (_orders, _thread) =
+            spawn(wal, None, dir, Duration::ZERO, mailbox, DiskStalls::default()).unwrap();
 
         let (log, away) = (root.path().join("wal"), root.path().join("away"));
         for (from, to, is_failing) in [(&log, &away, true), (&away, &log, false)] {

@@ -83,13 +83,23 @@ pub struct Alarm {
 
 impl Alarm {
     pub fn new(error: DiskError, mailbox: Mailbox) -> Alarm {
-        Alarm { error, raised: false, mailbox }
+        let alarm = Alarm { error, raised: false, mailbox };
+        alarm.count(0.0);
+        alarm
+    }
+
+    fn count(&self, change: f64) {
+        // A disk that is only nearly full delays no turn.
+        if self.error != DiskError::NearlyFull {
+            metrics::gauge!("ironfield_disk_failing").increment(change);
+        }
     }
 
     pub fn raise(&mut self, why: impl std::fmt::Display) {
         if !std::mem::replace(&mut self.raised, true) {
             tracing::error!(error = ?self.error, %why, "the disk is failing");
             self.mailbox.post(Message::Disk(self.error, true));
+            self.count(1.0);
         }
     }
 
@@ -97,6 +107,7 @@ impl Alarm {
         if std::mem::take(&mut self.raised) {
             tracing::info!(error = ?self.error, "the disk works again");
             self.mailbox.post(Message::Disk(self.error, false));
+            self.count(-1.0);
         }
     }
 }

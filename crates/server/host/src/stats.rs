@@ -1,5 +1,6 @@
 //! Publishing the core's statistics, as metrics and for the [`Handle`](crate::Handle).
 
+use crate::disk_stalls::DiskStalls;
 use ironfield_core_host::{GroupSize, Stats};
 use ironfield_protocol::NodeId;
 use ironfield_server_net::clock;
@@ -31,6 +32,7 @@ const COUNTS: &[(&str, Read)] = named!("_total":
 /// The place where the replica thread puts the core's statistics for other threads to read.
 #[derive(Clone)]
 pub struct Board {
+    pub disk_stalls: DiskStalls,
     latest: Arc<Mutex<Stats>>,
     group_sizes: Arc<Mutex<Vec<GroupSize>>>,
     given_up: Arc<Mutex<Vec<NodeId>>>,
@@ -45,6 +47,7 @@ pub struct Board {
 impl Board {
     pub fn new() -> Board {
         Board {
+            disk_stalls: DiskStalls::default(),
             latest: Arc::default(),
             group_sizes: Arc::default(),
             given_up: Arc::default(),

@@ -31,7 +31,14 @@ export function OverviewPage() {
     <>
       <Heading title="Overview" about={about.join(" · ")} />
       {cluster.problems.length > 0 && (
-        <div class="notice warn">{cluster.problems.map(sentence).join(" ")}</div>
+        <div class="notice warn problems">
+          {cluster.problems.map((problem, at) => (
+            <p>
+              <strong>{cluster.problem_names[at]}</strong> {sentence(problem)}
+            </p>
+          ))}
+          <p>Each name has a remedy in the runbook, under “Alerts and problems”.</p>
+        </div>
       )}
       <PlayMetrics />
       <div class="columns four">

@@ -1,6 +1,6 @@
 //! The health and room of every cell, in one answer.
 
-use super::Evidence;
+use super::{Evidence, ProblemName, texts_and_names};
 use crate::http::Resource;
 use crate::rpc::Rpc;
 use crate::{Node, Result};
@@ -25,10 +25,11 @@ impl Node {
 
     async fn summary_of(&self, cell: CellId) -> CellSummary {
         let asking = try_join(self.reach(cell), self.call_cell(cell, &Summarize));
-        let without = |why: &str| CellSummary {
-            reachable: !self.is_unreachable(&self.membership.view(), cell),
-            problems: vec![format!("The cell gave no report: {why}.")],
-            ..CellSummary::default()
+        let without = |why: &str| {
+            let problem = ProblemName::CellSilent.says(format!("The cell gave no report: {why}."));
+            let (problems, problem_names) = texts_and_names([problem]);
+            let reachable = !self.is_unreachable(&self.membership.view(), cell);
+            CellSummary { reachable, problems, problem_names, ..CellSummary::default() }
         };
         let summary = match tokio::time::timeout(SUMMARY_TIMEOUT, asking).await {
             Ok(Ok(((), summary))) => summary,
@@ -55,15 +56,21 @@ impl Rpc for Summarize {
         let _slot = node.limits.take(Resource::Survey).await?;
         let (evidence, view) = (Evidence::gather(node).await, node.membership.view());
         // The cell's own `health` leaves this out, or it would fail half-way through a change of region.
-        let misplaced = evidence.reports.iter().filter_map(|report| {
-            let (id, own) = (report.status.info.id, report.region.as_deref()?);
-            let cells = view.region(node.info.cell).filter(|&it| it != own)?;
-            Some(format!("Node {id} has the `region` {own:?}, but the cell is in {cells:?}."))
-        });
+        let misplaced =
+            evidence.reports.iter().filter_map(|report| {
+                let (id, own) = (report.status.info.id, report.region.as_deref()?);
+                let cells = view.region(node.info.cell).filter(|&it| it != own)?;
+                Some(ProblemName::RegionDiffers.says(format!(
+                    "Node {id} has the `region` {own:?}, but the cell is in {cells:?}."
+                )))
+            });
+        let (problems, problem_names) =
+            texts_and_names(evidence.problems().into_iter().chain(misplaced));
         let hosts = node.own_hosts().len();
         Ok(CellSummary {
             reachable: true,
-            problems: evidence.problems().into_iter().chain(misplaced).collect(),
+            problems,
+            problem_names,
             hosts,
             gateways: evidence.reports.len().saturating_sub(hosts),
             load: node.cell_load(),

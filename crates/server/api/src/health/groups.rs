@@ -1,6 +1,6 @@
 //! The checks on groups: each has a lasting leader that saves turns, and three current replicas.
 
-use super::Evidence;
+use super::{Evidence, Problem, ProblemName};
 use ironfield_core_host::{GroupView, RECENT_ELECTIONS, Role};
 use ironfield_protocol::api::GroupStatus;
 use ironfield_protocol::{GroupId, MatchId, NodeId};
@@ -91,22 +91,27 @@ pub fn statuses(evidence: &Evidence) -> Vec<GroupStatus> {
 }
 
 /// A sentence that counts the groups with a fault, unless there are none.
-fn tally(evidence: &Evidence, fault: &str, has_it: impl Fn(&Group) -> bool) -> Vec<String> {
+fn tally(
+    evidence: &Evidence,
+    name: ProblemName,
+    fault: &str,
+    has_it: impl Fn(&Group) -> bool,
+) -> Vec<Problem> {
     match Group::all(evidence).filter(has_it).count() {
         0 => Vec::new(),
-        count => vec![format!("Groups {fault}: {count}.")],
+        count => vec![name.says(format!("Groups {fault}: {count}."))],
     }
 }
 
-pub fn cell_is_founded(evidence: &Evidence) -> Vec<String> {
+pub fn cell_is_founded(evidence: &Evidence) -> Vec<Problem> {
     let problem = "The cell has no key group. A new cell founds one when all its hosts are running. \
                    To go on without an absent host, or without keys that are on no disk, run \
                    `ironfield admin init`.";
     let awaits_init = evidence.cores().any(|(_, core)| core.awaits_init);
-    awaits_init.then(|| problem.into()).into_iter().collect()
+    awaits_init.then(|| ProblemName::CellUnfounded.says(problem)).into_iter().collect()
 }
 
-pub fn none_waits_for_a_host(evidence: &Evidence) -> Vec<String> {
+pub fn none_waits_for_a_host(evidence: &Evidence) -> Vec<Problem> {
     let mut awaited: BTreeMap<NodeId, usize> = BTreeMap::new();
     for id in statuses(evidence).into_iter().flat_map(|group| group.waiting_for) {
         *awaited.entry(id).or_default() += 1;
@@ -118,48 +123,60 @@ pub fn none_waits_for_a_host(evidence: &Evidence) -> Vec<String> {
             ),
             false => "It is running. If this lasts, check that it can be reached.".into(),
         };
-        format!("Groups waiting to hear from host {id}: {count}. {advice}")
+        ProblemName::GroupsWaiting.says(format!("Groups waiting to hear from host {id}: {count}. {advice}"))
     });
     problems.collect()
 }
 
-pub fn all_make_progress(evidence: &Evidence) -> Vec<String> {
+pub fn all_make_progress(evidence: &Evidence) -> Vec<Problem> {
     if Group::all(evidence).next().is_none() {
-        return vec!["No host reports any group, so the cell cannot take matches yet.".into()];
+        return vec![
+            ProblemName::NoGroups
+                .says("No host reports any group, so the cell cannot take matches yet."),
+        ];
     }
-    let leaderless = tally(evidence, "with no leader, whose matches stand still", |group| {
-        group.leader().is_none()
-    });
-    let stuck = tally(evidence, "whose leader cannot save turns", |group| {
-        group.leader().is_some() && !group.newest().1.commits
-    });
+    let leaderless = tally(
+        evidence,
+        ProblemName::GroupsLeaderless,
+        "with no leader, whose matches stand still",
+        |group| group.leader().is_none(),
+    );
+    let stuck =
+        tally(evidence, ProblemName::GroupsStuck, "whose leader cannot save turns", |group| {
+            group.leader().is_some() && !group.newest().1.commits
+        });
     [leaderless, stuck].concat()
 }
 
-pub fn all_have_three_current_replicas(evidence: &Evidence) -> Vec<String> {
-    tally(evidence, "short of a replica", |group| {
+pub fn all_have_three_current_replicas(evidence: &Evidence) -> Vec<Problem> {
+    tally(evidence, ProblemName::GroupsDegraded, "short of a replica", |group| {
         group.leader().is_some() && !group.has_enough_current_voters()
     })
 }
 
 /// With fewer machines than replicas, the cell is a development setup, and they have to share.
-pub fn replicas_are_on_different_machines(evidence: &Evidence) -> Vec<String> {
+pub fn replicas_are_on_different_machines(evidence: &Evidence) -> Vec<Problem> {
     let hosts =
         evidence.reports.iter().map(|it| &it.status.info).filter(|it| it.peer_address.is_some());
     let machines: BTreeMap<_, _> = hosts.map(|host| (host.id, &host.machine)).collect();
     let has_enough = machines.values().collect::<BTreeSet<_>>().len() >= CURRENT_VOTERS_MIN;
-    tally(evidence, "with two replicas on one machine, of which one is yet to move", |group| {
-        let used: Vec<_> =
-            group.newest().1.replicas.iter().filter_map(|id| machines.get(id)).collect();
-        has_enough && used.iter().collect::<BTreeSet<_>>().len() < used.len()
-    })
+    tally(
+        evidence,
+        ProblemName::ReplicasTogether,
+        "with two replicas on one machine, of which one is yet to move",
+        |group| {
+            let used: Vec<_> =
+                group.newest().1.replicas.iter().filter_map(|id| machines.get(id)).collect();
+            has_enough && used.iter().collect::<BTreeSet<_>>().len() < used.len()
+        },
+    )
 }
 
 /// A group in an election loop has a leader most of the time, so one look would not show it.
-pub fn leaders_last(evidence: &Evidence) -> Vec<String> {
+pub fn leaders_last(evidence: &Evidence) -> Vec<Problem> {
     let seconds = RECENT_ELECTIONS.as_secs();
     let fault = format!("with {ELECTIONS_IN_A_LOOP} or more elections in the last {seconds} s");
-    tally(evidence, &fault, |group| {
+    tally(evidence, ProblemName::Elections, &fault, |group| {
         group.views.values().map(|view| view.recent_elections).sum::<u32>() >= ELECTIONS_IN_A_LOOP
     })
 }

@@ -13,6 +13,7 @@ mod keys;
 mod nodes;
 pub mod places;
 mod play;
+mod problem;
 mod report;
 mod storage;
 #[cfg(test)]
@@ -20,6 +21,7 @@ mod tests;
 mod zones;
 
 pub use cells::Summarize;
+pub use problem::{Problem, ProblemName};
 pub use report::{GetReport, NodeReport};
 
 use crate::http::Resource;
@@ -29,6 +31,7 @@ use futures_util::future::join_all;
 use ironfield_core_host::Overview;
 use ironfield_protocol::api::{Cluster, GroupStatus, NodeState};
 use ironfield_protocol::{NodeId, NodeInfo};
+use problem::texts_and_names;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -36,8 +39,8 @@ use std::time::Duration;
 /// all when a host is silent.
 const REPORT_TIMEOUT: Duration = Duration::from_millis(900);
 
-/// Each check returns its problems as sentences for an operator. They are shown in this order.
-const CHECKS: &[fn(&Evidence) -> Vec<String>] = &[
+/// Problems are shown in this order.
+const CHECKS: &[fn(&Evidence) -> Vec<Problem>] = &[
     nodes::nobody_clashes,
     nodes::all_are_ready,
     nodes::hosts_hear_each_other,
@@ -100,7 +103,7 @@ impl Evidence {
     }
 
     /// Runs every check. The list is empty only if it is safe to take one more host away.
-    fn problems(&self) -> Vec<String> {
+    fn problems(&self) -> Vec<Problem> {
         CHECKS.iter().flat_map(|check| check(self)).collect()
     }
 }
@@ -116,11 +119,13 @@ impl Rpc for CheckHealth {
     async fn handle(self, node: &Node) -> Result<Cluster> {
         let _slot = node.limits.take(Resource::Survey).await?;
         let evidence = Evidence::gather(node).await;
+        let (problems, problem_names) = texts_and_names(evidence.problems());
         Ok(Cluster {
             cell: node.info.cell,
             cells: node.membership.view().cells(),
             groups: evidence.groups(),
-            problems: evidence.problems(),
+            problems,
+            problem_names,
             play: Some(play::of(&evidence, node.busy_ratio())),
             key_digests: node.keys.summary().digests,
             nodes: evidence.reports.into_iter().map(|report| report.status).collect(),

@@ -1,6 +1,6 @@
 //! The checks that every seat would still find a place at an edge, and every replica one on a host.
 
-use super::{Evidence, NodeReport};
+use super::{Evidence, NodeReport, Problem, ProblemName};
 use ironfield_protocol::api::NodeState;
 use ironfield_protocol::{NodeId, NodeInfo};
 use ironfield_server_membership::{GroupLoad, Load, machines};
@@ -74,21 +74,21 @@ fn worst_loss(
     losses.max()
 }
 
-pub fn seats_fit_without_any_host(evidence: &Evidence) -> Vec<String> {
+pub fn seats_fit_without_any_host(evidence: &Evidence) -> Vec<Problem> {
     let problem = |(seats, id)| {
-        format!(
+        ProblemName::NoRoomForSeats.says(format!(
             "Seats that would find no place without host {id}: {seats}. Add a host or a gateway."
-        )
+        ))
     };
     worst_loss(evidence, |goes| lacking_without(evidence, goes)).map(problem).into_iter().collect()
 }
 
-pub fn rooms_fit_without_any_host(evidence: &Evidence) -> Vec<String> {
+pub fn rooms_fit_without_any_host(evidence: &Evidence) -> Vec<Problem> {
     let problem = |(replicas, id)| {
-        format!(
+        ProblemName::NoRoomForReplicas.says(format!(
             "Replicas of rooms that would find no place without host {id}: {replicas}. Add a host, \
              or raise `rooms_max`."
-        )
+        ))
     };
     let worst = worst_loss(evidence, |goes| replicas_lacking_without(evidence, goes));
     worst.map(problem).into_iter().collect()
@@ -96,12 +96,13 @@ pub fn rooms_fit_without_any_host(evidence: &Evidence) -> Vec<String> {
 
 /// Hosts on one machine are a trial, and those with named machines are as their operator means them to be. Hosts
 /// that are found on two were most likely meant to be apart.
-pub fn cell_has_a_third_machine(evidence: &Evidence) -> Vec<String> {
+pub fn cell_has_a_third_machine(evidence: &Evidence) -> Vec<Problem> {
     let nodes = || evidence.reports.iter().map(|it| &it.status.info);
     let is_known = nodes().all(|it| it.peer_address.is_none() || !it.machine.is_empty());
     let problem = "The hosts are on only two machines, so the loss of one can stop matches and lose turns. \
                    Run a host on a third.";
     Vec::from_iter(
-        (is_known && machines::count_detected(nodes()) == Some(2)).then(|| problem.into()),
+        (is_known && machines::count_detected(nodes()) == Some(2))
+            .then(|| ProblemName::TwoMachines.says(problem)),
     )
 }

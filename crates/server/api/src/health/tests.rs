@@ -92,12 +92,12 @@ fn assert_reported(words: &str, change: impl FnOnce(&mut Evidence)) {
     let mut evidence = sound_cell();
     change(&mut evidence);
     let problems = evidence.problems();
-    assert!(problems.iter().any(|problem| problem.contains(words)), "{problems:?}");
+    assert!(problems.iter().any(|problem| problem.text.contains(words)), "{problems:?}");
 }
 
 #[test]
 fn a_sound_cell_has_no_problems() {
-    assert_eq!(sound_cell().problems(), Vec::<String>::new());
+    assert_eq!(sound_cell().problems(), []);
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn a_missing_segment_is_a_problem() {
 fn a_seal_is_advised_only_for_a_group_that_has_no_leader() {
     let mut cell = sound_cell();
     group(&mut cell, 2).log_lost = true;
-    assert_eq!(cell.problems(), Vec::<String>::new());
+    assert_eq!(cell.problems(), []);
     assert_reported("`, which cuts off its matches: 1", |cell| {
         group(cell, 1).role = Role::Follower;
         (group(cell, 2).log_lost, group(cell, 2).stopped_matches) =
@@ -145,7 +145,11 @@ fn a_host_that_cannot_be_dialled_is_named_and_its_view_of_the_others_is_not_beli
         (view.health, view.heard) = (Health::GivenUp, false);
     }
     let problems = cell.problems();
-    assert!(problems.len() == 1 && problems[0].starts_with("Host 3 can dial out"), "{problems:?}");
+    assert!(
+        problems.len() == 1 && problems[0].text.starts_with("Host 3 can dial out"),
+        "{problems:?}"
+    );
+    assert_eq!(problems[0].name, ProblemName::HostUnreachable);
 }
 
 #[test]
@@ -187,7 +191,7 @@ fn cell_with_places(places: [u64; 3]) -> Evidence {
 
 #[test]
 fn the_seats_must_fit_without_any_one_host() {
-    assert_eq!(cell_with_places([50; 3]).problems(), Vec::<String>::new());
+    assert_eq!(cell_with_places([50; 3]).problems(), []);
     assert_reported("no place without host 2: 10", |cell| *cell = cell_with_places([50, 60, 40]));
 }
 
@@ -214,7 +218,11 @@ fn a_cell_in_three_zones_must_be_able_to_lose_any_one() {
             (report.status.info.zone, report.load.limits.clients) = (zone.into(), 25);
             report.load.groups.values_mut().for_each(|it| (it.seats, it.rooms) = (seats, rooms));
         }
-        cell.problems().into_iter().filter(|it| it.contains("zone")).collect::<String>()
+        cell.problems()
+            .into_iter()
+            .map(|it| it.text)
+            .filter(|it| it.contains("zone"))
+            .collect::<String>()
     };
     assert_eq!(problems("abcabc", 100, 100), "");
     assert_eq!(problems("ababab", 125, 125), "");
@@ -226,7 +234,7 @@ fn a_cell_in_three_zones_must_be_able_to_lose_any_one() {
 #[test]
 fn the_replicas_must_fit_without_any_one_host_if_three_would_be_left() {
     let problems = |places| places::rooms_fit_without_any_host(&cell_with_places_for_rooms(places));
-    assert_eq!([problems(&[100; 4]), problems(&[75; 5]), problems(&[99; 3])].concat(), [""; 0]);
+    assert_eq!([problems(&[100; 4]), problems(&[75; 5]), problems(&[99; 3])].concat(), []);
     assert_reported("no place without host 2: 60", |cell| {
         *cell = cell_with_places_for_rooms(&[80, 90, 80, 80]);
     });
@@ -292,7 +300,7 @@ fn hosts_that_are_found_on_two_machines_are_a_problem() {
     {
         let mut cell = sound_cell();
         place(&mut cell, machines);
-        assert_eq!(cell.problems(), [""; 0]);
+        assert_eq!(cell.problems(), []);
     }
 }
 
@@ -300,5 +308,5 @@ fn hosts_that_are_found_on_two_machines_are_a_problem() {
 fn a_clock_that_is_over_a_minute_from_the_others_is_a_problem() {
     let mut evidence = sound_cell();
     evidence.reports[0].unix_s = Some(-61);
-    assert!(evidence.problems().concat().starts_with("The clock of node 1 is 61 s"));
+    assert!(evidence.problems()[0].text.starts_with("The clock of node 1 is 61 s"));
 }

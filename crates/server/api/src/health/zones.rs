@@ -1,6 +1,6 @@
 //! The checks that a cell whose hosts are in three zones or more can lose any one of those.
 
-use super::{Evidence, places};
+use super::{Evidence, Problem, ProblemName, places};
 use ironfield_core_host::Health;
 use ironfield_protocol::NodeInfo;
 use ironfield_server_membership::zones;
@@ -16,7 +16,7 @@ pub fn survivable(evidence: &Evidence) -> BTreeSet<&str> {
     zones::survivable(nodes.filter(|node| !is_given_up(node)))
 }
 
-pub fn any_zone_can_go(evidence: &Evidence) -> Vec<String> {
+pub fn any_zone_can_go(evidence: &Evidence) -> Vec<Problem> {
     let (groups, mut problems) = (evidence.groups(), Vec::new());
     for zone in survivable(evidence) {
         let goes = |node: &NodeInfo| zones::of(node) == Some(zone);
@@ -26,23 +26,26 @@ pub fn any_zone_can_go(evidence: &Evidence) -> Vec<String> {
         let crowded = shares.map(Iterator::count).filter(|&count| count > 1).count() as u64;
         let shortages = [
             (
+                ProblemName::ReplicasTogether,
                 "Groups with two replicas in",
                 Some(crowded).filter(|&count| count > 0),
                 "One moves once a host in another zone is well and has room",
             ),
             (
+                ProblemName::NoRoomForSeats,
                 "Seats that would find no place without",
                 places::lacking_without(evidence, goes),
                 "Add a host or a gateway in another",
             ),
             (
+                ProblemName::NoRoomForReplicas,
                 "Replicas of rooms that would find no place without",
                 places::replicas_lacking_without(evidence, goes),
                 "Add a host in another, or raise `rooms_max`",
             ),
         ];
-        problems.extend(shortages.into_iter().filter_map(|(what, count, advice)| {
-            Some(format!("{what} zone {zone:?}: {}. {advice}.", count?))
+        problems.extend(shortages.into_iter().filter_map(|(name, what, count, advice)| {
+            Some(name.says(format!("{what} zone {zone:?}: {}. {advice}.", count?)))
         }));
     }
     problems

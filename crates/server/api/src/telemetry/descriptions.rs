@@ -12,7 +12,7 @@ pub fn register() {
 /// A metric's name and its help text.
 pub type Description = (&'static str, &'static str);
 
-// These three count fractions of a second, so they do not go through the recorder.
+// These count fractions of a second, so they do not go through the recorder.
 pub const CPU_SECONDS: Description =
     ("process_cpu_seconds_total", "Processor time used, in user and system mode");
 pub const COMMIT_SECONDS: Description = (
@@ -29,7 +29,33 @@ pub const MATCHES_STANDING: Description = (
     "Running matches for which this replica has seen no turn for 2 s, by group; the least of a group's replicas holds",
 );
 
+pub const FROZEN_SECONDS: Description = (
+    "ironfield_frozen_seconds_total",
+    "Time in which the process did not run at all, in pieces of 25 ms or more",
+);
+pub const STOLEN_SECONDS: Description = (
+    "ironfield_stolen_seconds_total",
+    "Time that a hypervisor took from the machine's average core",
+);
+pub const THREAD_RUNNING_SECONDS: Description = (
+    "ironfield_thread_running_seconds_total",
+    "Time on a core, for each thread that turns pass through",
+);
+pub const THREAD_WAITING_SECONDS: Description =
+    ("ironfield_thread_waiting_seconds_total", "Time that those threads waited for a core");
+pub const DISK_STALLED_SECONDS: Description = (
+    "ironfield_disk_stalled_seconds_total",
+    "Time that writes of the log took beyond 50 ms each, including one that still hangs",
+);
+pub const MATCHES_LIVE: Description = (
+    "ironfield_matches_live",
+    "Matches that are not over, by group; the greatest of a group's replicas holds",
+);
+
 const COUNTERS: &[Description] = &[
+    ("ironfield_edge_players_silent_total", "Players disconnected for silence"),
+    ("ironfield_peer_packets_total", "Packets with data sent to other nodes"),
+    ("ironfield_peer_packets_resent_total", "Packets to other nodes that TCP sent again"),
     (
         "ironfield_playerminutes_total",
         "Minutes that players have begun, in the matches that this host leads",
@@ -169,6 +195,9 @@ const COUNTERS: &[Description] = &[
 ];
 
 const GAUGES: &[Description] = &[
+    ("ironfield_disk_failing", "Above 0 while the disk refuses writes or is out of room"),
+    ("ironfield_hosts_expected", "The cell's hosts, except those whose loss was accepted"),
+    ("ironfield_hosts_heard", "Hosts that this one hears, itself included"),
     ("ironfield_ready", "1 if the node is connected to its cell, caught up and not draining"),
     ("ironfield_build_info", "Always 1; its label `build` is the program's version and commit"),
     ("ironfield_format_newest", "The newest format that the node speaks"),
@@ -288,7 +317,18 @@ mod tests {
         let page = include_str!("../../../../../docs/metrics.md");
         let documented: BTreeSet<_> =
             page.lines().filter_map(|row| row.strip_prefix("| `")?.split('`').next()).collect();
-        let others = [CPU_SECONDS, COMMIT_SECONDS, TIME_LOST_SECONDS, MATCHES_STANDING];
+        let others = [
+            CPU_SECONDS,
+            COMMIT_SECONDS,
+            TIME_LOST_SECONDS,
+            MATCHES_STANDING,
+            FROZEN_SECONDS,
+            STOLEN_SECONDS,
+            THREAD_RUNNING_SECONDS,
+            THREAD_WAITING_SECONDS,
+            DISK_STALLED_SECONDS,
+            MATCHES_LIVE,
+        ];
         let described: BTreeSet<_> =
             [COUNTERS, GAUGES, HISTOGRAMS, &others].into_iter().flatten().map(|it| it.0).collect();
         let in_only_one: Vec<_> = documented.symmetric_difference(&described).collect();

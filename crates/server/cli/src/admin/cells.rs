@@ -1,6 +1,6 @@
 //! `ironfield admin health --all`.
 
-use super::{Args, other_keys, own_key_digests};
+use super::{Args, REMEDIES, named, other_keys, own_key_digests};
 use anyhow::Result;
 use ironfield_protocol::api::{CellSummary, Cells};
 use ironfield_server_api::Client;
@@ -10,7 +10,11 @@ use std::process::ExitCode;
 pub async fn show(client: &Client, args: &Args) -> Result<ExitCode> {
     let mut all: Cells = Client::json(client.request(Method::GET, "/v1/cells")).await?;
     let ours = own_key_digests(&args.remote)?;
-    all.cells.iter_mut().for_each(|it| it.problems.extend(other_keys(&ours, &it.key_digests)));
+    for cell in &mut all.cells {
+        for problem in other_keys(&ours, &cell.key_digests) {
+            problem.add_to(&mut cell.problems, &mut cell.problem_names);
+        }
+    }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&all)?);
     } else {
@@ -49,7 +53,12 @@ fn print(cells: &[CellSummary]) {
     }
     println!();
     for it in cells {
-        it.problems.iter().for_each(|problem| println!("Cell {}: {problem}", it.cell));
+        for problem in named(&it.problems, &it.problem_names) {
+            println!("Cell {}: {problem}", it.cell);
+        }
+    }
+    if cells.iter().any(|it| !it.problems.is_empty()) {
+        println!("{REMEDIES}");
     }
     println!(
         "{} of {} cells are well.",

@@ -25,6 +25,9 @@ fn a_host_is_replaced_under_a_running_match() {
     assert!(
         !health.status.success() && text(&health).contains(&format!("Host {old} does not answer"))
     );
+    assert!(text(&health).contains("does not answer. [NodeDown]\n"), "{}", text(&health));
+    let all = text(&lab.run(4, "admin health --all"));
+    assert!(all.contains(&format!("Cell 0: Host {old} does not answer. [NodeDown]\n")), "{all}");
     assert!(text(&lab.run(4, &format!("admin remove {old}"))).contains("still count on"));
     lab.run_ok(4, &format!("admin give-up {old}"));
     let api = lab.api(4);
@@ -138,7 +141,10 @@ fn prometheus_accepts_the_metrics_and_the_alerts_and_dashboard_use_only_real_one
     api.create("k", json!({ "cell": 0 }));
     let deployed = |name| fs::read_to_string(root().join("deploy").join(name)).unwrap();
     let used = deployed("alerts.yml") + &deployed("grafana.json");
-    let words = used.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let words = used.split(|c: char| !c.is_ascii_alphanumeric() && c != '_' && c != ':');
+    for recorded in words.clone().filter(|word| word.contains(":ironfield_")) {
+        assert!(used.contains(&format!("- record: {recorded}\n")), "no rule records {recorded}");
+    }
     let names: Vec<_> =
         words.filter(|w| w.starts_with("ironfield_") || w.starts_with("process_")).collect();
     let metrics = until("every metric in use is served", || {

@@ -518,7 +518,7 @@ impl PeerConnections {
         }
     }
 
-    /// Publishes the bytes sent to other nodes. An edge's connection to its own host does not
+    /// Publishes what was sent to other nodes. An edge's connection to its own host does not
     /// count.
     fn count_bytes(&mut self) {
         let me = self.config.membership.me().id;
@@ -526,7 +526,16 @@ impl PeerConnections {
             it.is_foreign || it.remote.is_some_and(|remote| remote.node != me)
         };
         let remote = self.connections.iter_mut().map(|(_, it)| it).filter(is_remote);
-        let sent = remote.map(|connection| connection.stream.take_wire_bytes()).sum();
+        let (mut sent, mut packets, mut resent) = (0, 0, 0);
+        for Connection { stream, .. } in remote {
+            let (_, packets_before, resent_before) = stream.path();
+            sent += stream.take_wire_bytes();
+            let (_, packets_now, resent_now) = stream.path();
+            packets += u64::from(packets_now.wrapping_sub(packets_before));
+            resent += u64::from(resent_now.wrapping_sub(resent_before));
+        }
+        metrics::counter!("ironfield_peer_packets_total").increment(packets);
+        metrics::counter!("ironfield_peer_packets_resent_total").increment(resent);
         metrics::counter!("ironfield_peer_sent_bytes_total").increment(sent);
     }
 
