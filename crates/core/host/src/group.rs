@@ -38,6 +38,7 @@ use crate::wire::RaftMessage;
 use bytes::Bytes;
 use ironfield_protocol::format::{FormatError, Unreadable};
 use ironfield_protocol::frame::Malformed;
+use ironfield_protocol::upstream::ELECTION_TIMEOUT;
 use ironfield_protocol::{GroupId, MatchId, NodeId, Time};
 use std::collections::VecDeque;
 
@@ -63,6 +64,8 @@ pub struct Group {
     /// that it is for. A late vote can raise that, after the hold has been proposed.
     due_hold: Option<((u64, u64), DueHold)>,
     relays: Relays,
+    /// When it may next hand over a term in which it cannot lead.
+    next_handover: Time,
     /// When this replica won its recent elections, oldest first.
     elections_won: VecDeque<Time>,
 }
@@ -94,6 +97,7 @@ impl Group {
             leader: None,
             due_hold: None,
             relays: Relays::default(),
+            next_handover: cx.now,
             elections_won: VecDeque::new(),
         })
     }
@@ -173,6 +177,7 @@ impl Group {
         self.consensus.set_blocked(self.compaction.is_backed_up());
         self.consensus.tick(cx);
         self.check_role(cx);
+        self.hand_over_if_unable_to_lead(cx);
         let uncompacted_bytes = self.uncompacted_bytes;
         if let Some(mut leading) = self.leading(cx) {
             leading.tick(uncompacted_bytes);
@@ -209,6 +214,28 @@ impl Group {
             }
             self.leader =
                 Some(Box::new(Leader::new(&self.consensus, &self.state, &self.closings, cx)));
+        }
+    }
+
+    /// A replica whose segments wait for the disk applies nothing, and so cannot lead. It still stands for
+    /// election, since no other may be able to win without its entries.
+    fn hand_over_if_unable_to_lead(&mut self, cx: &Context) {
+        let (consensus, now) = (&mut self.consensus, cx.now);
+        let is_stuck =
+            self.compaction.is_backed_up() && consensus.is_leader() && self.leader.is_none();
+        if !is_stuck || now < self.next_handover {
+            return;
+        }
+        let is_able = |&host: &NodeId| {
+            consensus.has_saved(host, consensus.log().last().index, now)
+                && cx.cell.can_lead(now, host)
+        };
+        if let Some(successor) = consensus.members.voters.iter().copied().find(is_able) {
+            tracing::debug!(group = %consensus.group, %successor, "handing over, unable to lead");
+            self.next_handover = now + ELECTION_TIMEOUT;
+            // The successor has the whole log, so it is told at once, and nothing is left to wait for.
+            consensus.hand_over(successor);
+            consensus.abort_handover();
         }
     }
 

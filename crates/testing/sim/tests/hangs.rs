@@ -27,3 +27,16 @@ fn a_leader_whose_disk_hangs_for_good_hands_over_in_time_and_is_replaced() {
         assert!(tally.get("handovers") >= 3 && tally.get("replicas replaced") >= 3, "{tally}");
     }
 }
+
+/// The other follower is cut off when the leader dies, so only the one that can apply nothing can win.
+#[test]
+fn a_replica_that_wins_an_election_while_its_segments_hang_hands_over() {
+    sweep(3, 3, |cell, step| {
+        cell.config.compact_every = ms(500);
+        cell.faults = vec![
+            lasting(2000, Fault::HangDisk(Hang::SegmentWrites), FOLLOWER),
+            fault(9000, Fault::IsolateFromServers, OTHER_FOLLOWER, 1000),
+            fault(9500 + 30 * step, Fault::Kill, LEADER, 4000),
+        ];
+    });
+}
