@@ -124,6 +124,8 @@ impl Host {
         } else if !self.is_unanimous(voters) {
             Err(Refusal::Unavailable)
         } else if self.propose_key_group() {
+            let proposal = self.cx.wal.notes.proposal().filter(|_| is_new);
+            self.founding.of_init = proposal.and_then(Register::key_group_id);
             Ok(Reply::Done)
         } else {
             Err(Refusal::Invalid("a cell needs three hosts, of which two must be running".into()))
@@ -178,6 +180,12 @@ impl Host {
     /// Starts this host's replica of the key group, if the register invites it.
     pub(super) fn join_key_group(&mut self) {
         if let Some(KeyGroup { id, founders, .. }) = self.cx.cell.register.key_group.clone() {
+            // An absent host has nothing of a new cell to read, so the newest format does not wait for it.
+            let (newest, cx) = (self.cx.formats.newest, &mut self.cx);
+            if self.founding.of_init == Some(id) && cx.formats.may_reach(newest, &cx.cell, cx.me())
+            {
+                cx.formats.advance_to(newest, &mut cx.wal, &mut cx.out);
+            }
             self.accept_invitation(id, founders);
         }
     }

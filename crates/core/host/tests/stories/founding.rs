@@ -1,9 +1,9 @@
 //! A cell is founded once, and never ties one idempotency key to two matches by itself, whichever of its hosts
 //! are away.
 
-use crate::cell::{Cell, Disk};
+use crate::cell::{Cell, Disk, create_call};
 use ironfield_core_host::{Call, Refusal, Reply};
-use ironfield_protocol::{CellId, Digest, FoundingId, GroupId, MatchId, NodeId};
+use ironfield_protocol::{CellId, Digest, FoundingId, GroupId, MatchId, MatchSpec, NodeId};
 
 /// Ties one fixed key to a match that depends on `serial`, at whichever of these hosts can.
 fn claim(cell: &mut Cell, hosts: &[NodeId], serial: u64) -> Option<MatchId> {
@@ -241,4 +241,22 @@ fn a_key_group_that_only_a_wiped_disk_had_is_replaced() {
 #[test]
 fn a_key_group_that_only_a_wiped_disk_had_is_replaced_beside_a_new_host() {
     assert_an_unused_key_group_is_replaced(4);
+}
+
+#[test]
+fn a_host_that_died_before_the_founding_does_not_keep_the_cell_in_the_first_format() {
+    let [first, second, third] = [1, 2, 3].map(NodeId);
+    let mut cell = new_cell(&[first, second]);
+    cell.run_ms(1000);
+    cell.stop(first);
+    cell.run_ms(5000);
+    cell.start(third);
+    cell.run_ms(5000);
+    assert_eq!(cell.call(second, Call::Init), Ok(Reply::Done));
+    cell.run_ms(5000);
+    for host in [second, third] {
+        let Ok(Reply::Id(id)) = cell.call(host, Call::Allocate) else { panic!("no id") };
+        let large = MatchSpec { seats: 9, ..MatchSpec::default() };
+        assert_eq!(cell.call(host, create_call(id, large)).err(), None);
+    }
 }
