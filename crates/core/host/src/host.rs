@@ -70,8 +70,12 @@ impl Host {
         cx.wal.renew_tombstones(now, cx.cell.tombstones().all());
         let (mut replicas, mut founding) = (Replicas::default(), Founding::default());
         for (group, found) in restored.groups {
-            let (log, damage) = found.into_parts();
-            if let Some(damage) = &damage {
+            let (log, mut damage) = found.into_parts();
+            if let Some(damage) = &mut damage {
+                let mut tablets = restored.tablets.remove(&group).unwrap_or_default();
+                let in_log = log.iter().flat_map(|log| &log.checkpoint.tablets);
+                in_log.for_each(|it| _ = tablets.remove(&it.name));
+                damage.checkpoints.tablets = tablets;
                 let (intact, reached) = (log.as_ref().map(Log::last), damage.extent);
                 tracing::warn!(%group, ?intact, ?reached, "this host's copy of a log is damaged");
             }

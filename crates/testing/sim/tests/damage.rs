@@ -21,9 +21,8 @@ fn damage_to_every_disk_is_repaired_or_reported_and_splits_nothing() {
     }
 }
 
-/// A known issue. A few matches never fill a tablet of the real size.
+/// A few matches never fill a tablet of the real size.
 #[test]
-#[should_panic(expected = "groups stopped in seeds")]
 fn damage_to_every_disk_breaks_no_promise_when_every_key_is_in_a_tablet() {
     let mut stopped = Vec::new();
     for seed in SEEDS..2 * SEEDS {

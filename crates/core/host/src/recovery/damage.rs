@@ -7,6 +7,9 @@
 
 use crate::raft::log::{Body, Entry, HardState, Image, Log};
 use crate::raft::position::{NUMBER_MAX, Position};
+use bytes::Bytes;
+use ironfield_protocol::Digest;
+use ironfield_protocol::format::Since;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -106,6 +109,37 @@ impl Pieces {
 pub struct Damage {
     pub extent: Extent,
     pub pieces: Pieces,
+    #[serde(default, with = "Since::<2>")]
+    pub checkpoints: CheckpointPieces,
+}
+
+/// The checkpoints that lack some of their tablets, and the tablets that no intact log has. A tablet's name
+/// is its digest, so it completes a checkpoint whichever disk it comes from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointPieces {
+    /// These only name their tablets.
+    pub incomplete: BTreeMap<Position, Image>,
+    pub tablets: BTreeMap<Digest, Bytes>,
+}
+
+impl CheckpointPieces {
+    pub fn add_log(&mut self, log: &Log) {
+        self.tablets.extend(log.checkpoint.tablets.iter().map(|it| (it.name, it.bytes.clone())));
+    }
+
+    pub fn merge(&mut self, other: CheckpointPieces) {
+        self.incomplete.extend(other.incomplete);
+        self.tablets.extend(other.tablets);
+    }
+
+    /// The start of a log, for each checkpoint whose tablets are all here.
+    pub fn assemble(&self) -> impl Iterator<Item = Log> {
+        self.incomplete.values().cloned().filter_map(|mut image| {
+            let is_whole =
+                image.checkpoint.fill_in_tablets(|name| self.tablets.get(&name).cloned());
+            Log::from_image(image).filter(|_| is_whole)
+        })
+    }
 }
 
 /// All that one replica has of a group's log.

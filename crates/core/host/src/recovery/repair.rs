@@ -10,7 +10,7 @@
 use crate::context::Context;
 use crate::raft::log::Log;
 use crate::raft::position::Position;
-use crate::recovery::damage::{Damage, Extent, Pieces, Remains};
+use crate::recovery::damage::{CheckpointPieces, Damage, Extent, Pieces, Remains};
 use crate::recovery::survey::Survey;
 use crate::wire::GroupMessage;
 use ironfield_protocol::{GroupId, NodeId, Time};
@@ -57,6 +57,7 @@ struct Gathering {
 struct Collection {
     logs: Vec<Log>,
     pieces: Pieces,
+    checkpoints: CheckpointPieces,
     extents: Vec<Extent>,
 }
 
@@ -64,16 +65,19 @@ impl Collection {
     fn take(&mut self, log: Option<Log>, damage: Option<Damage>) {
         if let Some(log) = log {
             self.pieces.add_log(&log);
+            self.checkpoints.add_log(&log);
             self.extents.push(Extent::of(&log));
             self.logs.push(log);
         }
-        if let Some(Damage { extent, pieces }) = damage {
+        if let Some(Damage { extent, pieces, checkpoints }) = damage {
+            self.checkpoints.merge(checkpoints);
             self.pieces.merge(pieces);
             self.extents.push(extent);
         }
     }
 
-    fn assemble(&self) -> Option<Log> {
+    fn assemble(mut self) -> Option<Log> {
+        self.logs.extend(self.checkpoints.assemble());
         let mut log = self.pieces.assemble(&self.logs)?;
         for extent in &self.extents {
             log.hard_state.term = log.hard_state.term.max(extent.term);

@@ -33,6 +33,7 @@ impl Found {
             self.rest.pieces.add(older.before(from + 1), older.after(from).cloned());
         }
         self.rest.pieces.drop_up_to(log.checkpoint.at.index);
+        self.rest.checkpoints.incomplete.clear();
         self.rest.extent = Extent::of(&log);
         self.log = Some(log);
     }
@@ -68,7 +69,7 @@ pub struct Restored {
     pub(crate) groups: BTreeMap<GroupId, Found>,
     pub(crate) segments: BTreeSet<SegmentId>,
     pub(crate) tombstones: Vec<GroupId>,
-    tablets: BTreeMap<Digest, Bytes>,
+    pub(crate) tablets: BTreeMap<GroupId, BTreeMap<Digest, Bytes>>,
     /// The doubt that the host had when it last wrote.
     doubt: Option<Doubt>,
     /// Set if batches were lost without a trace since the last list of groups, and no start has
@@ -180,14 +181,21 @@ impl Restored {
         match record {
             Record::Base(group, image) => {
                 let Some(mut log) = Log::from_image(*image) else { return };
-                if log.checkpoint.fill_in_tablets(|name| self.tablets.get(&name).cloned()) {
+                if log
+                    .checkpoint
+                    .fill_in_tablets(|name| self.tablets.get(&group)?.get(&name).cloned())
+                {
                     self.group(group).begin_again(log);
                 } else {
-                    // Without one of its tablets, it is no better than a `Base` that is damaged itself.
-                    self.group(group).rest.extent = Extent::of(&log);
+                    let rest = &mut self.group(group).rest;
+                    rest.extent = Extent::of(&log);
+                    log.checkpoint.leave_out_tablets(|_| true);
+                    rest.checkpoints.incomplete.insert(log.checkpoint.at, log.image());
                 }
             }
-            Record::Tablet(_, name, bytes) => _ = self.tablets.entry(name).or_insert(bytes),
+            Record::Tablet(_, group, name, bytes) => {
+                self.tablets.entry(group).or_default().entry(name).or_insert(bytes);
+            }
             Record::Append(group, hard_state, previous, entries) => {
                 self.group(group).append(hard_state, previous, entries.into_owned());
             }

@@ -58,8 +58,8 @@ pub enum Record<'a> {
     Tombstones(Vec<GroupId>),
     /// The host is in doubt. This is in the summary too.
     Doubt(Doubt),
-    /// The name and the bytes of a tablet, for later `Base`s.
-    Tablet(Needs<2>, Digest, Bytes),
+    /// The name and the bytes of a tablet, for that group's later `Base`s.
+    Tablet(Needs<2>, GroupId, Digest, Bytes),
 }
 
 fn put_record(format: Format, out: &mut Vec<u8>, record: &Record) {
@@ -181,7 +181,7 @@ impl Wal {
 
     fn write_tablet(&mut self, now: Time, group: GroupId, name: Digest, bytes: Bytes) {
         if let Some(needs) = Needs::met_by(self.format) {
-            self.put(&Record::Tablet(needs, name, bytes.clone()));
+            self.put(&Record::Tablet(needs, group, name, bytes.clone()));
             self.tablets.insert(group, name, Logged { bytes, batch: self.issued + 1, at: now });
         }
     }
@@ -198,9 +198,18 @@ impl Wal {
         if let Some(log) = log {
             self.base(now, group, log);
         }
-        if let Some(damage) = damage {
-            let record = Record::Damaged(group, Cow::Borrowed(damage));
-            let batch = self.write(group, &record, Some(damage.extent));
+        if let Some(&Damage { extent, ref pieces, ref checkpoints }) = damage {
+            // Each of these gets a record of its own, so that one flipped bit does not cost them all.
+            if let Some(needs) = Needs::met_by(self.format) {
+                for (&name, bytes) in &checkpoints.tablets {
+                    self.put(&Record::Tablet(needs, group, name, bytes.clone()));
+                }
+                for image in checkpoints.incomplete.values() {
+                    self.put(&Record::Base(group, Box::new(image.clone())));
+                }
+            }
+            let rest = Damage { extent, pieces: pieces.clone(), ..Damage::default() };
+            let batch = self.write(group, &Record::Damaged(group, Cow::Owned(rest)), Some(extent));
             self.bases.insert(group, (batch, now));
         }
     }
@@ -550,13 +559,15 @@ impl Wal {
     }
 }
 
-/// The name of an entry or a checkpoint in a batch. It is the same on every replica of the group.
+/// The name of an entry, a checkpoint or a tablet in a batch. It is the same on every replica of the group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stored {
     pub group: GroupId,
     pub is_checkpoint: bool,
     pub index: u64,
     pub term: u64,
+    /// A tablet has only this and its group.
+    pub tablet: Option<Digest>,
 }
 
 /// Lists what a batch holds. Tests use it to damage several disks and still leave one copy of
@@ -569,10 +580,21 @@ pub fn contents(batch: &[u8]) -> Vec<Stored> {
             Record::Base(group, image) => (group, Some(image.checkpoint.at), at(&image.entries)),
             Record::Append(group, _, _, entries) => (group, None, at(&entries)),
             Record::Damaged(group, damage) => (group, None, damage.pieces.positions().collect()),
+            Record::Tablet(_, group, name, _) => {
+                let (is_checkpoint, index, term) = Default::default();
+                all.push(Stored { group, is_checkpoint, index, term, tablet: Some(name) });
+                continue;
+            }
             _ => continue,
         };
         let stored = |is_checkpoint| {
-            move |Position { term, index }| Stored { group, is_checkpoint, index, term }
+            move |Position { term, index }| Stored {
+                group,
+                is_checkpoint,
+                index,
+                term,
+                tablet: None,
+            }
         };
         all.extend(
             checkpoint.map(stored(true)).into_iter().chain(entries.into_iter().map(stored(false))),

@@ -92,14 +92,29 @@ fn lose_records_of_key(cell: &mut Cell, host: NodeId, number: u32) {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "no leader")]
 fn they_are_put_together_when_each_disk_has_lost_another_tablet() {
     let mut cell = cell_with_many_keys();
     for host in HOSTS {
         cell.stop(host);
         lose_records_of_key(&mut cell, host, host.0 * KEYS / 4);
+    }
+    HOSTS.into_iter().for_each(|host| cell.start(host));
+    cell.run_ms(20_000);
+    assert_keys_are_kept(&mut cell);
+}
+
+#[test]
+fn what_a_damaged_disk_has_left_of_them_is_written_out_again() {
+    let mut cell = cell_with_many_keys();
+    HOSTS.into_iter().for_each(|host| cell.stop(host));
+    for host in HOSTS {
+        lose_records_of_key(&mut cell, host, host.0 * KEYS / 4);
+        cell.start(host);
+        cell.run_ms(1000);
+        cell.stop(host);
+        // A start gives the earlier runs' batches the number 0.
+        cell.disks.get_mut(&host).unwrap().batches.retain(|(number, _)| *number > 0);
     }
     HOSTS.into_iter().for_each(|host| cell.start(host));
     cell.run_ms(20_000);

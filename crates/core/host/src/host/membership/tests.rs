@@ -92,7 +92,7 @@ fn a_dismissal_counts_only_if_it_is_later_than_the_invitation() {
 fn a_damaged_replica_stays_if_its_lost_entries_may_have_invited_it_again() {
     for (last, is_out) in [(at(2, 5), true), (at(2, 6), false)] {
         let extent = Extent { term: 2, last, ..Extent::default() };
-        let damage = Damage { extent, pieces: Default::default() };
+        let damage = Damage { extent, ..Damage::default() };
         assert_eq!(is_dropped(log(Position::FOUNDING, &[2]), Some(damage), at(2, 5)), is_out);
     }
 }

@@ -108,7 +108,7 @@ fn a_hole_leaves_the_start_of_the_log_the_entries_behind_it_and_its_true_length(
     let disk = Disk::with_entries_to(6);
     assert!(disk.read(GROUP, &[]).1.is_none());
     let (log, damage) = disk.read(GROUP, &[4]);
-    let Damage { extent, pieces } = damage.unwrap();
+    let Damage { extent, pieces, .. } = damage.unwrap();
     assert_eq!(log.unwrap().last(), at(2, 3));
     assert_eq!(pieces.positions().collect::<Vec<_>>(), [at(2, 5), at(2, 6)]);
     assert_eq!(extent, Extent::of(&disk.log));
@@ -266,7 +266,13 @@ fn the_contents_of_a_batch_are_its_checkpoints_and_entries() {
     let (log, damage) = disk.read(GROUP, &[3]);
     disk.wal.remains(Time::ZERO, GROUP, log.as_ref(), damage.as_ref());
     disk.flush();
-    let stored = |is_checkpoint, term, index| Stored { group: GROUP, is_checkpoint, index, term };
+    let stored = |is_checkpoint, term, index| Stored {
+        group: GROUP,
+        is_checkpoint,
+        index,
+        term,
+        tablet: None,
+    };
     assert_eq!(contents(&disk.batches[3].0), [stored(false, 2, 3)]);
     let rewritten = [stored(true, 1, 1), stored(false, 2, 2), stored(false, 2, 4)];
     assert_eq!(contents(&disk.batches[5].0), rewritten);
