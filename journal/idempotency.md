@@ -73,7 +73,7 @@ It listed X, and its search found nothing. It ruled Y out in one of two ways.
 2. It asked some C above Y, which had cleared Y. Then Y's writer listed C, and passed it, and the same holds at C. Or else the writer knew that C was retired.
    But C was running when X was already listed, and whoever knows of a retirement knows the cells that were listed before it.
 
-That last step, and the fact that of two lists one contains the other, rest on etcd's order: a watch keeps it, gossip carries whole lists, and `retire-cell` reads all records first.
+That last step, and the fact that of two lists one contains the other, rest on etcd's order: a watch keeps it, gossip carries whole lists, and whoever writes a record [reads them all](bugs/two-cells-each-had-a-region-to-itself.md).
 They can fail only in the seconds in which an emptied etcd is being written back.
 
 `no_key_has_two_matches_however_tries_and_changes_interleave` simulates this with the real `Creation` and `Keys`, call by call, while cells are added, closed, moved, filled, killed, upgraded and

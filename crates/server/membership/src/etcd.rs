@@ -133,24 +133,17 @@ impl Etcd {
     }
 
     /// Writes `value` if the key was last written at `revision`, which is 0 if there is no such key.
-    /// Returns the change if it did.
+    /// Returns whether it did.
     pub(crate) async fn compare_and_put(
         &self,
-        prefix: &str,
-        name: &str,
+        key: String,
         revision: u64,
         value: Vec<u8>,
-    ) -> Result<Option<Change>> {
-        let key = format!("{prefix}{name}");
+    ) -> Result<bool> {
         let compare = Compare { target: MOD_REVISION, key: key.clone(), mod_revision: revision };
-        let success = Operation { put: Put { key, value: value.clone() } };
-        let Transacted { header, succeeded } =
-            self.call("KV/Txn", &Txn { compare, success }).await?;
-        Ok(succeeded.then(|| Change {
-            name: name.into(),
-            value: Some(value),
-            revision: header.revision,
-        }))
+        let success = Operation { put: Put { key, value } };
+        let Transacted { succeeded, .. } = self.call("KV/Txn", &Txn { compare, success }).await?;
+        Ok(succeeded)
     }
 
     async fn read(&self, range: &Range) -> Result<Found> {

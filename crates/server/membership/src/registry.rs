@@ -231,11 +231,12 @@ impl Registry {
     ) -> Result<bool> {
         let cell = record.identity.cell;
         let json = published.secrets.sign(&cell_key(cell), &record)?;
-        let (name, revision) = (cell.to_string(), published.revision(cell));
-        let Some(change) = etcd.compare_and_put(CELLS, &name, revision, json).await? else {
+        if !etcd.compare_and_put(cell_key(cell), published.revision(cell), json).await? {
             return Ok(false);
-        };
-        published.take_cells(&self.membership, vec![change]).map(|()| true)
+        }
+        // Whoever knows a record must know all earlier ones, and the watch may be behind. Otherwise two cells
+        // could each take itself for the only one of its region.
+        published.take_cells(&self.membership, etcd.get_all(CELLS).await?).map(|()| true)
     }
 }
 

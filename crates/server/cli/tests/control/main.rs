@@ -22,6 +22,7 @@ mod floods;
 mod forged_records;
 mod forgeries;
 mod health;
+mod hung_watches;
 mod identity;
 mod json;
 mod lab;
