@@ -65,17 +65,28 @@ impl SearchCell {
             join_all(hosts.iter().map(|it| node.unless_silent(it, node.call(it, &request)))).await;
         let (mut found, mut heard, mut named) = (Findings::default(), Vec::new(), Vec::new());
         let (mut groups, mut groups_led) = (BTreeSet::new(), BTreeSet::new());
+        let (mut unsure, mut may_be_whole) = (asked.clone(), true);
         for (host, answer) in hosts.into_iter().zip(answers) {
-            let Some((more, listing, known)) = answer else { continue };
+            let Some(Held { found: more, listing, known, is_in_doubt, owes_cut_offs }) = answer
+            else {
+                continue;
+            };
+            unsure.retain(|&it| it != host.id || is_in_doubt);
+            may_be_whole &= !owes_cut_offs;
             found.merge(more, self.0.limit);
             groups.extend(listing.groups);
             groups_led.extend(listing.groups_led);
             named.extend(known);
             heard.push(host);
         }
-        // Three silent hosts may have a group of which the others know nothing.
-        let are_all_led = groups.is_subset(&groups_led) && asked.len() - heard.len() < 3;
-        let is_whole = are_all_led && node.left_out(&asked, named).await.is_empty();
+        // A group may be on two disks only, so two hosts that are silent or have forgotten may hide one.
+        if unsure.len() > 1 {
+            let lost = node.lost_hosts().await.unwrap_or_default();
+            may_be_whole &= unsure.iter().filter(|it| !lost.contains(it)).count() <= 1;
+        }
+        let is_whole = may_be_whole
+            && groups.is_subset(&groups_led)
+            && node.left_out(&asked, named).await.is_empty();
         (Part { found, is_whole }, heard)
     }
 
@@ -111,14 +122,25 @@ impl SearchCell {
     }
 }
 
-/// Has a host search the matches that it leads. It also names its groups, and the hosts that it knows.
+/// What one host finds among the matches that it leads, and what it knows of the rest.
+#[derive(Serialize, Deserialize)]
+pub struct Held {
+    found: Findings,
+    listing: Listing,
+    known: Vec<NodeId>,
+    is_in_doubt: bool,
+    /// Whether it has matches that are cut off, and so have no leader, and are not yet archived.
+    owes_cut_offs: bool,
+}
+
+/// Has a host search the matches that it leads.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SearchReplicas(Search);
 
 impl Rpc for SearchReplicas {
     const NAME: &str = "search-replicas";
     const SINCE: Format = Format(2);
-    type Response = (Findings, Listing, Vec<NodeId>);
+    type Response = Held;
 
     async fn handle(self, node: &Node) -> Result<Self::Response> {
         let needs = Needs::met_by(Format::NEWEST).ok_or_else(unexpected)?;
@@ -126,7 +148,9 @@ impl Rpc for SearchReplicas {
         let Reply::Found(_, found, listing) = AtCore(call).handle(node).await?? else {
             return Err(unexpected());
         };
-        Ok((found, listing, KnownHosts.handle(node).await?))
+        let (known, own) = (KnownHosts.handle(node).await?, node.overview().await?);
+        let owes_cut_offs = !own.sealed_matches.is_empty();
+        Ok(Held { found, listing, known, is_in_doubt: own.is_in_doubt, owes_cut_offs })
     }
 }
 

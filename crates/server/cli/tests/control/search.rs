@@ -5,6 +5,7 @@ use crate::archive_faults::{archive_a_match, folder};
 use crate::lab::{Lab, until};
 use crate::openapi::Api;
 use crate::seaweed::{IN_BUCKET, Seaweed};
+use crate::wiped_hosts::wipe;
 use ironfield_loadtest::cluster::disk;
 use ironfield_protocol::api::ProblemCode::BadRequest;
 use ironfield_protocol::api::{FeedPage, MatchPage, MatchStatus};
@@ -88,6 +89,55 @@ fn all_who_had_a_seat_are_found_live_and_in_a_bucket() {
     let mut lab = Lab::new(false);
     let _bucket = Seaweed::start(&mut lab);
     all_who_had_a_seat_are_found(lab.with_cell(IN_BUCKET));
+}
+
+/// Hosts 1 to 3 have a live match, and hosts 4 and 5 have nothing.
+fn cell_with_spares(lab: Lab, flags: &str) -> Lab {
+    let mut lab = lab.with_cell(flags);
+    lab.api(1).create_running("k");
+    until("all is well", || lab.run(1, "admin health").status.success().then_some(()));
+    for spare in [4, 5] {
+        lab.plan(spare, "host", &format!("{flags} {}", lab.as_peer(1)));
+        lab.start(spare);
+    }
+    [1, 4, 5].into_iter().for_each(|host| lab.await_members(host, 5));
+    lab
+}
+
+fn assert_is_never_denied(api: &Api, query: &str) {
+    for _ in 0..20 {
+        let page: Page = until("a page", || api.try_get(&format!("/v1/search?{query}")));
+        assert!(page.matches.len() == 1 || page.incomplete_cells == [0], "it missed the match");
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+}
+
+#[test]
+fn a_search_is_incomplete_while_a_groups_hosts_are_silent_or_have_forgotten_it() {
+    let mut lab = cell_with_spares(Lab::new(false), "");
+    lab.kill(1);
+    [2, 3].into_iter().for_each(|host| wipe(&mut lab, host));
+    [2, 3].into_iter().for_each(|host| lab.start(host));
+    assert_is_never_denied(&lab.api(4), "over=false");
+    wipe(&mut lab, 1);
+    lab.start(1);
+    assert_is_never_denied(&lab.api(4), "over=false");
+}
+
+#[test]
+fn a_search_is_incomplete_until_a_match_that_was_cut_off_is_archived() {
+    let mut lab = Lab::new(false);
+    let address = plan_s3(&mut lab);
+    let _s3 = start_s3(&lab, address);
+    let mut lab = cell_with_spares(lab, IN_BUCKET);
+    [2, 3].into_iter().for_each(|host| lab.kill(host));
+    [2, 3].into_iter().for_each(|host| drop(lab.run_ok(1, &format!("admin accept-loss {host}"))));
+    lab.await_problem(4, "accept-damage");
+    lab.switch(1, "archive_down on");
+    lab.run_ok(4, "admin accept-damage --all --yes");
+    assert_is_never_denied(&lab.api(4), "");
+    lab.switch(1, "archive_down off");
+    assert_eq!(labels(&lab.api(4), "").len(), 1);
 }
 
 /// Enough to fill a few files of the index.
