@@ -38,6 +38,6 @@ The last row's three changes were not timed apart. Each fetch takes a connection
 ## Ordinary buckets
 
 - **Lifecycle rules.** Renewing the mark is enough for a real rule. Putting a deleted one back must not hide an emptied bucket, and "it has some object" is no proof,
-  since a busy host writes one at once. The proof is a batch from before the mark was last seen. So a slow deletion of everything that begins with the mark does pass for a rule.
+  since a busy host writes one at once. The proof is a batch from before the mark was last seen. A slow deletion of everything begins with the mark, so [that batch is then watched](bugs/slowly-emptied-bucket-passed-for-a-rule.md).
 - **Slow uploads.** `reqwest`'s read timeout runs through an upload. Timing progress is no use, because buffers take megabytes at once. The limit is now
   32 KiB a second, shared among a host's uploads. An 8 MiB replay reached SeaweedFS at 1.6 Mbit/s with no retry.

@@ -98,6 +98,20 @@ fn a_deleted_mark_is_put_back_unless_the_whole_bucket_has_been_emptied() {
     assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}/replay")).status, 503);
 }
 
+/// Tools delete in the order of the keys, so the mark goes long before the feed and the replays.
+#[test]
+fn a_bucket_that_is_emptied_slowly_does_not_pass_for_one_with_a_lifecycle_rule() {
+    let (lab, bucket) = cell_on_seaweed("");
+    let id = archive_a_match(&lab, "before");
+    bucket.delete("cells/");
+    until("the mark is put back", || bucket.keys("cells/0/mark").pop());
+    ["feed/", "index/", "replays/"].into_iter().for_each(|it| bucket.delete(it));
+    (1..=3).for_each(|it| lab.await_problem(1, &format!("Host {it} does not find the cell's")));
+    assert_eq!(lab.api(1).call(&format!("GET /v1/matches/{id}/replay")).status, 503);
+    lab.run_ok(2, "admin accept-archive");
+    follow(&lab.api(2), &mut String::new(), result_of(archive_a_match(&lab, "after")));
+}
+
 #[test]
 fn the_mark_and_the_founding_are_written_again_before_they_are_a_day_old() {
     let mut lab = Lab::new(false);
