@@ -161,6 +161,10 @@ fn nginx_gives_nothing_early_or_to_a_stranger_and_keeps_no_refusal() {
     let mut client = Client::connect(brief, options(&lab, true)).unwrap();
     assert_eq!(failure_of(&mut client), Failure::Closed(CloseReason::ExpiredTicket));
     assert_eq!(briefly.get(turns(0, 32)), Err(401), "the cache's copy has expired too");
+    std::thread::scope(|crowd| {
+        let ask = || (0..20).for_each(|_| assert_eq!(briefly.get(turns(0, 32)).err(), Some(401)));
+        (0..4).for_each(|_| drop(crowd.spawn(ask)));
+    });
     assert!(folder.settled(next).is_ok() && folder.settled(last).is_ok());
 
     let played = client.played_turns();
