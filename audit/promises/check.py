@@ -87,6 +87,13 @@ TITLES = {
     "Q116": "a power cut resumes by itself",
     "Q117": "no needless hold",
     "Q118": "the archive outlasts a zone",
+    "Q127": "keys outlast changes of cells",
+    "Q128": "a cell's trouble stays in it",
+    "Q129": "decommissioning needs one command",
+    "Q130": "gateways leave by themselves",
+    "Q131": "caught up means caught up",
+    "Q132": "a search says what it lacks",
+    "Q133": "a broadcast is true and private",
 }
 TIMING = {"P7": 2000, "P8": 2100, "P10": 250, "P11": 250, "P12": 250, "Q19": 300}  # and what each allows, in ms
 REFUSED_START = re.compile(r"error: cannot (start the host|use the data directory).*Input/output error")

@@ -20,7 +20,7 @@ from pathlib import Path
 from record import note, now
 
 HERE = Path(__file__).resolve().parent
-CLIENTS, ETCD, BUCKET, NAME_SERVER = 100, 101, 102, 103
+CLIENTS, ETCD, BUCKET, NAME_SERVER, CACHE = 100, 101, 102, 103, 104
 IN_BUCKET, IN_FOLDERS = "s3://bucket/league", "archive"  # A folder is on each host's own disk.
 SWITCHES = ("slow_disk", "disk_full", "archive_down")
 
@@ -58,7 +58,7 @@ class Cell:
         self.twins, self.name_of, self.bucket_port = {}, address, 9000
         self.flags_of, self.launcher, self.etcd_scheme, self.etcd_flags = defaultdict(list), [], "http", []
         self.keys, self.memory = folder / "keys", folder / "memory"
-        names = [f"--name={address(node)}" for node in range(1, 23)]
+        names = [f"--name={address(node)}" for node in (*range(1, 23), CACHE)]
         subprocess.run([binary, "keys", "new", self.keys, *names], check=True, capture_output=True)
         self.hand_out_keys()
         self.load, self.preload, self.delay_line, self.client_lag_ms = None, None, None, 0

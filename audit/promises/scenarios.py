@@ -12,6 +12,7 @@ from clients import Client, Colluder, Loyal
 from descriptors import descriptors, limit_descriptors
 from disks import full_disks, hung_disk, lone_copy, read_errors, unreadable_log
 from distance import far, lossy, lossy_host, slow_links
+from fleet import fleet, plan_regions, regions
 from losses import backups, choose_archive, given_up, power_cuts, seal, spread_over_zones, zone
 from machines import BUCKET, CLIENTS, HERE, IN_BUCKET, IN_FOLDERS, address
 from mistakes import twins, wrong_disks
@@ -478,4 +479,15 @@ SCENARIOS = {
     ),
     "flaky-bucket": Scenario(flaky_bucket, 3, 1, 0, archive=IN_BUCKET, prepare=put_proxy_before_bucket),
     "private": Scenario(private, 6, 2, 0, cells=2, prepare=lock_etcd),
+    "regions": Scenario(regions, 6, 2, 25, cells=2, archive=IN_BUCKET, prepare=plan_regions),
+    "fleet": Scenario(
+        fleet,
+        5,
+        2,
+        100,
+        flags=(*BRISK, "--replace-after-s=6"),
+        archive=IN_FOLDERS,
+        hosts_change=True,
+        prepare=choose_archive,
+    ),
 }
