@@ -24,6 +24,9 @@ const STANDSTILLS_MAX: usize = 8;
 /// Two who speak of one moment may differ by this many turns: half a second of unsaved ones at the highest rate.
 const TURNS_APART_MAX: TurnNumber = 32;
 
+/// A new leader cannot know whose edge was lost. So a stall that begins this soon after a change of leader is the room's.
+const AFTERMATH_MS: u64 = 500;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeline {
     /// Up to the highest seat that has been heard of.
@@ -156,14 +159,15 @@ impl Timeline {
     pub fn cause(&self, SeatStall { wait, is_edge_at_fault }: &SeatStall) -> Cause {
         let shared_ms: u64 = self.stalls.iter().map(|stall| stall.overlap_ms(wait)).sum();
         // A player that was sent away meanwhile may take much longer to come back than the room did.
-        let began_it = |turn: TurnNumber, until_ms| {
+        let began_it = |turn: TurnNumber, until_ms, earlier_ms| {
             turn.abs_diff(wait.turn) <= TURNS_APART_MAX
-                && (wait.from_ms..=wait.until_ms).contains(&until_ms)
+                && (wait.from_ms.saturating_sub(earlier_ms)..=wait.until_ms).contains(&until_ms)
         };
-        let mut failovers = self.leaders.iter().filter(|it| it.is_failover);
+        let led_to_it =
+            |it: &Leadership| it.turn.is_some_and(|turn| began_it(turn, it.at_ms, AFTERMATH_MS));
         if 2 * shared_ms > wait.len_ms()
-            || self.stalls.iter().any(|stall| began_it(stall.turn, stall.until_ms))
-            || failovers.any(|it| it.turn.is_some_and(|turn| began_it(turn, it.at_ms)))
+            || self.stalls.iter().any(|stall| began_it(stall.turn, stall.until_ms, 0))
+            || self.leaders.iter().any(led_to_it)
         {
             Cause::Room
         } else if *is_edge_at_fault {

@@ -115,3 +115,18 @@ fn copies_of_different_ages_merge_into_the_whole_in_either_order_and_only_once()
         assert_eq!(ours, whole);
     }
 }
+
+/// A new leader cannot know whose edge was lost, and a client dates its stall late by the time that its report takes.
+#[test]
+fn a_stall_around_a_change_of_leader_is_not_put_down_to_the_player() {
+    for is_failover in [true, false] {
+        let (at_ms, turn) = (START_MS + 20_000, Some(200));
+        let led = Leadership { term: 2, at_ms, host: NodeId(2), is_failover, turn };
+        let timeline = with([Note::Led(led)]).0;
+        let cause = |from_ms| {
+            timeline.cause(&SeatStall { wait: wait(from_ms, 300), is_edge_at_fault: false })
+        };
+        assert_eq!([19_900, 20_005, 20_300].map(cause), [Cause::Room; 3]);
+        assert_eq!([19_000, 22_000].map(cause), [Cause::Player; 2]);
+    }
+}
