@@ -29,5 +29,7 @@ All had their data in memory, and no distance between regions.
 | 30% of the load, before the last row above | Shared | 98.7% of 1,173 | Failed. The build had no `decommission`, and the script killed those hosts all the same. |
 | Full | Shared, at a load average of 90 | 35% of 3,109 | Failed. Bots ran 3 s late, and P7, P8, P10 and P13 broke. Starved cells passed for dead, and 19 matches were spare, since the matchmaker changes its key while a hedged try is still out. |
 | Full | Eight quiet ones | 100% of 4,020; the slowest took 838 ms | Passed, with 3,196 players at the peak. 211 creates were retried, and 3,769 repeats all got their match. Command p99 was 109 ms, and the longest gap 504 ms. Each cell shrank in 7 s. |
+| Full, on a later build | The same | 99.98% of 4,020; one took 1,315 ms | Passed, with 3,289 players. Command p99 was 112 ms, and the longest gap in the failover 519 ms. The bots once ran 0.66 s late. |
 
+Only 90% and 79% of player-minutes were smooth in those two. Some players waited 0.5 s when the zone died, where a standby should take less, and we did not find out why.
 The history checker sees every match of 200 of the 2,100 slots. The bots check the turns of all.
