@@ -18,7 +18,9 @@ The table has the percentage of commands in a turn within 400 ms, in steps of 8 
 | **It also grows faster (chosen)** | 86 | 97 | 69 | 100 | 3 | |
 | The same, where the network honours the hosts' mark | 99 | 99.9 | 95 | 100 | 0 | |
 
-![The first, fifth and sixth rows, second by second](../docs/congestion-packets.svg)
+![The first, fifth and sixth rows, second by second](congestion-packets.svg)
+
+![Commands in time as a cell's processor time is limited instead](congestion-time.svg)
 
 **Loss alone comes too late.** I expected it to be enough. But a router queues 1,000 packets before it drops one, which is
 130 ms at 1.4 times capacity, and a turn crosses such a queue three times. As the limit crept past the capacity, commands
