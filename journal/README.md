@@ -121,6 +121,7 @@ before the first release.
 | [forged-snapshots](forged-snapshots.md) | Snapshots are held under their digest, and served only while they are the winner. |
 | [saves](saves.md) | A suspended match's snapshot is in the archive, and its backing in the log. |
 | [upload-rate](upload-rate.md) | A server widens its datagram window for an upload, and a paced TCP is not taken for a queue. |
+| [traced-bursts](traced-bursts.md) | What the slowest commands of a failover wait for, and what is left. |
 | [peak-load](peak-load.md) | Zones, regions and large matches hold at full size, and the bursts still miss. |
 | [seats](seats.md) | A match has 1 to 250 seats, and one of up to eight keeps its bytes. |
 | [seats-change-hands](seats-change-hands.md) | One turn divides a seat between its occupants, and signals go through the leader. |

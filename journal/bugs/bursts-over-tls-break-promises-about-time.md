@@ -97,7 +97,7 @@ in turn, old and new, on one quiet machine. **The new build was no worse, and th
 | 34e02f0f | 35; 9; 1 | 2,208; 1,829; 1,532 | 1,766; 1,811; 1,194 | **47:** P8, P10; none; none |
 | 6a5aa35d | 32; 2; 1 | 1,955; 1,808; 1,760 | 1,558; 1,600; 1,232 | **11:** P10, P12; none; **1:** P12 |
 
-The last of those waited less than any other run, so not every breach goes with waiting. [The runs after the new data path](../peak-load.md) have an entry of their own.
+The last of those waited less than any other run, so not every breach goes with waiting. [The runs after the new data path](../peak-load.md) have an entry of their own, and so do [the traced ones](../traced-bursts.md).
 
 ## Cause
 
