@@ -8,7 +8,7 @@ use crate::machine::{Machine, machine_of, node};
 use ironfield_core_host::SegmentId;
 use ironfield_core_host::inspect::{DiskState, Incarnation, Log, Members, Position};
 use ironfield_protocol::{GroupId, MatchId, NodeId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The state of every host's disk at one moment, as a start would find it.
 pub struct Census<'a> {
@@ -131,21 +131,26 @@ impl<'a> Census<'a> {
 
     /// Whether the room's group has no log left, or needs a segment from which none of its working members
     /// can read that room.
-    pub fn has_lost_turns(&self, room: MatchId) -> bool {
+    ///
+    /// `lost` holds such segments from one call to the next. A sealed group still needs them after it has dropped
+    /// the replica whose log named them.
+    pub fn has_lost_turns(&self, room: MatchId, lost: &mut BTreeSet<SegmentId>) -> bool {
         let group = room.group();
         let members = self.memberships().filter(|it| it.0 == group).map(|it| it.1);
         let mut members: Vec<_> = members.collect();
         if members.is_empty() {
             // A sealed group has no members, and any host may serve it.
             members.extend((0..self.hosts.len()).map(node));
+        } else {
+            lost.clear();
         }
         members.retain(|&it| !self.hosts[machine_of(it)].is_lost());
         let logs = members.iter().filter_map(|&host| self.log(group, host));
         let is_on = |host, number| self.hosts[machine_of(host)].disk.has_sound(room, number);
-        logs.clone().next().is_none()
-            || logs
-                .flat_map(|log| log.checkpoint.segments.keys())
-                .any(|&number| !members.iter().any(|&host| is_on(host, number)))
+        let named = logs.clone().flat_map(|log| log.checkpoint.segments.keys());
+        lost.extend(named.map(|&number| SegmentId { group, number }));
+        lost.retain(|id| !members.iter().any(|&host| is_on(host, id.number)));
+        logs.count() == 0 || !lost.is_empty()
     }
 
     fn memberships(&self) -> impl Iterator<Item = (GroupId, NodeId)> {

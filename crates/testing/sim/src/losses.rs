@@ -16,9 +16,9 @@ use crate::machine::{Machine, node};
 use crate::net::MachineState;
 use crate::sim::Sim;
 use crate::tally;
-use ironfield_core_host::{Call, Stored, contents};
+use ironfield_core_host::{Call, SegmentId, Stored, contents};
 use ironfield_protocol::{FoundingId, GroupId, Time};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// How long after the faults the operator leaves a group standing, in case it goes on unasked.
@@ -77,6 +77,8 @@ pub struct Losses {
     pub written_off: BTreeSet<usize>,
     /// Set once `init` has been given. It gives up keys, and no turn.
     pub are_keys_given_up: bool,
+    /// For each match, the segments that were on no disk when a client was last told so.
+    segments: BTreeMap<usize, BTreeSet<SegmentId>>,
     next_orders: Time,
 }
 
@@ -110,8 +112,9 @@ impl Sim<'_> {
     pub fn check_turns_said_to_be_lost(&mut self) {
         while let Some(room) = self.world.oracle.said_to_be_lost.pop() {
             let census = Census::take(&self.machines[..self.world.scenario.hosts]);
+            let lost = self.world.operator.losses.segments.entry(room).or_default();
             let is_true = self.world.scenario.may_lose_data()
-                && self.matchmakers[room].id.is_some_and(|id| census.has_lost_turns(id));
+                && self.matchmakers[room].id.is_some_and(|id| census.has_lost_turns(id, lost));
             self.world.oracle.expect(
                 "P3",
                 is_true,
