@@ -448,8 +448,7 @@ impl DivergenceDetector {
             *held = reported;
         }
         // A flag may have been raised while the scan read the disk.
-        self.owed
-            .extend(answer.owed.into_iter().filter(|turn| self.reports[turn].has_new_suspect()));
+        self.owed.extend(answer.owed.into_iter().filter(|turn| self.reports[turn].needs_a_flag()));
         for (seat, turns) in &request.read_ahead {
             self.reporters[seat.index()].read_ahead = Some(turns.clone());
         }

@@ -2,6 +2,7 @@
 
 use crate::record::ReportEntry;
 use crate::vote_hashes::count;
+use ironfield_protocol::format::OptionalSince;
 use ironfield_protocol::turn::Divergence;
 use ironfield_protocol::{PerSeat, Seat, SeatSet, StateHash, TurnNumber};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,15 @@ struct Dissent {
     second: Option<(Seat, StateHash)>,
     /// The suspects of the flags raised for this turn so far.
     flagged: SeatSet,
+    /// Whether one of those flags has left out a suspect of an earlier one.
+    has_cleared: bool,
+}
+
+impl Dissent {
+    fn note_flag(&mut self, suspects: SeatSet) {
+        self.has_cleared |= !suspects.is_empty() && !suspects.covers(self.flagged);
+        self.flagged = self.flagged | suspects;
+    }
 }
 
 impl TurnReports {
@@ -57,8 +67,7 @@ impl TurnReports {
         match entry {
             ReportEntry::Report { seat, hash, .. } => return self.add_report(seat, hash),
             ReportEntry::Flagged { suspects, .. } | ReportEntry::FlaggedWide { suspects, .. } => {
-                let dissent = self.dissent();
-                dissent.flagged = dissent.flagged | suspects;
+                self.dissent().note_flag(suspects);
             }
         }
         true
@@ -93,7 +102,8 @@ impl TurnReports {
             let dissent = self.dissent();
             dissent.equivocating = dissent.equivocating | newer.equivocating;
             dissent.second = dissent.second.or(newer.second);
-            dissent.flagged = dissent.flagged | newer.flagged;
+            dissent.has_cleared |= newer.has_cleared;
+            dissent.note_flag(newer.flagged);
         }
     }
 
@@ -135,9 +145,12 @@ impl TurnReports {
         self.dissent.as_ref().map_or(SeatSet::EMPTY, |it| self.suspects() - it.flagged)
     }
 
-    /// Whether a flag now would point at a seat that no earlier one for this turn did.
-    pub fn has_new_suspect(&self) -> bool {
-        self.differs() && !self.new_suspects().is_empty()
+    /// Whether a flag now would point at a seat that no earlier one for this turn did, or be the first
+    /// to clear one. That is how a late report breaks a tie, so that the odd seat reloads.
+    pub fn needs_a_flag(&self) -> bool {
+        let clears = |it: &Dissent| !it.has_cleared && !self.suspects().covers(it.flagged);
+        self.differs()
+            && (!self.new_suspects().is_empty() || self.dissent.as_deref().is_some_and(clears))
     }
 
     pub fn divergence(&self, turn: TurnNumber) -> Divergence {
@@ -161,6 +174,8 @@ pub(super) struct EachSeat {
     second: Option<(Seat, StateHash)>,
     differs: bool,
     flagged: SeatSet,
+    #[serde(default, with = "OptionalSince::<2>")]
+    has_cleared: bool,
 }
 
 impl From<TurnReports> for EachSeat {
@@ -168,8 +183,9 @@ impl From<TurnReports> for EachSeat {
         let (reporters, differs) = (reports.reporters, reports.differs());
         let mut first = PerSeat::default();
         reports.firsts().for_each(|(seat, hash)| first[seat] = hash);
-        let Dissent { equivocating, second, flagged, .. } = *reports.dissent.unwrap_or_default();
-        EachSeat { reporters, first, equivocating, second, differs, flagged }
+        let Dissent { equivocating, second, flagged, has_cleared, .. } =
+            *reports.dissent.unwrap_or_default();
+        EachSeat { reporters, first, equivocating, second, differs, flagged, has_cleared }
     }
 }
 
@@ -180,7 +196,7 @@ impl From<EachSeat> for TurnReports {
         if !(sent.equivocating | sent.flagged).is_empty() {
             let dissent = reports.dissent();
             (dissent.equivocating, dissent.second) = (sent.equivocating, sent.second);
-            dissent.flagged = sent.flagged;
+            (dissent.flagged, dissent.has_cleared) = (sent.flagged, sent.has_cleared);
         }
         reports
     }
@@ -197,7 +213,7 @@ pub(super) fn owed_flags(
     reports
         .range(*turns.start()..=turns.end() + hash_every)
         .filter(move |&(&turn, reported)| {
-            reported.has_new_suspect() && begins_a_run(reports, turn, hash_every)
+            reported.needs_a_flag() && begins_a_run(reports, turn, hash_every)
         })
         .map(|(&turn, _)| turn)
 }

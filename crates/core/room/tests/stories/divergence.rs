@@ -47,6 +47,27 @@ fn a_silent_seat_delays_a_flag_only_a_little() {
     assert_eq!(flag.minority, seats(&[]));
 }
 
+/// Only a flag with a majority makes the odd seat reload.
+#[test]
+fn a_late_report_that_breaks_a_tie_is_flagged_once() {
+    for (late_by, fails_over) in [(15, false), (15, true), (3000, false), (3000, true)] {
+        let mut table = Table::playing(spec(5));
+        table.report(0, 0, TRUE);
+        table.report(1, 0, WRONG);
+        for seat in 2..5 {
+            table.run(late_by);
+            if fails_over {
+                table.fail_over();
+                table.seat_everyone();
+            }
+            table.report(seat, 0, TRUE);
+        }
+        table.run(20);
+        let minorities = Vec::from_iter(table.flags().iter().map(|(_, flag)| flag.minority));
+        assert_eq!(minorities, [seats(&[]), seats(&[1])], "{late_by} {fails_over}");
+    }
+}
+
 #[test]
 fn each_run_of_disagreement_gets_one_flag_whatever_leaders_come_and_go() {
     let mut table = all_but_the_last_report(2);
