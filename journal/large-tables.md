@@ -28,7 +28,8 @@ searched in place, by a sorted column of fingerprints. So a small table is store
 | Copying a log | One message with everything | The tablets that the asker lacks, 1 MB at a time |
 
 A lookup searches every tablet. There is at most one for each compaction, so about 120 for keys. A `Base` that lacks one of its
-tablets counts as damaged, and is repaired like any other.
+tablets counts as damaged, but is kept, and so are its other tablets. Repair completes it with tablets from any disk. At first it took them all
+from one, so a group stopped when every disk had lost a different tablet.
 
 ## Others of the kind
 
