@@ -486,3 +486,30 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 643405 of `plain,backups` (17c7023d) | Turns had rotted on all three disks. The check agreed twice, and then looked after a replica had been dropped, as in 515551. Our guess that a sealed replica could have rebuilt them was wrong. | The check is wrong. |
 | 611223 (a3d01955), 623612 (95b320f5), 626422, 626757, 628943 and 629199 (5c1f334d), 636116 (0a8c22aa), 662951 (c7c0ad24) | Refusals, and matches that did not resume or end in time, after backups or lost disks. | Not traced. |
 | 665219 of `restarts,drop-in` (d07bd859) | An assignment was refused because its seat had a player. | Not traced. |
+
+## The sweep from 710,000
+
+Batches of 1,550 seeds of `--all` again ran on the newest commit. The table has every failure up to seed 730,912, and the small seeds of other runs.
+"Apparently" means that the cause was read from the seed's log, and not confirmed by a probe or a fix.
+
+| Seeds, and their commits | What really happened | State |
+|---|---|---|
+| 720298 of `plain,losses,forget` (cb3181d4) | **A key made two matches.** Hosts that had all lost the register replaced the key group unasked. | Fixed in 0c7a0a47. |
+| 9026 of `hangs,gray` | **Matches stood still for good.** A host whose segment writes hung won an election, and neither led nor handed over. | [Fixed](bugs/a-leader-that-could-apply-nothing-kept-its-term.md). |
+| 726314 of `plain,sizes,officials` (e249cfd9) | A host died before `init`, and kept the new cell in format 1. A match of nine seats got a 503 for ever. | [Fixed](bugs/a-cell-founded-without-a-host-stayed-in-format-1.md). |
+| 729568 of `plain,desyncs` (2d5e2c6b) | A flag had one hash against one. The third came late and raised no other, so the odd seat never reloaded. | [Fixed](bugs/a-tie-was-never-broken.md). |
+| 224 of the test of damaged tablets | It still failed once tablets were repaired from several disks. The simulator had destroyed a tablet's last copy. | It now spares that, like an entry's. |
+| 713014 of `restarts,corrupt` (f1c8d1ec) | Two segments were on no disk. The check agreed twice, and then looked after the replica that named them had been dropped. | The check now remembers them. |
+| 711013 of `churn,forget` (b33e3fb6) | Nothing was held again. A former member had kept a higher `hold_from` for the same hold, and gave it to a learner ten seconds later. | The check is wrong, and unchanged. |
+| 719149 of `plain,forget` (7b06354a) | Apparently a wipe and a backup undid a match's last preload, so its `End` was rightly refused. | The check is wrong, and unchanged. |
+| 725959 of `plain,gentle,backups` (e249cfd9) | Apparently a player vanished while loading a recorded log. After the hold, the start rightly waited up to 140 s for it. | The check is wrong, and unchanged. |
+| 722291 (abe07467) and 726780 (e249cfd9) of `plain,backups,officials`, 723896 of `churn,backups` (c6cdbc45) | Apparently one seat stayed away after a power cut. The others had left, restarted or were 3.4 s behind, so none confirmed the log. | A stated limit. |
+| 718443 of `plain,backups,officials` (7b06354a), 730912 of `plain,backups,losses` (833cc0b9) | Apparently no seat confirmed a backup's log, and a handover started the hold's ten minutes again. | A stated limit. |
+| 727245 of `plain,backups,officials` (ebda07cc) | Apparently backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
+| 727779 of `plain,departures,losses,forget` (ebda07cc) | Apparently a host that was removed while frozen took up its old log beside two other old disks. The group's three real members were wiped or restored, or off and accepted as lost. | Outside the model, [as it reached none that knew](../docs/known-issues.md#lost-hosts-run-on). |
+| 261 of the same mix (near 13fb119d) | Apparently every log of a group was lost. A backup brought one back between the hosts' answers and the command to remove that host. | Outside the model: the answers were true when given. |
+| 181 of `plain,forget` (near f2328657) | All three disks were harmed, and the only sealed replica was 2 s away for good. Apparently edges sent the players away after 1.5 s each time, so they never heard of the cut-off. | Open. Only its log was read. |
+| 727230 of `churn,viewers` (ebda07cc) | A timeline had a stall of 257 ms in which a client got five turns. Apparently the leader waited for its segments while a follower relayed them. | Open. |
+| 721045 and 722009 (abe07467), 723127, 723250, 723386 and 723390 (c6cdbc45), 724226, 724968 and 725313 (798aed93) | A timeline had a stall in which turns had closed. | Not traced one by one. None has come in this form since e249cfd9. |
+| 0 and 38 of `plain,gentle,gray,desyncs`, 155 of `upgrade,viewers` | They failed the timeline's check too. | Not traced. They pass on ebda07cc. |
+| 235 of `plain,departures,losses,forget` (near 409dab94) | A spectator waited on an archived match. | Not traced. It passes on 409dab94 itself, and no log was kept. |
