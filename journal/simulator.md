@@ -489,7 +489,7 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 
 ## The sweep from 710,000
 
-Batches of 1,550 seeds of `--all` again ran on the newest commit. The table has every failure up to seed 730,912, and the small seeds of other runs.
+Batches of 1,550 seeds of `--all` again ran on the newest commit. The table has every failure up to seed 731,292, and the small seeds of other runs.
 "Apparently" means that the cause was read from the seed's log, and not confirmed by a probe or a fix.
 
 | Seeds, and their commits | What really happened | State |
@@ -508,7 +508,7 @@ Batches of 1,550 seeds of `--all` again ran on the newest commit. The table has 
 | 727245 of `plain,backups,officials` (ebda07cc) | Apparently backups undid a reissue. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
 | 727779 of `plain,departures,losses,forget` (ebda07cc) | Apparently a host that was removed while frozen took up its old log beside two other old disks. The group's three real members were wiped or restored, or off and accepted as lost. | Outside the model, [as it reached none that knew](../docs/known-issues.md#lost-hosts-run-on). |
 | 261 of the same mix (near 13fb119d) | Apparently every log of a group was lost. A backup brought one back between the hosts' answers and the command to remove that host. | Outside the model: the answers were true when given. |
-| 181 of `plain,forget` (near f2328657) | All three disks were harmed, and the only sealed replica was 2 s away for good. Apparently edges sent the players away after 1.5 s each time, so they never heard of the cut-off. | Open. Only its log was read. |
+| 731292 of `plain,losses,forget` (833cc0b9), and apparently 181 of `plain,forget` (near f2328657) | Two logs were lost, and the only sealed replica was a round trip of 1.3 or 2 s away for good. An edge takes such a host for silent most of the time, and sends a player away after 1.5 s. So players never heard of the cut-off. | Open, and outside the model: it takes three faults. |
 | 727230 of `churn,viewers` (ebda07cc) | A timeline had a stall of 257 ms in which a client got five turns. Apparently the leader waited for its segments while a follower relayed them. | Open. |
 | 721045 and 722009 (abe07467), 723127, 723250, 723386 and 723390 (c6cdbc45), 724226, 724968 and 725313 (798aed93) | A timeline had a stall in which turns had closed. | Not traced one by one. None has come in this form since e249cfd9. |
 | 0 and 38 of `plain,gentle,gray,desyncs`, 155 of `upgrade,viewers` | They failed the timeline's check too. | Not traced. They pass on ebda07cc. |
