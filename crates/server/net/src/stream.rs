@@ -174,7 +174,11 @@ impl Stream {
     /// last count of its bytes. The counts wrap around.
     pub fn path(&self) -> (Duration, u32, u16) {
         let totals = self.counter.last;
-        (totals.round_trip, totals.packets_with_data, totals.retransmissions as u16)
+        (
+            Duration::from_micros(totals.round_trip_us.into()),
+            totals.packets_with_data,
+            totals.retransmissions as u16,
+        )
     }
 
     pub fn is_encrypted(&self) -> bool {

@@ -3,19 +3,18 @@
 
 use mio::net::TcpStream;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 const UDP_HEADER: u64 = 8;
 
 /// A TCP header with the timestamp option, which Linux sends by default.
 const TCP_HEADER: u64 = 32;
 
-fn ip_header(peer: SocketAddr) -> u64 {
+fn ip_header(peer: SocketAddr) -> u8 {
     if peer.ip().to_canonical().is_ipv4() { 20 } else { 40 }
 }
 
 pub fn of_datagram(to: SocketAddr, payload_len: usize) -> u64 {
-    ip_header(to) + UDP_HEADER + payload_len as u64
+    u64::from(ip_header(to)) + UDP_HEADER + payload_len as u64
 }
 
 /// Follows the kernel's totals for one TCP connection, so acknowledgements and retransmissions
@@ -24,7 +23,7 @@ pub fn of_datagram(to: SocketAddr, payload_len: usize) -> u64 {
 pub struct TcpCounter {
     pub last: TcpTotals,
     /// It is looked up once, since a connection that has been reset no longer knows its peer.
-    ip_header: Option<u64>,
+    ip_header: Option<u8>,
 }
 
 impl TcpCounter {
@@ -32,7 +31,7 @@ impl TcpCounter {
     pub fn take(&mut self, tcp: &TcpStream) -> u64 {
         let Some(now) = totals(tcp) else { return 0 };
         self.ip_header = self.ip_header.or_else(|| tcp.peer_addr().ok().map(ip_header));
-        let headers = self.ip_header.unwrap_or(20) + TCP_HEADER;
+        let headers = u64::from(self.ip_header.unwrap_or(20)) + TCP_HEADER;
         let last = std::mem::replace(&mut self.last, now);
         u64::from(now.packets.wrapping_sub(last.packets)) * headers
             + now.payload_bytes.saturating_sub(last.payload_bytes)
@@ -46,7 +45,7 @@ pub struct TcpTotals {
     payload_bytes: u64,
     pub packets_with_data: u32,
     pub retransmissions: u32,
-    pub round_trip: Duration,
+    pub round_trip_us: u32,
 }
 
 #[cfg(target_os = "linux")]
@@ -67,7 +66,7 @@ fn totals(tcp: &TcpStream) -> Option<TcpTotals> {
         payload_bytes: u64::from_ne_bytes(*info[BYTES_SENT..].first_chunk()?),
         packets_with_data: field(DATA_SEGS_OUT)?,
         retransmissions: field(TOTAL_RETRANS)?,
-        round_trip: Duration::from_micros(field(RTT)?.into()),
+        round_trip_us: field(RTT)?,
     })
 }
 
