@@ -214,6 +214,6 @@ pub struct Stats {
     pub overloaded: u64,
     /// Clients disconnected for a bad ticket, a bad message, or silence.
     pub rejected: u64,
-    /// Players that were disconnected for silence.
+    /// Players who had fallen silent when their connection ended.
     pub players_silent: u64,
 }

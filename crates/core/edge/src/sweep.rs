@@ -249,7 +249,6 @@ impl Edge {
             }
         }
         if conn.is_a_player() && now - conn.heard_at >= player_silence_max(feed) {
-            self.counts.players_silent += 1;
             return Err((CloseReason::TimedOut, "a player must send something every 5 s"));
         }
         match conn.blocked_since {

@@ -81,8 +81,9 @@ impl Edge {
             Role::Player(player) => {
                 feed.seats[player.seat].put_receipt(&mut conn.notices);
                 feed.seats[player.seat].set_player(None);
+                let silence = Some(now - conn.heard_at).filter(|&it| it >= PING_MISSED_AFTER);
+                self.counts.players_silent += u64::from(silence.is_some());
                 if let Some(route) = feed.route() {
-                    let silence = Some(now - conn.heard_at).filter(|&it| it >= PING_MISSED_AFTER);
                     let silent_ms = silence.map_or(0, |it| it.as_millis() as u32);
                     let (seat, conn) = (player.seat, client.claim.serial);
                     self.upstream(route).send(&ToHost::Detach {

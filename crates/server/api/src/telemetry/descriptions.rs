@@ -53,7 +53,10 @@ pub const MATCHES_LIVE: Description = (
 );
 
 const COUNTERS: &[Description] = &[
-    ("ironfield_edge_players_silent_total", "Players disconnected for silence"),
+    (
+        "ironfield_edge_players_silent_total",
+        "Players who had fallen silent when their connection ended",
+    ),
     ("ironfield_peer_packets_total", "Packets with data sent to other nodes"),
     ("ironfield_peer_packets_resent_total", "Packets to other nodes that TCP sent again"),
     (

@@ -160,3 +160,24 @@ tests:
       - { series: 'ironfield_edge_player_packets_total{cell="0", instance="a"}', values: 0+400x60 }
       - { series: 'ironfield_edge_player_packets_lost_total{cell="0", instance="a"}', values: 0+40x60 }
     promql_expr_test: *nobody
+
+  - name: a round of a tournament ends
+    interval: 10s
+    input_series:
+      - *up
+      - *host
+      - &leaving { series: 'ironfield_edge_players{cell="0", instance="a"}', values: 100x6 5x54 }
+      - { series: 'ironfield_edge_players_silent_total{cell="0", instance="a"}', values: 0x6 15x54 }
+    promql_expr_test: *nobody
+
+  - name: nearly every player falls silent
+    interval: 10s
+    input_series:
+      - *up
+      - *host
+      - *leaving
+      - { series: 'ironfield_edge_players_silent_total{cell="0", instance="a"}', values: 0x6 95x54 }
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 3m
+        exp_samples: [{ labels: '{alertname="IronfieldPlayersSuffer", cause="network"}', value: 1 }]
