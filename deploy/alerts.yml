@@ -77,16 +77,20 @@ groups:
             clamp_max(ironfield_disk_failing > 0, 1)
               or rate(ironfield_disk_stalled_seconds_total[30s]) - rate(ironfield_frozen_seconds_total[30s]) > 0.015)
 
+      # It is plain if running hosts do not hear each other, or if players suffer though their turns leave on time.
       - record: instance:ironfield_trouble:share
         labels: { cause: network }
         expr: >
           group by (cell, instance) (
               max_over_time(ironfield_hosts_heard[30s]) < on (cell) group_left
                 count by (cell) (ironfield_hosts_heard and min_over_time(up[30s]) == 1))
+            or group by (cell, instance) (
+              (instance:ironfield_players:hindered or ironfield_edge_players and on (cell) cell:ironfield_players:vanished)
+                and on (cell) cell:ironfield_players:suffering
+                unless on (cell) (instance:ironfield_players:waiting > 0.02 or cell:ironfield_matches:standing > 0))
             or max by (cell, instance) (
               rate(ironfield_peer_packets_resent_total[30s]) / rate(ironfield_peer_packets_total[30s]) > 0.02
                 or instance:ironfield_players:hindered and on (cell, instance) ironfield_edge_players >= 10)
-            or group by (cell, instance) (ironfield_edge_players and on (cell) cell:ironfield_players:vanished) / 2
             or group by (cell, instance) (
               rate(ironfield_suspicions_total[30s]) > 0 or rate(ironfield_edge_relays_sought_total[30s]) > 0) / 100
 

@@ -79,7 +79,7 @@ tests:
         eval_time: 3m
         exp_samples: [{ labels: '{alertname="IronfieldPlayersSuffer", cause="unknown"}', value: 1 }]
 
-  - name: a congested uplink delays turns that left on time
+  - name: a congested uplink delays turns that left on time, though cores are short too
     interval: 10s
     input_series:
       - *up
@@ -89,6 +89,7 @@ tests:
       - { series: 'ironfield_playerminutes_rough_total{cell="0", instance="a"}', values: 0x6 8+8x54 }
       - { series: 'ironfield_edge_packet_limit{cell="0", instance="a"}', values: 0x6 300x54 }
       - { series: 'ironfield_edge_limited_packet_demand{cell="0", instance="a"}', values: 0x6 1000x54 }
+      - { series: 'ironfield_thread_waiting_seconds_total{cell="0", instance="a", thread="edge-0"}', values: 0+8x60 }
     promql_expr_test:
       - expr: *pages
         eval_time: 3m
