@@ -118,6 +118,7 @@ before the first release.
 | [overflow](overflow.md) | A large audience is shared with the gateways, and then the hosts, of other cells. |
 | [broadcast](broadcast.md) | Passes that do not fit are refused. A larger audience watches immutable chunks through a cache. |
 | [health](health.md) | Health checks and 404s need fresh evidence, and fail closed. |
+| [one-page](one-page.md) | One alert pages for what players feel, and names the cause. |
 | [forged-snapshots](forged-snapshots.md) | Snapshots are held under their digest, and served only while they are the winner. |
 | [saves](saves.md) | A suspended match's snapshot is in the archive, and its backing in the log. |
 | [upload-rate](upload-rate.md) | A server widens its datagram window for an upload, and a paced TCP is not taken for a queue. |
