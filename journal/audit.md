@@ -1977,3 +1977,21 @@ An independent review read the changes since 3b64d74d, other than those to seats
 | `sick-hosts` and `large-cell`, which now expect seals and holds, three times each | **None passed.** The last, at c8b89339, broke only time limits: P10 once in the first, and P10, P11 and P13 in the second, beside stalls of the recorder |
 
 The checks that others changed are as strict as before, or follow a documented change. The exception is the test of an upload's window behind a sender that paces, which wanted 32 chunks and now wants over 12.
+
+## Regions, decommissions, the cheap feed and broadcasts, at 409dab94
+
+An independent review listed their promises as Q127 to Q133, and added the scenarios `regions` and `fleet`. Reading the code led to four bugs, each then shown on real processes:
+[a second match for a key](bugs/two-cells-each-had-a-region-to-itself.md), [a search that missed matches](bugs/search-missed-matches-without-a-leader.md),
+[a wipe that passed for a lifecycle rule](bugs/slowly-emptied-bucket-passed-for-a-rule.md) and [turns on an expired ticket](bugs/cache-served-turns-on-an-expired-ticket.md). The scenarios found none of them. The machine's load was 40 to 230.
+
+| Run | Result |
+|---|---|
+| `regions` | The first broke Q128 by its own mistake: a page of one match never reaches the dead cell. With that mended, seeds 1 and 2 held after the fixes |
+| `fleet` | The first broke Q129: with folders, two hosts that died 20 s apart blocked each other's removal. A dead host's files are copied again only after a minute, so the two may have had last copies. The runbook now says so, and the deaths are 75 s apart with folders. Seeds 1 and 2 then held, and 1 and 4 after the fixes |
+| `private` | Held, so etcd with certificates works over gRPC |
+| 635 keys through an upgrade from d10dfc9b, with a closed cell, and an old and a new one added. Its script is not kept | No second match. Q10 broke, since the new build shows two more fields. Apart from those no result changed |
+| `flaky-bucket`, `zone` and `seal`, with the new readers added | The first two held. `seal` broke Q132 once in each of two runs: for [a match that had been given up](../docs/known-issues.md), and by asking for a live match that had just been cut off. Earlier runs of `zone`, `seal` and `snapshots` starved their recorders, and were stopped |
+| `deploy/league/rehearse`, ten machines, twice | Each had one request for passes fail, of 12,415 and 15,356. **Both missed their limits on time,** and matches were still being loaded after the start. The first, on shared cores, had 205 failed joins. The second, on eight cores of its own, had none |
+
+The changed checks are as strict as before, with three exceptions. The test of a new cluster's first search now makes its 500 creates in turn, so nothing bounds the calls of a burst that comes before the cells have met.
+`scripts/day` sends a new key to the node that refused, as the API's page asks, so its figure does not cover a backend behind a load balancer. The simulator's allowances for viewers change nothing for other clients, but it judges a viewer's lag by the turns that have arrived, and not its pace.
