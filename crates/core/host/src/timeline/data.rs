@@ -26,6 +26,8 @@ const TURNS_APART_MAX: TurnNumber = 32;
 
 /// A new leader cannot know whose edge was lost. So a stall that begins this soon after a change of leader is the room's.
 const AFTERMATH_MS: u64 = 500;
+/// So is one that ends this soon before it, since its report waits for a packet to share.
+const REPORT_WAIT_MS: u64 = 1500;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeline {
@@ -165,6 +167,7 @@ impl Timeline {
         };
         let led_to_it =
             |it: &Leadership| it.turn.is_some_and(|turn| began_it(turn, it.at_ms, AFTERMATH_MS));
+        let before_its_report = wait.until_ms..wait.until_ms + REPORT_WAIT_MS;
         if 2 * shared_ms > wait.len_ms()
             || self.stalls.iter().any(|stall| began_it(stall.turn, stall.until_ms, 0))
             || self.leaders.iter().any(led_to_it)
@@ -172,6 +175,8 @@ impl Timeline {
             Cause::Room
         } else if *is_edge_at_fault {
             Cause::Edge
+        } else if self.leaders.iter().any(|it| before_its_report.contains(&it.at_ms)) {
+            Cause::Room
         } else {
             Cause::Player
         }

@@ -126,7 +126,7 @@ fn a_stall_around_a_change_of_leader_is_not_put_down_to_the_player() {
         let cause = |from_ms| {
             timeline.cause(&SeatStall { wait: wait(from_ms, 300), is_edge_at_fault: false })
         };
-        assert_eq!([19_900, 20_005, 20_300].map(cause), [Cause::Room; 3]);
-        assert_eq!([19_000, 22_000].map(cause), [Cause::Player; 2]);
+        assert_eq!([19_000, 19_900, 20_005, 20_300].map(cause), [Cause::Room; 4]);
+        assert_eq!([17_000, 22_000].map(cause), [Cause::Player; 2]);
     }
 }
