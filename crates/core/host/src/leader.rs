@@ -70,6 +70,7 @@ impl Leader {
             orders: VecDeque::new(),
             receipts: VecDeque::new(),
             unconfirmed_notes: VecDeque::new(),
+            pings_owed: Vec::new(),
             reserved: BTreeMap::new(),
             maintenance: Maintenance::new(cx),
             handover: None,
@@ -375,6 +376,7 @@ impl Leading<'_> {
             _ => {}
         }
         self.confirm_notes(index);
+        self.send_owed_pings();
         self.announce_revocations(index);
         self.send_receipts(index);
         self.answer_waiters(index, outcome);

@@ -87,7 +87,7 @@ impl Leading<'_> {
             ToHost::Sample { needs, seat, sample, wants_pings, .. } => {
                 self.on_sample(feed, slot, seat, sample);
                 if wants_pings {
-                    self.send_pings(needs, feed, slot, seat);
+                    self.owe_pings(needs, feed, slot, seat);
                 }
                 return;
             }

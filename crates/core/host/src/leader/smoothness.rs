@@ -18,6 +18,9 @@ const REPORTED_WITHIN_MS: u32 = 10_000;
 /// An edge that fell silent within this many seconds of a stall's first turn has caused it.
 const EDGE_LOST_WITHIN_S: u32 = 2;
 
+/// A leader that saves nothing keeps no more pings waiting than this.
+const PINGS_OWED_MAX: usize = 256;
+
 fn start_second(started_unix_s: u64) -> StartSecond {
     (started_unix_s % 60) as StartSecond
 }
@@ -60,7 +63,24 @@ impl Leading<'_> {
         );
     }
 
-    pub(super) fn send_pings(&mut self, needs: Needs<2>, feed: Feed, slot: Slot, seat: Seat) {
+    /// While turns come, pings wait for them. An answer at once would cost a write, and wake the edge.
+    pub(super) fn owe_pings(&mut self, needs: Needs<2>, feed: Feed, slot: Slot, seat: Seat) {
+        match self.state.get(slot).is_some_and(|it| it.expects_turns() && it.may_go_on()) {
+            true => self.leader.pings_owed.push((needs, feed, slot, seat)),
+            false => self.send_pings(needs, feed, slot, seat),
+        }
+        if self.leader.pings_owed.len() >= PINGS_OWED_MAX {
+            self.send_owed_pings();
+        }
+    }
+
+    pub(super) fn send_owed_pings(&mut self) {
+        while let Some((needs, feed, slot, seat)) = self.leader.pings_owed.pop() {
+            self.send_pings(needs, feed, slot, seat);
+        }
+    }
+
+    fn send_pings(&mut self, needs: Needs<2>, feed: Feed, slot: Slot, seat: Seat) {
         let (Some(hosted), Some(led)) = (self.state.get(slot), self.leader.led(slot)) else {
             return;
         };

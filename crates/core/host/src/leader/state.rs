@@ -2,6 +2,7 @@
 
 use crate::cell::Cell;
 use crate::context::Context;
+use crate::feeds::Feed;
 use crate::group::command::Slot;
 use crate::group::state::State;
 use crate::leader::hearing::Hearing;
@@ -12,6 +13,7 @@ use crate::raft::consensus::Consensus;
 use crate::schedule::pace::Pace;
 use crate::timeline::note::Note;
 use ironfield_core_room::Sequencer;
+use ironfield_protocol::format::Needs;
 use ironfield_protocol::{MatchId, NodeId, Seat, Time};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -44,6 +46,8 @@ pub struct Leader {
     /// Notes that say how long a match has waited, each with the log's last index since it was made. A leader that was frozen may save a turn long
     /// after its successor has served it, so they count only once a later entry is saved too.
     pub(super) unconfirmed_notes: VecDeque<(Option<u64>, MatchId, Note)>,
+    /// The players who get pings along with the next saved turns.
+    pub(super) pings_owed: Vec<(Needs<2>, Feed, Slot, Seat)>,
     /// The ids that were given out for matches not yet created, and until when each holds a place.
     pub(super) reserved: BTreeMap<MatchId, Time>,
     pub(super) maintenance: Maintenance,
