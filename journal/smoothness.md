@@ -32,8 +32,9 @@ replicas count the matches that stand still. A cut-off replica cannot tell itsel
 None of those minutes was put down to the servers. With no loss both gave 100% on both transports. On an overloaded machine, UDP at 5% gave 24.4% and 23.8%.
 Most of that was put down to the servers: when all of an edge's players lose packets together, it takes itself for congested.
 
-**They must look at the same minutes.** With players joining before the measured time, TLS differed by 5 to 9 points. A player's first loss nearly always stalls
-it, and the SDK then doubles its turns, so stalls crowd into the first seconds. A minute that had turned rough just before the measured time was not in the counters' rise.
+**They agree only over the same minutes.** The load tester cuts minutes from the start of its measured time, and the servers from the start of each match. With players
+who had joined earlier, the counters' rise over one to three minutes was mostly 2 to 9 points off, and once 23, on a busy machine. Two likely causes were not isolated: a burst of
+stalls can fall in one minute of one cut and two of the other, and a minute that turned rough just before the measured time is not in the rise. A rise can also show more rough minutes than begun ones.
 
 ## Where the timeline lives
 
@@ -51,3 +52,19 @@ The simulator found two ways in which it invented stalls:
   matched to any leader that began within 32 turns, which at a low rate is a long time. It is now half a second of turns.
 - A leader that wakes from a freeze reads old acknowledgements, saves a turn that its successor served long ago, and took the time between for a stall. Such notes now
   wait until a later turn is saved. The first oracle missed this, since it counted turns that were closed, and had to allow for many.
+
+## Cost
+
+A punctual turn costs its edge and its leader one comparison for the whole room. The rest is paid for each sample, which is one in about 45 of a seat's turns. Under callgrind a sample took
+about 900 instructions to note, 1,700 to answer with pings, 1,300 to send to the followers, and roughly 1,600 at each of them.
+
+`scripts/wire`, against 3ab95a5c, in microseconds for each match-turn. The machine's other cores were busy.
+
+| | Before | After |
+|---|---|---|
+| UDP, 1,250 matches, in turn | 52.0, 51.5, 51.7, 49.7 | 52.2, 51.3, 48.9, 51.5 |
+| TLS, the same | 55.1, 52.4, 62.8, 60.2 | 58.6, 57.4, 64.8, 62.6 |
+| TLS, 700 matches, side by side | 67.9, 64.2 | 70.3, 67.0 |
+
+So UDP cost no more, and TLS 4 to 6% more, though the new functions are only 0.6% of a profile. Two suspects were then removed, and neither was measured alone: the leader
+answered each sample at once, which cost a write and woke the edge, and each stream had grown by 24 bytes. A player-turn rose from 100.0 to 100.3 bytes, and a match-turn between servers from 116 to 124.
