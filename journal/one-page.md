@@ -30,9 +30,10 @@ These used a debug build, Prometheus 2.42, and 40 players over UDP in each cell.
 | Seven scenes on crowded cores, and all thirteen on eight of their own | All right but `no-uplink`, which paged nobody both times |
 | That scene, mended, and then all thirteen | All right. Pages came after 42 to 72 s |
 | Five scenes with 360 players each over TLS, at a load average of 120 | Three right. `failovers` and `lossy-uplink` paged for processor time |
+| With the final rules: five scenes on crowded cores, and all thirteen | All right |
 
 - We counted silent players where the edge times them out, at 16 s. The UDP transport gives up at 15 s, so one in forty was counted.
-- In the last run, threads waited for a core for up to 67% of the time. The page for `failovers` was thus true: its players waited 2.5 to 4.5%. That for `lossy-uplink` was wrong, since its turns
+- In the run over TLS, threads waited for a core for up to 67% of the time. The page for `failovers` was thus true: its players waited 2.5 to 4.5%. That for `lossy-uplink` was wrong, since its turns
   still left on time. That fact now outweighs any share.
 - An independent review found that the first count of silent players included bad tickets, which anybody can send.
 
