@@ -13,14 +13,15 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Version, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use futures_util::StreamExt;
+use futures_util::stream::poll_fn;
+use futures_util::{StreamExt, TryStreamExt};
 use ironfield_protocol::api::ProblemCode;
 use ironfield_server_net::keys::KeyName;
-use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::task::Context;
 use std::time::{Duration, Instant};
 
-/// A body of this length comes in one piece, which is awaited for this long before the request is served.
+/// An answer waits this long for an unread body of up to this length, so that the connection can be kept.
 const SHORT_BODY_BYTES: u64 = 256;
 const SHORT_BODY_WITHIN: Duration = Duration::from_secs(1);
 
@@ -69,8 +70,7 @@ pub async fn require_api_key(
     let is_kept = caller.keep(key, || node.limits.shares.try_take(key, Resource::Connection));
     caller.read_at(node.limits.shares.reading_pace(key));
     let is_http_1 = request.version() < Version::HTTP_2;
-    let is_received = receive_if_short(request.body_mut()).await;
-    let mut response = next.run(request).await;
+    let (mut response, is_received) = serve_and_drain(request, next).await;
     // A cache that was put in front of the broadcasts must keep nothing else.
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
     // A refusal may leave the rest of a body unread. That ends the connection, so the caller is told.
@@ -80,17 +80,19 @@ pub async fn require_api_key(
     Ok(response)
 }
 
-/// Waits for a short body, and returns whether the whole of it has come.
-async fn receive_if_short(body: &mut Body) -> bool {
-    let len = body.size_hint().upper().unwrap_or(u64::MAX);
+/// Serves a request, and then reads what is left of its body if that is short. Returns whether none is left.
+async fn serve_and_drain(request: Request, next: Next) -> (Response, bool) {
+    let len = request.body().size_hint().upper().unwrap_or(u64::MAX);
     if !(1..=SHORT_BODY_BYTES).contains(&len) {
-        return len == 0;
+        return (next.run(request).await, len == 0);
     }
-    let mut pieces = std::mem::take(body).into_data_stream().peekable();
-    let first = tokio::time::timeout(SHORT_BODY_WITHIN, Pin::new(&mut pieces).peek()).await;
-    let is_whole = matches!(first, Ok(Some(Ok(piece))) if piece.len() as u64 == len);
-    *body = Body::from_stream(pieces);
-    is_whole
+    let (head, body) = request.into_parts();
+    let pieces = Arc::new(Mutex::new(body.into_data_stream().fuse()));
+    let read = move |cx: &mut Context| pieces.lock().unwrap().poll_next_unpin(cx);
+    let response =
+        next.run(Request::from_parts(head, Body::from_stream(poll_fn(read.clone())))).await;
+    let rest = poll_fn(read).try_for_each(async |_| Ok(()));
+    (response, matches!(tokio::time::timeout(SHORT_BODY_WITHIN, rest).await, Ok(Ok(()))))
 }
 
 /// Lets through only the requests of other nodes that are meant for this one.
