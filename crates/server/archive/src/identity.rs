@@ -364,6 +364,9 @@ impl Archive {
             // It was another folder that has been filled, and the canary may not have shown that yet.
             self.monitor.renew_epoch();
         }
+        if mark.is_some() && own.mark == Lookup::Absent {
+            own.episode = crate::random();
+        }
         (own.mark, own.folder) = (mark.map_or(Lookup::Absent, Lookup::Found), id);
         *has_begun_life |= roster.has_no_folder(self.store.host);
         // A backup goes by the number of its restore, which shows whether the host had a folder before it.

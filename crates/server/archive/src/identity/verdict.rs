@@ -35,7 +35,7 @@ pub struct Whereabouts {
     pub(super) feed_expired_before: u64,
     /// Whether its bucket has the asker's token.
     pub(super) sees_token: bool,
-    /// Tells one time of doubt from the next. It is drawn at the start, and whenever a doubt ends.
+    /// Tells one time of doubt from the next. It is drawn at the start, and whenever a doubt ends or a mark is back.
     pub(super) episode: u64,
     pub(super) history: History,
     /// Whether another host's folder has been lost since this one's was last found to be copied.
