@@ -68,3 +68,4 @@ about 900 instructions to note, 1,700 to answer with pings, 1,300 to send to the
 
 So UDP cost no more, and TLS 4 to 6% more, though the new functions are only 0.6% of a profile. Two suspects were then removed, and neither was measured alone: the leader
 answered each sample at once, which cost a write and woke the edge, and each stream had grown by 24 bytes. A player-turn rose from 100.0 to 100.3 bytes, and a match-turn between servers from 116 to 124.
+Side by side again over TLS, with other work's savings too, the whole build took 63.9 and 62.7, against 62.6 and 64.7.
