@@ -85,6 +85,8 @@ before the first release.
 | [udp-by-default](udp-by-default.md) | Three holes in the UDP transport are closed, and TLS is tried only when no edge is heard. |
 | [bytes](bytes.md) | Repeating only what a path's losses justify, and shorter headers. |
 | [tls](tls.md) | What TLS costs for each turn, and what was tried to lower it. |
+| [full-cores](full-cores.md) | Why a core missed its bound at 55% busy, and why the cost cannot be halved. |
+| [tail](tail.md) | A group's newest turns stay in its log's entries, and rooms keep no copy. |
 | [comparison](comparison.md) | How two builds' speed is compared, and what spoilt the first comparisons. |
 | [past-measurements](past-measurements.md) | Costs, latency, memory and bursts before the data path was rebuilt. |
 | [tls-records](tls-records.md) | Why TLS records and WebSocket frames are handled without their libraries' buffers. |

@@ -124,3 +124,6 @@ At the true ones they do not, so that code is gone again.
 
 With the table's costs, that was at 0.94 of two hosts' capacity over UDP. **Over TLS and with the raw sender it was at 1.35 or more, and the aim was 1.2.** Admission counts the time of two threads, but the capacity is set by the
 bound on latency, which was reached with the cores only 50 to 56% busy.
+
+We mended the capacity, and left admission alone: [cores now hold their bounds until they are 70 to 85% busy](full-cores.md). One sitting then had it stop at 0.80 over UDP, 1.18 with the raw sender and 1.02 over TLS.
+The next had 0.76 and 0.88 for the first two. To charge more for TLS would have refused matches that faster machines carry.

@@ -28,7 +28,7 @@ The bound on latency ends the search, and not the core. At capacity, cores were 
 
 ## Two sittings
 
-The second is the one in [docs/performance.md](../docs/performance.md). Its machine was short of real cores, and its time ran out before the third search for capacity. The first was an hour's commits earlier, and its cores
+The second sitting's machine was short of real cores, and its time ran out before the third search for capacity. The first was an hour's commits earlier, and its cores
 waited only 16 s.
 
 | First sitting, d10dfc9b and then new | µs a match-turn | Matches a core, one search |
@@ -38,3 +38,6 @@ waited only 16 s.
 | TLS | 113, 100, 110; 93, 92, 93 | 325; 477 |
 | WebSocket | 113, 108, 120; 101, 97, 89 | |
 | The bare relay | 67, 66, 71 | |
+
+In the second, at c7c0ad24, the ratios of cost were 0.91 over UDP, 0.54 with the raw sender, 0.86 over TLS and 0.78 over WebSocket. Those of capacity were 1.2, 1.8 and 1.3. The first version, df3707c, took 89 µs over plain TCP.
+One run each of `ladder.toml`, `mixed.toml` and `crowded.toml` had 0.86, 0.94 and 0.94 over UDP, 0.54, 0.68 and 0.52 with the raw sender, and 0.85, 0.99 and 0.85 over TLS.
