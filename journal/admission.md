@@ -126,4 +126,4 @@ With the table's costs, that was at 0.94 of two hosts' capacity over UDP. **Over
 bound on latency, which was reached with the cores only 50 to 56% busy.
 
 We mended the capacity, and left admission alone: [cores now hold their bounds until they are 70 to 85% busy](full-cores.md). One sitting then had it stop at 0.80 over UDP, 1.18 with the raw sender and 1.02 over TLS.
-The next had 0.76 and 0.88 for the first two. To charge more for TLS would have refused matches that faster machines carry.
+The next had 0.76, 0.88 and 1.12. In those runs the cores were 80% busy, far more than their matches explain. We guess that the bots' retries of refused creates took the rest. To charge more for TLS would have refused matches that faster machines carry.
