@@ -76,7 +76,9 @@ impl Leading<'_> {
 
     pub(super) fn send_owed_pings(&mut self) {
         while let Some((needs, feed, slot, seat)) = self.leader.pings_owed.pop() {
-            self.send_pings(needs, feed, slot, seat);
+            if self.cx.feeds.find(feed.edge, feed.id).is_some() {
+                self.send_pings(needs, feed, slot, seat);
+            }
         }
     }
 
