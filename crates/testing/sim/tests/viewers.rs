@@ -21,7 +21,7 @@ fn viewers_get_every_turn_and_none_early_amid_faults() {
 
 #[test]
 fn viewers_give_up_a_snapshot_that_is_withdrawn() {
-    sweep("late-votes,viewers", 14, &["withdrawn snapshots given up by viewers"]);
+    sweep("late-votes,viewers", 28, &["withdrawn snapshots given up by viewers"]);
 }
 
 #[test]
