@@ -173,7 +173,7 @@ test("over https and wss, the console asks for the key, finds a match and watche
   await page.getByText("That key was refused").waitFor();
   await page.getByLabel("API key").fill(api.key);
   await press(page, "Open the console");
-  await page.getByText("3 hosts · 31 matches").waitFor();
+  await page.getByText("3 hosts · 31 live matches").waitFor();
   assert.equal(await page.getByText("Kill").count(), 0);
 
   await follow(page, "Matches");
