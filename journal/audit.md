@@ -1995,3 +1995,30 @@ An independent review listed their promises as Q127 to Q133, and added the scena
 
 The changed checks are as strict as before, with three exceptions. The test of a new cluster's first search now makes its 500 creates in turn, so nothing bounds the calls of a burst that comes before the cells have met.
 `scripts/day` sends a new key to the node that refused, as the API's page asks, so its figure does not cover a backend behind a load balancer. The simulator's allowances for viewers change nothing for other clients, but it judges a viewer's lag by the turns that have arrived, and not its pace.
+
+## Desyncs, timelines and the quicker failovers, up to 820bb977
+
+An independent review read these changes, tried them as a cheat, and repeated the check. The machine's load was 40 to 180. No turn changed in any run.
+
+| Commit | Seed | Result |
+|---|---|---|
+| 0a03058a | 3101 | Stopped after 11 scenarios, of which **four broke time limits,** and three of those Q1 too (s) |
+| 0a03058a | 3101 | 47 of 49 held. **`reboot` broke P8** (A6), **and so did `seven`** (t). Stalls set aside 33 late turns and inputs |
+| 820bb977 | 3102 | 46 of 51 held. **`reboot` broke P8** (A6), **and so did `stormy-moves`, `full-disks` and `settings`** (t). **`seven` broke Q1** (u) |
+
+- (s) The kernel shared the cores out by process session (`sched_autogroup_enabled`), so eight scenarios had one build's share. One recorder waited 136 s for 35 s of processor time.
+  The later runs gave each scenario its own, with `setsid`, and those four held. This may explain (p) too.
+- (t) A held match resumed 30.5 to 34.5 s after the last fault. P8 allows 60 s if a seat stays away, and the checker, which is unchanged, only 30.
+  Each time the audit's own overlapping reissues, which have no key, had left seat 0 without a player whose pass was valid.
+- (u) Host 8's loss was accepted while host 6 had no power, and host 8 was wiped 1.3 s after its return. That is two faults, and the feed's end then waits for an operator. The cause was read from the logs and the code, and not reproduced. It is the known issue `wipe-after-accepted-loss`.
+
+**Found and fixed:** [liars could hold up another seat's flag](bugs/flags-filled-a-large-match.md), [two gains from a forged reload](desyncs.md#reloading-must-give-a-cheat-nothing), and timelines that blamed sound players around a change of leader.
+
+| Other runs | Result |
+|---|---|
+| 30 matches with a planted bug or a forging majority, some seats on the SDK of d10dfc9b, amid 17 kills and freezes. Twice, with a script that is not kept | Every seat ended in step, no input was lost, and all evidence and rulings were right. Players were blamed for 62 of 538 stalls, and for 15 of 583 after 321ef1a1. Most of those were reported to the next leader, which 820bb977 mends; it was not run again. A slow reload still counts as the player's |
+| `scripts/upgrade d10dfc9b`, at 0a03058a | Held |
+| `cheaters.toml`, at 0a03058a | None of 128 divergences was missed. **It broke P10 and P11,** with bots that ran up to 650 ms late |
+
+The changed checks of forgeries, Q10, Q15, Q24, timelines, departures, pairs and pushed crowds are as strict as before, or follow a documented change. Two are laxer: `fleet` with deaths 75 s apart,
+and the test of a slowly emptied bucket, which may now give `accept-archive` twice.
