@@ -682,6 +682,20 @@ for (const isResumed of [false, true]) {
   });
 }
 
+for (const hasAnother of [false, true]) {
+  test(`an old flag that later reports overturned is dropped${hasAnother ? ", and no other" : ""}`, (t) => {
+    const { log, newest, play } = scripted(t, null);
+    const edge = newest().open().welcome({ head: 14 });
+    while (log.turns.length < 11) log.add();
+    log.add(items.diverged(0, [9n, 1n, 9n]));
+    log.add(...(hasAnother ? [items.diverged(10, [9n, 9n])] : []));
+    log.add(items.diverged(0, [9n, 1n, 9n, 1n, 1n]));
+    log.add();
+    edge.turns(...log.turns);
+    assert.deepEqual(play("out_of_sync"), hasAnother ? [{ kind: "out_of_sync", turn: 10 }] : []);
+  });
+}
+
 test("an outcome is early until the inputs before it have been sent", (t) => {
   const { client, log, newest } = scripted(t);
   const edge = newest().open().welcome();

@@ -71,10 +71,10 @@ export class Playback {
   /** A desync that the game has not been told about yet. */
   desync: Desync | null = null;
   /**
-   * The first desync in the turns below `goal`. It is kept until a later turn has been played, since
-   * a `started` would show it to be about the players of a recorded log.
+   * The desyncs in the turns below `goal`, but for those that later reports overturned. The first is told once a
+   * later turn has been played, since a `started` would show them to be about the players of a recorded log.
    */
-  private oldDesync: Desync | null = null;
+  private oldDesyncs: Desync[] = [];
   /** The turn of the last flag, if that did not outvote this game. */
   upheld: number | null = null;
   /** The last turn that held `snapshot_due`. */
@@ -159,7 +159,7 @@ export class Playback {
   }
 
   private releaseOldDesync(): void {
-    [this.desync, this.oldDesync] = [this.desync ?? this.oldDesync, null];
+    [this.desync, this.oldDesyncs] = [this.desync ?? this.oldDesyncs[0] ?? null, []];
   }
 
   remember(turn: number, hash: bigint): void {
@@ -183,12 +183,14 @@ export class Playback {
     } else if (event.kind === "lagging") {
       this.lagging = [...event.seats];
     } else if (event.kind === "started") {
-      this.oldDesync = null;
+      this.oldDesyncs = [];
     } else if (event.kind === "diverged") {
       this.compare(event.turn, event.hashes, event.minority, seat);
       const canWait = !(this.desync?.discreditsSnapshot && this.snapshotTurn !== null);
-      if (turn < this.goal && canWait)
-        [this.oldDesync, this.desync] = [this.oldDesync ?? this.desync, null];
+      if (turn < this.goal && canWait && this.desync) {
+        this.oldDesyncs.push(this.desync);
+        this.desync = null;
+      }
     } else if (event.kind === "ended") {
       this.releaseOldDesync();
       this.compare(this.ending ?? turn, event.hashes, [], seat);
@@ -218,6 +220,7 @@ export class Playback {
     if (own === undefined) return;
     const isOutvoted = !hasMajority(own) && votes.some(({ hash }) => hasMajority(hash));
     if (!isOutvoted) this.upheld = turn;
+    if (hasMajority(own)) this.oldDesyncs = this.oldDesyncs.filter((it) => it.turn !== turn);
     if (hasMajority(own) || votes.every(({ hash }) => hash === own)) return;
     // A rival cannot take a player's own snapshot from it by changing its word.
     const stands =

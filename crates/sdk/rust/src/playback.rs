@@ -80,9 +80,9 @@ pub(crate) struct Playback {
     pub final_hash: Option<StateHash>,
     /// A desync that the owner has not been told of yet.
     pub desync: Option<Desync>,
-    /// The first desync in the turns below `goal`. It is kept until a later turn has been played, since
-    /// a `Started` would show it to be about the players of a recorded log.
-    old_desync: Option<Desync>,
+    /// The desyncs in the turns below `goal`, but for those that later reports overturned. The first is told once a
+    /// later turn has been played, since a `Started` would show them to be about the players of a recorded log.
+    old_desyncs: Vec<Desync>,
     /// The turn of the last flag, if that did not outvote this game.
     pub upheld: Option<TurnNumber>,
     /// The last turn that held `SnapshotDue`.
@@ -185,10 +185,14 @@ impl Playback {
                 self.observe(number, event, seat, worth_saving);
             }
         }
-        if self.old_desync.is_some() && number >= self.goal {
-            self.desync = self.desync.take().or(self.old_desync.take());
+        if number >= self.goal {
+            self.release_old_desync();
         }
         Some(Request::Play(turn))
+    }
+
+    fn release_old_desync(&mut self) {
+        self.desync = self.desync.or(std::mem::take(&mut self.old_desyncs).first().copied());
     }
 
     fn observe(&mut self, turn: TurnNumber, event: Event, seat: Option<Seat>, worth_saving: bool) {
@@ -203,18 +207,17 @@ impl Playback {
                 self.ending = Some(turn);
             }
             Event::Lagging { seats } => self.lagging = seats,
-            Event::Started { .. } => self.old_desync = None,
+            Event::Started { .. } => self.old_desyncs.clear(),
             Event::Diverged(flag) => {
                 self.compare(flag.turn, &flag.hashes, flag.minority, seat);
                 let has_snapshot = self.snapshot_turn().is_some();
                 let can_wait = |it: &mut Desync| !(it.discredits_snapshot && has_snapshot);
                 if turn < self.goal {
-                    let desync = self.desync.take_if(can_wait);
-                    self.old_desync = self.old_desync.take().or(desync);
+                    self.old_desyncs.extend(self.desync.take_if(can_wait));
                 }
             }
             Event::Ended { hashes } => {
-                self.desync = self.desync.take().or(self.old_desync.take());
+                self.release_old_desync();
                 self.compare(self.ending.unwrap_or(turn), &hashes, SeatSet::EMPTY, seat);
             }
             _ => {}
@@ -261,7 +264,9 @@ impl Playback {
         if !is_outvoted {
             self.upheld = Some(turn);
         }
-        if votes.iter().any(|vote| vote.1 != own) && !has_majority(own) {
+        if has_majority(own) {
+            self.old_desyncs.retain(|it| it.turn != turn);
+        } else if votes.iter().any(|vote| vote.1 != own) {
             // If one turn has several `Diverged` events, one with a majority is the most
             // informative.
             // A rival cannot take a player's own snapshot from it by changing its word.

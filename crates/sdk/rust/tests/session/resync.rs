@@ -89,6 +89,25 @@ fn nobody_reloads_in_a_duel_or_off_the_record_or_for_a_majority_that_was_only_qu
     }
 }
 
+#[test]
+fn a_joiner_forgets_an_old_flag_that_later_reports_overturned_and_no_other() {
+    for has_another in [false, true] {
+        let (mut rig, other) = (Rig::new(None), 1.into());
+        (0..21).for_each(|_| _ = rig.close(&[], &[]));
+        let own = rig.world_after(10).hash();
+        rig.close(&[], &[flag(10, &[other, own, other]), Event::SnapshotDue]);
+        rig.close(&[], &[flag(20, &[other, other])][..has_another.into()]);
+        rig.close(&[], &[flag(10, &[other, own, other, own, own])]);
+        rig.welcome(0);
+        rig.deliver(0, 0);
+        rig.live(0, 1);
+        assert!(rig.notices.contains(&Notice::CaughtUp));
+        assert!(!rig.notices.contains(&Notice::OutOfSync { turn: 10 }));
+        assert_eq!(rig.notices.contains(&Notice::OutOfSync { turn: 20 }), has_another);
+        assert_eq!(rig.notices.contains(&Notice::Resyncing), has_another);
+    }
+}
+
 /// Seats 3 and 4 have each given two hashes, so the room sees no majority. A flag lists only one second hash.
 #[test]
 fn nobody_reloads_for_a_majority_that_the_room_has_not_recorded() {
