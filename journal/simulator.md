@@ -489,7 +489,7 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 
 ## The sweep from 710,000
 
-Batches of 1,550 seeds of `--all` again ran on the newest commit. The table has every failure up to seed 731,292, and the small seeds of other runs.
+32,550 seeds of `--all`, up to 742,549, again ran in batches on the newest commit. The table has all 38 that failed, and the small seeds of other runs.
 "Apparently" means that the cause was read from the seed's log, and not confirmed by a probe or a fix.
 
 | Seeds, and their commits | What really happened | State |
@@ -513,3 +513,15 @@ Batches of 1,550 seeds of `--all` again ran on the newest commit. The table has 
 | 721045 and 722009 (abe07467), 723127, 723250, 723386 and 723390 (c6cdbc45), 724226, 724968 and 725313 (798aed93) | A timeline had a stall in which turns had closed. | Not traced one by one. None has come in this form since e249cfd9. |
 | 0 and 38 of `plain,gentle,gray,desyncs`, 155 of `upgrade,viewers` | They failed the timeline's check too. | Not traced. They pass on ebda07cc. |
 | 235 of `plain,departures,losses,forget` (near 409dab94) | A spectator waited on an archived match. | Not traced. It passes on 409dab94 itself, and no log was kept. |
+| 733852 of `late-votes,viewers` (f1f2901d) | Two forgers of eight seats reported first, and so were a flag's majority. Clients that replayed it missed that a later flag had overturned it, and reloaded again and again. | [Fixed](bugs/a-joiner-believed-an-overturned-flag.md). |
+| 738259 of `churn,departures` (6ba0290c) | Host 1 was removed while frozen, and was alone up after a power cut. A probe showed that only it recorded host 3's removal. It then heard of its own and was emptied, so the cell never knew, and an operator took host 3 back. That had no replica, and joined as a learner. | [A known issue](../docs/known-issues.md#found-by-a-review-with-no-test-yet), `removal-forgotten`: the API too asks only the hosts that answer. |
+| 742161 of `plain,departures,losses,forget` (61141e31) | A probe showed that two removals were recorded only by hosts 1 and 3. Both disks were then rolled back. | Apparently the same issue. |
+| 735191 of `plain,forget` (2a2d2fa8) | Apparently as in 628760. One host was frozen, one lost its log, and the third was wiped, rebooted and then given a backup, which its marker lets pass. | Outside the model. The check is wrong, and unchanged: `note_rollback` takes every marker that proves nothing for one that exposes the backup. |
+| 736277 of `upgrade,forget` (2a2d2fa8) | One host was destroyed, and the others lost their logs. A probe showed that `init` then founded a new cell, which takes the newest format at once since 726314. | The check is wrong, and unchanged: it still waits for the old cell's hosts. |
+| 739579 of `plain,desyncs` (d31d3262) | Faults from 103 ms on kept the new cell in format 1 for 9 s. The flag came at 1.6 s, so apparently it opened no postmortem. | A stated limit. The check is wrong, and unchanged: it looks at `format_max`, and not at the format in use. |
+| 734343 of `plain,backups,losses` (f1f2901d) | Apparently backups undid a preload, as in 719149. | The check is wrong, and unchanged. |
+| 742379 of `plain,backups,officials` (61141e31) | Apparently the start of a recorded log waited for a player who had vanished, as in 725959. | The check is wrong, and unchanged. |
+| 736833 of `plain,backups,officials` (820bb977) | Apparently backups undid a revocation, and a withdrawn snapshot was served. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
+| 740123 of `plain,backups,officials` (d31d3262) | Just after every disk was restored, a `Resume` was refused because another command had come first. | Not traced. |
+| 733324 of `churn,departures` (f1f2901d) | A timeline had a stall of 208 ms in which a client got four turns, much like 727230. | Not traced. |
+| 738115 (6ba0290c) and 742486 (61141e31) of `restarts,upgrade,snapshots` | A panic: a value held something of a later format than its own. | Not traced. |
