@@ -524,4 +524,4 @@ That caught one regression within ten minutes: with a leader's sync put off, 177
 | 736833 of `plain,backups,officials` (820bb977) | Apparently backups undid a revocation, and a withdrawn snapshot was served. | [A known issue](../docs/known-issues.md#backup-revives-a-pass). |
 | 740123 of `plain,backups,officials` (d31d3262) | Just after every disk was restored, a `Resume` was refused because another command had come first. | Not traced. |
 | 733324 of `churn,departures` (f1f2901d) | A timeline had a stall of 208 ms in which a client got four turns, much like 727230. | Not traced. |
-| 738115 (6ba0290c) and 742486 (61141e31) of `restarts,upgrade,snapshots` | A panic: a value held something of a later format than its own. | Not traced. |
+| 738115 (6ba0290c) and 742486 (61141e31) of `restarts,upgrade,snapshots` | A panic, with the same message as seed 13 of `--upgrade`. There, a leader sent pings to an edge that had just closed, in a cell that used format 1. | Fixed in 18185ba2. |
