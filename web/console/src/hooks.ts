@@ -43,6 +43,8 @@ export function useWindowValue<T>(event: string, read: () => T): T {
   useEffect(() => {
     const update = () => setValue(read());
     addEventListener(event, update);
+    // An event may have come between the first render and this effect.
+    update();
     return () => removeEventListener(event, update);
   }, [event]);
   return value;
