@@ -2,7 +2,7 @@
 
 **The problem.** When a machine with 20,000 clients died, bystanders' commands had a p99 of 206 ms over UDP, its own players waited 1.1 s over TLS, and without standbys they waited 2 s. Nobody had traced why.
 
-**The result.** The gaps over TLS and without standbys are much shorter. **Both bursts still miss their bounds, no cold row is back within 1 s, and the one full run of `burst-udp` was worse than the one before.**
+**The result.** The gaps over TLS and without standbys are much shorter. **Both bursts still miss their bounds, and no cold row is back within 1 s.** One full run of `burst-udp` was worse than the one before, which [runs in turn](#old-and-new-in-turn) did not bear out.
 
 [The probes](traced-bursts.patch) apply to f2328657. With `PROBE` naming a folder, they follow one match in 32 through every stage, and `scripts/trace-burst` reads them.
 A quarter of the load on eight cores, with one edge thread for each host, showed the same pairs and the same cold phases.
@@ -62,7 +62,23 @@ These are unshortened, without probes, at f2328657 on a fifth machine. There was
 | `burst-tls` | 3.9 | **359**, 394 | **312**, **242** | 1,254 | 262 | 114 | None |
 | `cold-three` | 0.7 | 1,080, 1,144 | 258, 218 | 1,946 | 221 | 81 | None |
 
-[The last full `burst-udp`](peak-load.md) had 283 and 206, and cost 93 µs. The machine and much other code have changed too, and we did not run old and new in turn. **So we have not ruled out that we made that row worse.**
+[The last full `burst-udp`](peak-load.md) had 283 and 206, and cost 93 µs. The machine and much other code had changed too.
+
+### Old and new in turn
+
+To learn whether we had made that row worse, a sixth machine ran `scripts/acceptance burst-udp` unshortened, in this order. Each build had its own bots and checker.
+**The third run of d31d3262 was not made,** since the machine's time was up. All five missed the row's bounds.
+
+| Build | Waited, s | Gap p99, max | Bystanders' gap, command p99 | Join p99 | Bots late at most | µs a match-turn | Promises broken |
+|---|---|---|---|---|---|---|---|
+| 3ab95a5c | 1.3 | 294, 315 | **253**, **210** | 1,024 | 141 | 94 | None |
+| d31d3262 | 1.0 | 273, 288 | 221, **170** | 595 | 107 | 94 | **P10**, 4 times |
+| 3ab95a5c | 2.0 | **377**, 439 | 231, **206** | 1,197 | 205 | 96 | **P10**, 13 times |
+| d31d3262 | 19 | 288, 340 | **260**, **206** | 1,552 | 173 | 100 | None |
+| 3ab95a5c | 22 | 300, 320 | **254**, **210** | 1,094 | 142 | 97 | None |
+
+Nothing here shows that the row got worse: the old build's own gap p99 ranged from 294 to 377, which takes in the 349. Two runs are too few to show a gain.
+Both builds broke P10 while their cores hardly waited. The two breaches that we read of each were in one match, 284 behind in the new build and up to 253 in the old. We did not trace them.
 
 ## What is left
 
