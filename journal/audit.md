@@ -2005,12 +2005,15 @@ An independent review read these changes, tried them as a cheat, and repeated th
 | 0a03058a | 3101 | Stopped after 11 scenarios, of which **four broke time limits,** and three of those Q1 too (s) |
 | 0a03058a | 3101 | 47 of 49 held. **`reboot` broke P8** (A6), **and so did `seven`** (t). Stalls set aside 33 late turns and inputs |
 | 820bb977 | 3102 | 46 of 51 held. **`reboot` broke P8** (A6), **and so did `stormy-moves`, `full-disks` and `settings`** (t). **`seven` broke Q1** (u) |
+| dbf4b984 | 3103 | Ten scenarios only. Eight held, `fleet` was stopped unfinished after 320 s, and **`regions` broke Q128** (v) |
 
 - (s) The kernel shared the cores out by process session (`sched_autogroup_enabled`), so eight scenarios had one build's share. One recorder waited 136 s for 35 s of processor time.
   The later runs gave each scenario its own, with `setsid`, and those four held. This may explain (p) too.
 - (t) A held match resumed 30.5 to 34.5 s after the last fault. P8 allows 60 s if a seat stays away, and the checker, which is unchanged, only 30.
   Each time the audit's own overlapping reissues, which have no key, had left seat 0 without a player whose pass was valid.
 - (u) Host 8's loss was accepted while host 6 had no power, and host 8 was wiped 1.3 s after its return. That is two faults, and the feed's end then waits for an operator. The cause was read from the logs and the code, and not reproduced. It is the known issue `wipe-after-accepted-loss`.
+- (v) A listing did not name a cell that had been cut off. The scene adds three hosts just after it lays that cut, which therefore leaves them out, and it may ask one of them.
+  That was read from the code: the log does not say which node was asked. The scene is unchanged, and was not run again.
 
 **Found and fixed:** [liars could hold up another seat's flag](bugs/flags-filled-a-large-match.md), [two gains from a forged reload](desyncs.md#reloading-must-give-a-cheat-nothing), and timelines that blamed sound players around a change of leader.
 
